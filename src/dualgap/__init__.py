@@ -1,0 +1,1 @@
+"""Distributed training of sparse linear models, certified by a duality gap."""

@@ -1,0 +1,1 @@
+"""Node processes, the local launcher, the etcd supervisor and certificates."""

@@ -1,0 +1,1 @@
+"""The coordinator role: leadership, rounds and the HTTP API."""

@@ -1,0 +1,1 @@
+"""File readers, row blocks, model files and the synthetic click generator."""

@@ -1,0 +1,60 @@
+"""Errors that users see. Each class keeps its type when it crosses a remote call."""
+
+
+class DualgapError(Exception):
+    """Base class. exit_status is the CLI's exit status and http_status the HTTP API's."""
+
+    exit_status = 1
+    http_status = 500
+
+
+class InvalidInputError(DualgapError, ValueError):
+    """A file, option or request is invalid. Nothing stored has changed."""
+
+    exit_status = 2
+    http_status = 400
+
+
+class NotFoundError(InvalidInputError):
+    """The named model, version, job, dataset, node or blob does not exist."""
+
+    http_status = 404
+
+
+class ConflictError(InvalidInputError):
+    """The request contradicts stored state, such as a second job on one model."""
+
+    http_status = 409
+
+
+class CollectedError(InvalidInputError):
+    """The version existed, but retention has removed its weights."""
+
+    http_status = 410
+
+
+class PermissionDeniedError(InvalidInputError):
+    """The caller's credential does not permit the request."""
+
+    http_status = 403
+
+
+class FormatVersionError(InvalidInputError):
+    """Stored data or a message has a format version that this release cannot read."""
+
+
+class NotCertifiedError(DualgapError):
+    """A job ended without reaching its target gap."""
+
+    exit_status = 3
+
+
+class UnavailableError(DualgapError):
+    """A node or a quorum did not answer. The outcome is unknown, and a retry is safe."""
+
+    exit_status = 4
+    http_status = 503
+
+
+class DiskFullError(UnavailableError):
+    """A server has no space for a write."""

@@ -1,0 +1,1 @@
+"""Behavior that every role shares."""

@@ -1,0 +1,1 @@
+"""Messages, stored records and state machines. No module here performs I/O or reads a clock."""

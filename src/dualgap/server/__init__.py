@@ -1,0 +1,1 @@
+"""The server role: stores blobs and aggregates feature shards."""

@@ -1,0 +1,1 @@
+"""The mathematics of training. No module here performs I/O or reads a clock."""

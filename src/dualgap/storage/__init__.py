@@ -1,0 +1,1 @@
+"""Content-addressed blobs, replication and the metadata store."""

@@ -1,0 +1,1 @@
+"""Framing, remote calls and TLS."""

@@ -1,0 +1,81 @@
+"""Typed remote calls, independent of the medium that carries them."""
+
+from collections.abc import Awaitable, Callable
+from enum import IntEnum
+from functools import cache
+from typing import Any, Generic, Protocol, TypeVar, get_args
+
+import msgspec
+
+from dualgap.errors import InvalidInputError, PermissionDeniedError
+
+Reply = TypeVar("Reply")
+
+
+class Access(IntEnum):
+    """What a credential permits. Each level includes the lower ones."""
+
+    READER = 1
+    OPERATOR = 2
+    NODE = 3
+
+
+class Request(msgspec.Struct, Generic[Reply], frozen=True):
+    """Base class of requests: `class GetBlob(Request[bytes], frozen=True)` returns bytes."""
+
+
+AnyRequest = TypeVar("AnyRequest", bound=Request[Any])
+
+
+class Network(Protocol):
+    """The calling side. sent_byte_count includes the replies that this node has served."""
+
+    sent_byte_count: int
+    received_byte_count: int
+
+    async def call(self, address: str, request: Request[Reply], timeout: float) -> Reply:
+        """Send request to address (HOST:PORT) once, and return the reply.
+
+        Raises the DualgapError that the handler raised, or UnavailableError after a connection
+        failure or timeout seconds. The handler may still run after a failure or a cancellation.
+        """
+        ...
+
+
+@cache
+def get_reply_decoder(request_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    """Return the decoder for the type argument of request_type's Request base."""
+    return msgspec.msgpack.Decoder(get_args(request_type.__orig_bases__[0])[0])
+
+
+class Router:
+    """The serving side: maps the class name of a request to its handler."""
+
+    def __init__(self) -> None:
+        self._routes: dict[
+            str, tuple[msgspec.msgpack.Decoder[Any], Callable[[Any], Awaitable[Any]], Access]
+        ] = {}
+
+    def add_handler(
+        self,
+        request_type: type[AnyRequest],
+        handler: Callable[[AnyRequest], Awaitable[Any]],
+        access: Access = Access.NODE,
+    ) -> None:
+        decoder = msgspec.msgpack.Decoder(request_type)
+        self._routes[request_type.__name__] = (decoder, handler, access)
+
+    async def dispatch_request(self, name: str, body: bytes | memoryview, access: Access) -> Any:
+        """Decode body as the request called name, and return its handler's result."""
+        if name not in self._routes:
+            raise InvalidInputError(f"this node does not serve request {name!r}")
+        decoder, handler, required_access = self._routes[name]
+        if access < required_access:
+            raise PermissionDeniedError(
+                f"{name} requires access={required_access.name}, the credential has {access.name}"
+            )
+        try:
+            request = decoder.decode(body)
+        except msgspec.DecodeError as error:
+            raise InvalidInputError(f"malformed {name}: {error}") from error
+        return await handler(request)

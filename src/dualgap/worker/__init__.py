@@ -1,0 +1,1 @@
+"""The worker role: caches blocks and runs the local solver."""
