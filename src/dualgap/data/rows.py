@@ -1,9 +1,12 @@
 """Labelled sparse rows in memory."""
 
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
+
+from dualgap.kernels import compile_kernel
 
 
 @dataclass(frozen=True, eq=False)
@@ -30,3 +33,106 @@ class Rows:
     @property
     def nonzero_count(self) -> int:
         return len(self.binary_indices) + len(self.valued_indices)
+
+
+def concatenate_rows(parts: Sequence[Rows]) -> Rows:
+    """Return the rows of all parts in order. A single part is returned without a copy."""
+    if len(parts) == 1:
+        return parts[0]
+    return collect_rows(
+        parts,
+        row_count=sum(part.row_count for part in parts),
+        binary_capacity=sum(len(part.binary_indices) for part in parts),
+        valued_capacity=sum(len(part.valued_indices) for part in parts),
+    )
+
+
+def collect_rows(
+    parts: Iterable[Rows], row_count: int, binary_capacity: int, valued_capacity: int
+) -> Rows:
+    """Concatenate a stream of exactly row_count rows, holding one part at a time.
+
+    The capacities are upper bounds on the entry counts. Unused capacity is never written, so it
+    occupies no physical memory.
+    """
+    binary_offsets = np.zeros(row_count + 1, np.int64)
+    valued_offsets = np.zeros(row_count + 1, np.int64)
+    binary_indices = np.empty(binary_capacity, np.int32)
+    valued_indices = np.empty(valued_capacity, np.int32)
+    values = np.empty(valued_capacity)
+    labels, weights = np.empty(row_count), np.empty(row_count)
+    stop = 0
+    for part in parts:
+        start, stop = stop, stop + part.row_count
+        binary_offsets[start : stop + 1] = part.binary_offsets + binary_offsets[start]
+        valued_offsets[start : stop + 1] = part.valued_offsets + valued_offsets[start]
+        binary_indices[binary_offsets[start] : binary_offsets[stop]] = part.binary_indices
+        valued_indices[valued_offsets[start] : valued_offsets[stop]] = part.valued_indices
+        values[valued_offsets[start] : valued_offsets[stop]] = part.values
+        labels[start:stop] = part.labels
+        weights[start:stop] = part.weights
+    assert stop == row_count
+    return Rows(
+        binary_offsets,
+        binary_indices[: binary_offsets[-1]],
+        valued_offsets,
+        valued_indices[: valued_offsets[-1]],
+        values[: valued_offsets[-1]],
+        labels,
+        weights,
+    )
+
+
+def slice_rows(rows: Rows, start: int, stop: int) -> Rows:
+    """Return rows[start:stop]. Every array but the offsets is a view."""
+    stop = min(stop, rows.row_count)
+    start = min(start, stop)
+    binary_offsets = rows.binary_offsets[start : stop + 1]
+    valued_offsets = rows.valued_offsets[start : stop + 1]
+    return Rows(
+        binary_offsets - binary_offsets[0],
+        rows.binary_indices[binary_offsets[0] : binary_offsets[-1]],
+        valued_offsets - valued_offsets[0],
+        rows.valued_indices[valued_offsets[0] : valued_offsets[-1]],
+        rows.values[valued_offsets[0] : valued_offsets[-1]],
+        rows.labels[start:stop],
+        rows.weights[start:stop],
+    )
+
+
+def compute_margins(
+    rows: Rows, weights: NDArray[np.float64], intercept: float
+) -> NDArray[np.float64]:
+    """Return x_i.weights + intercept for each row. An index >= len(weights) has weight 0."""
+    return _compute_margins(
+        rows.binary_offsets,
+        rows.binary_indices,
+        rows.valued_offsets,
+        rows.valued_indices,
+        rows.values,
+        weights,
+        float(intercept),
+    )
+
+
+@compile_kernel()
+def _compute_margins(
+    binary_offsets: NDArray[np.int64],
+    binary_indices: NDArray[np.int32],
+    valued_offsets: NDArray[np.int64],
+    valued_indices: NDArray[np.int32],
+    values: NDArray[np.float64],
+    weights: NDArray[np.float64],
+    intercept: float,
+) -> NDArray[np.float64]:
+    margins = np.empty(len(binary_offsets) - 1)
+    for row in range(len(margins)):
+        margin = intercept
+        for entry in range(binary_offsets[row], binary_offsets[row + 1]):
+            if binary_indices[entry] < len(weights):
+                margin += weights[binary_indices[entry]]
+        for entry in range(valued_offsets[row], valued_offsets[row + 1]):
+            if valued_indices[entry] < len(weights):
+                margin += weights[valued_indices[entry]] * values[entry]
+        margins[row] = margin
+    return margins

@@ -1,0 +1,232 @@
+"""Converts arbitrary CSR arrays to Rows. All input passes through this validation."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.data.limits import MAX_MAGNITUDE, MAX_ROW_NONZERO_COUNT
+from dualgap.data.rows import Rows
+from dualgap.errors import InvalidInputError
+from dualgap.kernels import compile_kernel
+
+MAX_RANK_SORT_LENGTH = 128
+
+
+class InvalidRowError(InvalidInputError):
+    """Row row_index of a batch is invalid. A reader translates the index to a file position."""
+
+    def __init__(self, cause: str, row_index: int = 0) -> None:
+        super().__init__(cause)
+        self.row_index = row_index
+
+
+def normalize_rows(
+    offsets: NDArray[Any],
+    indices: NDArray[Any],
+    values: NDArray[Any],
+    labels: NDArray[Any],
+    weights: NDArray[Any] | None = None,
+) -> tuple[Rows, int]:
+    """Sort indices, sum duplicates, and drop zeros and zero-weight rows.
+
+    The caller guarantees that offsets ascend from 0 to len(indices) and that indices are within
+    [0, MAX_FEATURE_COUNT). Returns the rows and the number of duplicate entries.
+    """
+    offsets = np.require(offsets, np.int64, ["C", "A", "W"])
+    indices = np.require(indices, np.int32, ["C", "A", "W"])
+    values = np.require(values, np.float64, ["C", "A", "W"])
+    labels = np.asarray(labels, np.float64) + 0.0  # Copies, and replaces -0.0 by 0.0.
+    weights = np.ones(len(labels)) if weights is None else np.array(weights, np.float64)
+    _validate_entries(offsets, values, labels, weights)
+
+    binary_offsets, valued_offsets = np.zeros_like(offsets), np.zeros_like(offsets)
+    binary_indices, valued_indices = np.empty_like(indices), np.empty_like(indices)
+    output_values = np.empty_like(values)
+    duplicate_count = 0
+    if not _is_sorted(offsets, indices):
+        offsets, indices, values = _sum_duplicates(offsets, indices, values)
+        duplicate_count = len(output_values) - int(offsets[-1])
+    _split_entries(
+        offsets,
+        indices,
+        values,
+        weights,
+        binary_offsets,
+        binary_indices,
+        valued_offsets,
+        valued_indices,
+        output_values,
+    )
+    if not weights.all():
+        labels, weights = labels[weights > 0], weights[weights > 0]
+    row_count = len(labels)
+    # Shrinking in place returns the unused capacity without a copy.
+    binary_indices.resize(binary_offsets[row_count], refcheck=False)
+    valued_indices.resize(valued_offsets[row_count], refcheck=False)
+    output_values.resize(valued_offsets[row_count], refcheck=False)
+    rows = Rows(
+        binary_offsets[: row_count + 1],
+        binary_indices,
+        valued_offsets[: row_count + 1],
+        valued_indices,
+        output_values,
+        labels,
+        weights,
+    )
+    return rows, duplicate_count
+
+
+def find_row(offsets: NDArray[Any], entry: int) -> int:
+    """Return the index of the row that contains position entry of a CSR array."""
+    return int(np.searchsorted(offsets, entry, side="right")) - 1
+
+
+def find_out_of_range(numbers: NDArray[Any], minimum: float, maximum: float) -> int | None:
+    """Return the position of the first element that is NaN or outside [minimum, maximum]."""
+    if len(numbers) == 0 or (minimum <= numbers.min() and numbers.max() <= maximum):
+        return None
+    return int(np.argmin((minimum <= numbers) & (numbers <= maximum)))
+
+
+def _validate_entries(
+    offsets: NDArray[np.int64],
+    values: NDArray[np.float64],
+    labels: NDArray[np.float64],
+    weights: NDArray[np.float64],
+) -> None:
+    for name, numbers, minimum, maximum in (
+        ("label", labels, -MAX_MAGNITUDE, MAX_MAGNITUDE),
+        ("row weight", weights, 0, MAX_MAGNITUDE),
+        ("feature value", values, -MAX_MAGNITUDE, MAX_MAGNITUDE),
+        ("entry count", np.diff(offsets), 0, MAX_ROW_NONZERO_COUNT),
+    ):
+        position = find_out_of_range(numbers, minimum, maximum)
+        if position is not None:
+            number = "NaN" if np.isnan(numbers[position]) else numbers[position]
+            raise InvalidRowError(
+                f"{name} {number} is not a finite number in [{minimum}, {maximum}]",
+                find_row(offsets, position) if numbers is values else position,
+            )
+
+
+@compile_kernel()
+def _is_sorted(offsets: NDArray[np.int64], indices: NDArray[np.int32]) -> bool:
+    for row in range(len(offsets) - 1):
+        row_indices = indices[offsets[row] : offsets[row + 1]]
+        inversion_count = 0
+        for entry in range(len(row_indices) - 1):
+            inversion_count += row_indices[entry] >= row_indices[entry + 1]
+        if inversion_count:
+            return False
+    return True
+
+
+@compile_kernel()
+def _sum_duplicates(
+    offsets: NDArray[np.int64], indices: NDArray[np.int32], values: NDArray[np.float64]
+) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float64]]:
+    """Return CSR arrays whose indices strictly ascend within each row."""
+    output_offsets = np.zeros(len(offsets), np.int64)
+    output_indices = np.empty(len(indices), np.int32)
+    output_values = np.empty(len(values), np.float64)
+    keys = np.empty(MAX_RANK_SORT_LENGTH, np.int64)
+    order = np.empty(MAX_RANK_SORT_LENGTH, np.int64)
+    count = 0
+    for row in range(len(offsets) - 1):
+        start, length = offsets[row], offsets[row + 1] - offsets[row]
+        if length <= MAX_RANK_SORT_LENGTH:
+            # Counting smaller keys is quadratic, but vectorized and free of branch mispredictions.
+            padded_length = (length + 15) & -16
+            for entry in range(length):
+                keys[entry] = np.int64(indices[start + entry]) * MAX_RANK_SORT_LENGTH + entry
+            for entry in range(length, padded_length):
+                keys[entry] = 1 << 62
+            for entry in range(length):
+                rank = 0
+                for other in range(padded_length):
+                    rank += keys[other] < keys[entry]
+                order[rank] = entry
+        else:
+            order = np.argsort(indices[start : start + length], kind="mergesort")
+        previous_index = -1
+        for rank in range(length):
+            entry = start + order[rank]
+            if indices[entry] == previous_index:
+                output_values[count - 1] += values[entry]
+            else:
+                previous_index = indices[entry]
+                output_indices[count] = previous_index
+                output_values[count] = values[entry]
+                count += 1
+        output_offsets[row + 1] = count
+    return output_offsets, output_indices, output_values
+
+
+@compile_kernel()
+def _split_entries(
+    offsets: NDArray[np.int64],
+    indices: NDArray[np.int32],
+    values: NDArray[np.float64],
+    weights: NDArray[np.float64],
+    binary_offsets: NDArray[np.int64],
+    binary_indices: NDArray[np.int32],
+    valued_offsets: NDArray[np.int64],
+    valued_indices: NDArray[np.int32],
+    output_values: NDArray[np.float64],
+) -> None:
+    # Unsigned subscripts spare Numba's test for negative indices.
+    row_count = binary_count = valued_count = 0
+    for row in range(len(weights)):
+        if weights[row] == 0:
+            continue
+        for entry in range(np.uint64(offsets[row]), np.uint64(offsets[row + 1])):
+            if values[entry] == 1:
+                binary_indices[np.uint64(binary_count)] = indices[entry]
+                binary_count += 1
+            elif values[entry] != 0:
+                valued_indices[np.uint64(valued_count)] = indices[entry]
+                output_values[np.uint64(valued_count)] = values[entry]
+                valued_count += 1
+        row_count += 1
+        binary_offsets[row_count] = binary_count
+        valued_offsets[row_count] = valued_count
+
+
+def merge_entries(
+    rows: Rows,
+) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float64]]:
+    """Return the offsets, sorted indices and values of rows as one CSR matrix."""
+    indices, values = _merge_entries(
+        rows.binary_offsets,
+        rows.binary_indices,
+        rows.valued_offsets,
+        rows.valued_indices,
+        rows.values,
+    )
+    return rows.binary_offsets + rows.valued_offsets, indices, values
+
+
+@compile_kernel()
+def _merge_entries(
+    binary_offsets: NDArray[np.int64],
+    binary_indices: NDArray[np.int32],
+    valued_offsets: NDArray[np.int64],
+    valued_indices: NDArray[np.int32],
+    values: NDArray[np.float64],
+) -> tuple[NDArray[np.int32], NDArray[np.float64]]:
+    output_indices = np.empty(len(binary_indices) + len(valued_indices), np.int32)
+    output_values = np.ones(len(output_indices))
+    binary = 0
+    for row in range(len(binary_offsets) - 1):
+        binary_stop, valued_stop = binary_offsets[row + 1], valued_offsets[row + 1]
+        for valued in range(valued_offsets[row], valued_stop):
+            while binary < binary_stop and binary_indices[binary] < valued_indices[valued]:
+                output_indices[binary + valued] = binary_indices[binary]
+                binary += 1
+            output_indices[binary + valued] = valued_indices[valued]
+            output_values[binary + valued] = values[valued]
+        while binary < binary_stop:
+            output_indices[binary + valued_stop] = binary_indices[binary]
+            binary += 1
+    return output_indices, output_values
