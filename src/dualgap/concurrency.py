@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable
-from typing import ParamSpec, TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any, ParamSpec, TypeVar
 
 Parameters = ParamSpec("Parameters")
+Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
@@ -37,3 +38,31 @@ async def gather_results(awaitables: Iterable[Awaitable[Result]]) -> list[Result
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         raise
+
+
+async def map_concurrently(
+    function: Callable[[Item], Awaitable[Result]], items: Iterable[Item], limit: int
+) -> list[Result]:
+    """Like gather_results over function(item), with at most limit calls in progress."""
+    semaphore = asyncio.Semaphore(limit)
+
+    async def call_function(item: Item) -> Result:
+        async with semaphore:
+            return await function(item)
+
+    return await gather_results(call_function(item) for item in items)
+
+
+def start_shared_task(coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+    """Start a task that callers await through asyncio.shield, and that may outlive them all."""
+    task = asyncio.create_task(coroutine)
+    task.add_done_callback(has_task_failed)  # Marks an exception as retrieved.
+    return task
+
+
+def has_task_failed(task: asyncio.Future[Any]) -> bool:
+    return task.done() and (task.cancelled() or task.exception() is not None)
+
+
+def get_loop_time() -> float:
+    return asyncio.get_running_loop().time()

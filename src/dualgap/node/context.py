@@ -1,5 +1,7 @@
 """A node's identity and the I/O interfaces that a process or a simulator injects."""
 
+import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,7 +14,8 @@ class NodeContext:
     """node_id is stable across restarts, and incarnation is unique to each start.
 
     address is the advertised HOST:PORT, and scheme is "http" or "https". A worker imports files
-    only from import_directory.
+    only from import_directory. get_wall_time only labels records for display. get_monotonic_time
+    measures durations, also in threads; the event loop's clock has a resolution of 1 ms.
     """
 
     node_id: str
@@ -24,3 +27,5 @@ class NodeContext:
     metadata: MetadataStore
     scheme: str = "http"
     import_directory: Path | None = None
+    get_wall_time: Callable[[], float] = time.time
+    get_monotonic_time: Callable[[], float] = time.monotonic

@@ -1,0 +1,157 @@
+"""Requests that clients send to any coordinator. Repeating a request never repeats its effect."""
+
+from typing import Literal
+
+import msgspec
+
+from dualgap.data.specification import FeatureSpecification
+from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, RoundRecord, Version
+from dualgap.storage.placement import ServerSet
+from dualgap.transport.calls import Request
+
+Role = Literal["coordinator", "server", "worker"]
+IMPORT_LEASE_SECONDS = 60.0
+MAX_WAIT_SECONDS = 5.0
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    """block_count is the number of the running job's blocks that a worker owns and has loaded.
+
+    A suspended node has failed recently and is given no work until its backoff ends.
+    """
+
+    node_id: str
+    role: Role
+    address: str
+    zone: str
+    is_live: bool
+    is_suspended: bool
+    is_draining: bool
+    free_byte_count: int
+    sent_byte_count: int
+    received_byte_count: int
+    block_count: int
+
+
+class ClusterStatus(msgspec.Struct, frozen=True):
+    """The blob figures come from the last storage scan, and are None before the first."""
+
+    leader: str
+    nodes: tuple[NodeStatus, ...]
+    server_set: ServerSet
+    under_replicated_blob_count: int | None
+    missing_blob_count: int | None
+    stored_byte_count: int | None
+    active_jobs: tuple[Job, ...]
+
+
+class GetStatus(Request[ClusterStatus], frozen=True):
+    pass
+
+
+class DrainNode(Request[None], frozen=True):
+    """Move blocks, shards and replicas off a node, or with is_draining=False use it again."""
+
+    node_id: str
+    is_draining: bool = True
+
+
+class ImportLease(msgspec.Struct, frozen=True):
+    stamp: int
+    server_set: ServerSet
+    worker_count: int
+
+
+class OpenImport(Request[ImportLease], frozen=True):
+    """Protect blobs written with the returned stamp for IMPORT_LEASE_SECONDS.
+
+    Repeat the request with that stamp every few seconds to renew it, also with a new leader. If
+    the reply has another stamp, the lease had expired and uncommitted blobs must be written again.
+    """
+
+    lease_id: str
+    stamp: int | None = None
+
+
+class CloseImport(Request[None], frozen=True):
+    lease_id: str
+
+
+class AddPartitions(Request[None], frozen=True):
+    """Atomically add the partitions whose identity is new. Their blobs were put with stamp."""
+
+    dataset: str
+    specification: FeatureSpecification
+    partitions: tuple[Partition, ...]
+    stamp: int
+
+
+class ListDatasets(Request[dict[str, Dataset]], frozen=True):
+    pass
+
+
+class GetDataset(Request[Dataset], frozen=True):
+    dataset: str
+
+
+class DeleteDataset(Request[None], frozen=True):
+    """Remove the partitions with the given identities, or with None the whole dataset."""
+
+    dataset: str
+    identities: tuple[str, ...] | None = None
+
+
+class SubmitJob(Request[Job], frozen=True):
+    """Queue a job, or return the job that has the same id and options."""
+
+    options: JobOptions
+
+
+class JobStatus(msgspec.Struct, frozen=True):
+    """unloaded_block_count and last_error describe a running job that is not committing rounds."""
+
+    job: Job
+    rounds: tuple[RoundRecord, ...]
+    unloaded_block_count: int = 0
+    last_error: str | None = None
+
+
+class GetJob(Request[JobStatus], frozen=True):
+    """Return the rounds after after_round; wait up to wait_seconds for one or for the job's end."""
+
+    job_id: str
+    after_round: int = 0
+    wait_seconds: float = 0.0
+
+
+class ListJobs(Request[tuple[Job, ...]], frozen=True):
+    pass
+
+
+class CancelJob(Request[Job], frozen=True):
+    job_id: str
+
+
+class GetVersion(Request[Version], frozen=True):
+    """A linearizable read. selector is "latest", "certified" or a version number."""
+
+    model: str
+    selector: str
+
+
+class ListVersions(Request[tuple[Version, ...]], frozen=True):
+    """Return the retained versions of one model, or with None of all models."""
+
+    model: str | None = None
+
+
+class PromoteVersion(Request[Version], frozen=True):
+    model: str
+    source_model: str
+    selector: str
+
+
+class DeleteModel(Request[None], frozen=True):
+    """Release all versions of a model. Its version counter is kept."""
+
+    model: str

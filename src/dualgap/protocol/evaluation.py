@@ -1,0 +1,57 @@
+"""Collects the objective sums of one version, block by block, so that no row counts twice."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.protocol.messages import Ready
+from dualgap.solver.certificate import SUM_COUNT, Bounds, compute_bounds, estimate_bounds
+from dualgap.solver.parameters import ShardSummary
+from dualgap.solver.problem import Problem
+from dualgap.storage.digests import Digest
+
+
+class Evaluation:
+    def __init__(
+        self,
+        manifest: Digest,
+        problem: Problem,
+        summaries: Sequence[ShardSummary],
+        row_counts: NDArray[np.int64],
+    ) -> None:
+        self.manifest = manifest
+        self._problem = problem
+        self._summaries = summaries
+        self._row_counts = row_counts
+        self._block_sums = np.zeros((len(row_counts), SUM_COUNT))
+        self._is_evaluated = np.zeros(len(row_counts), bool)
+
+    def add_report(self, ready: Ready) -> None:
+        if ready.base == self.manifest:
+            block_ids = np.array(ready.evaluated_block_ids, np.int64)
+            self._block_sums[block_ids] = np.frombuffer(ready.block_sums).reshape(-1, SUM_COUNT)
+            self._is_evaluated[block_ids] = True
+
+    def get_missing_blocks(self) -> set[int]:
+        return set(np.flatnonzero(~self._is_evaluated).tolist())
+
+    def get_sums(self) -> tuple[NDArray[np.float64], int]:
+        """Return the sums over the evaluated blocks, and the number of their rows."""
+        return self._block_sums.sum(axis=0), int(self._row_counts[self._is_evaluated].sum())
+
+    def compute_bounds(self) -> Bounds | None:
+        """Return true bounds, or None unless every block has been evaluated."""
+        if not self._is_evaluated.all():
+            return None
+        return compute_bounds(self._problem, self._summaries, self.get_sums()[0])
+
+    def is_probably_certified(self, best_dual: float) -> bool:
+        """Tell whether evaluating the missing blocks is likely to end the job."""
+        sums, row_count = self.get_sums()
+        if row_count == 0:
+            return False
+        estimate = estimate_bounds(self._problem, self._summaries, sums, row_count)
+        if estimate.primal - estimate.dual <= self._problem.target_gap:
+            return True
+        return abs(estimate.primal - best_dual) <= self._problem.target_gap

@@ -1,0 +1,51 @@
+"""Messages by which nodes find the leader and report to it."""
+
+import msgspec
+
+from dualgap.protocol.api import Role
+from dualgap.storage.placement import ServerSet
+from dualgap.transport.calls import Request
+
+# The leader's epoch and a counter. Ids are never reused, and a larger id supersedes a smaller one.
+AttemptId = tuple[int, int]
+MIN_HEARTBEAT_SECONDS = 0.15
+
+
+class NodeIdentity(msgspec.Struct, frozen=True):
+    node_id: str
+    role: Role
+    address: str
+    zone: str
+    incarnation: str
+
+
+class NodeLoad(msgspec.Struct, frozen=True):
+    """running_attempt is the attempt that a worker is executing."""
+
+    free_byte_count: int = 0
+    is_writable: bool = True
+    running_attempt: AttemptId | None = None
+
+
+class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):
+    """server_set is None if the node already has server_set_id."""
+
+    interval_seconds: float
+    is_training: bool
+    server_set_id: tuple[int, int]
+    server_set: ServerSet | None
+
+
+class LeaderRedirect(msgspec.Struct, frozen=True, tag=True):
+    address: str | None
+
+
+class Heartbeat(Request[HeartbeatReply | LeaderRedirect], frozen=True):
+    """unanswered_count, the consecutive heartbeats without a reply, reveals a one-way partition."""
+
+    identity: NodeIdentity
+    load: NodeLoad
+    sent_byte_count: int = 0
+    received_byte_count: int = 0
+    unanswered_count: int = 0
+    server_set_id: tuple[int, int] | None = None

@@ -1,0 +1,140 @@
+"""The messages of a round, in the order in which they are sent."""
+
+import msgspec
+
+from dualgap.protocol.heartbeats import AttemptId
+from dualgap.protocol.manifest import Block, DualGroup, ShardParts
+from dualgap.solver.parameters import (
+    ShardReduction,
+    ShardStep,
+    ShardSummary,
+    StepParameters,
+    WorkerReport,
+)
+from dualgap.solver.problem import Problem
+from dualgap.storage.digests import Digest
+from dualgap.transport.calls import Request
+
+
+class LoadBlocks(Request[None], frozen=True):
+    """Leader to worker: load rows and committed duals in the background, for later attempts."""
+
+    attempt_id: AttemptId
+    plan: Digest
+    problem: Problem
+    blocks: tuple[Block, ...]
+    groups: tuple[DualGroup, ...]
+
+
+class ShardReference(msgspec.Struct, frozen=True, array_like=True):
+    """A state of one shard. If is_initial, it is derived from the warm start's parts, if any."""
+
+    plan: Digest
+    shard_index: int
+    parts: ShardParts
+    is_initial: bool = False
+
+
+class Ready(msgspec.Struct, frozen=True, tag=True):
+    """A worker has staged its update on every shard, and its new duals are durable.
+
+    starting_states has (state, block ids) for the duals that it started from. staged_group is
+    None if no dual changed, and report is None after an evaluation, which stages nothing.
+    block_sums holds float64 objective sums of the base for evaluated_block_ids.
+    """
+
+    attempt_id: AttemptId
+    base: Digest
+    starting_states: tuple[tuple[Digest | None, tuple[int, ...]], ...]
+    staged_group: DualGroup | None
+    report: WorkerReport | None
+    evaluated_block_ids: tuple[int, ...]
+    block_sums: bytes
+    processed_nonzero_count: int = 0
+    phase_seconds: dict[str, float] = {}
+    shard_seconds: tuple[float, ...] = ()
+    traffic: dict[str, int] = {}
+    sent_byte_count: int = 0
+
+
+class TransferFailure(msgspec.Struct, frozen=True, tag=True):
+    """A worker could not reach storage, or the shard on server_address."""
+
+    message: str
+    server_address: str | None
+
+
+class RunAttempt(Request[Ready | TransferFailure], frozen=True):
+    """Leader to worker: run one step on the blocks of groups, starting from their duals.
+
+    shards has a server address and the base state for each shard. selected_block_ids restricts a
+    sweep or an evaluation. timeout applies to each transfer.
+    """
+
+    attempt_id: AttemptId
+    incarnation: str
+    plan: Digest
+    base: Digest
+    stamp: int
+    parameters: StepParameters
+    shards: tuple[tuple[str, ShardReference], ...]
+    groups: tuple[DualGroup, ...]
+    selected_block_ids: tuple[int, ...] | None
+    is_evaluation: bool
+    budget_seconds: float
+    timeout: float
+
+
+class FeatureListReference(msgspec.Struct, frozen=True, array_like=True):
+    """content is sent once per server, and again if the server replies with None."""
+
+    worker_id: str
+    digest: Digest
+    content: bytes | None
+
+
+class ModelSlice(msgspec.Struct, frozen=True, array_like=True):
+    payload: bytes
+
+
+class PullModel(Request[ModelSlice | None], frozen=True, array_like=True):
+    """Worker to server: return the shard's model, as a difference from previous if possible."""
+
+    features: FeatureListReference
+    shard: ShardReference
+    previous: ShardReference | None
+
+
+class PushUpdate(Request[bool | None], frozen=True, array_like=True):
+    """Worker to server: stage an update. The reply is False if the attempt is closed."""
+
+    features: FeatureListReference
+    attempt_id: AttemptId
+    shard: ShardReference
+    parameters: StepParameters
+    payload: bytes
+
+
+class SumUpdates(Request[ShardReduction], frozen=True):
+    """Leader to server: close the attempt, and sum exactly the updates of included_workers."""
+
+    attempt_id: AttemptId
+    shard: ShardReference
+    included_workers: tuple[str, ...]
+
+
+class StoredShard(msgspec.Struct, frozen=True):
+    parts: ShardParts
+    summary: ShardSummary
+    write_seconds: float
+    sent_byte_count: int
+
+
+class ApplyStep(Request[StoredShard], frozen=True):
+    """Leader to server: compute the shard's next state and make it durable."""
+
+    attempt_id: AttemptId
+    shard: ShardReference
+    step: ShardStep
+    stamp: int
+    timeout: float

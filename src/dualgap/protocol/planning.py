@@ -1,0 +1,112 @@
+"""Validates a submitted job and fixes its problem."""
+
+import math
+from collections.abc import Mapping
+
+from dualgap.data.objective import resolve_objective
+from dualgap.data.sampling import reweight_summary
+from dualgap.data.specification import FeatureSpecification
+from dualgap.data.summary import RowSummary, merge_summaries
+from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.protocol.manifest import Plan
+from dualgap.protocol.records import Dataset, JobOptions, Partition
+from dualgap.protocol.transitions import validate_name
+from dualgap.solver.problem import create_problem
+
+# Each shard costs every worker two calls per round, which a smaller shard would not repay.
+MIN_SHARD_FEATURES = 4096
+MAX_FEATURE_COUNT = 2**31 - 1
+
+
+def validate_options(options: JobOptions) -> None:
+    validate_name("job id", options.job_id)
+    validate_name("model", options.model)
+    if not options.datasets:
+        raise InvalidInputError("a job needs at least one dataset")
+    for name in ("gap", "max_rounds", "timeout", "features", "expected_partitions"):
+        value = getattr(options, name)
+        if value is not None and not 0 < value < math.inf:
+            raise InvalidInputError(f"{name}={value} must be positive and finite")
+    if (options.features or 0) > MAX_FEATURE_COUNT:
+        raise InvalidInputError(f"features={options.features} exceeds {MAX_FEATURE_COUNT}")
+
+
+def require_specification(
+    actual: FeatureSpecification, expected: FeatureSpecification, owner: str
+) -> None:
+    if actual != expected:
+        raise ConflictError(f"feature specification {actual} differs from {expected} of {owner}")
+
+
+def create_plan(
+    options: JobOptions, datasets: Mapping[str, Dataset], server_count: int, previous: Plan | None
+) -> Plan:
+    """previous is the plan of the warm start's source. A file in two datasets counts once."""
+    specification = datasets[options.datasets[0]].specification
+    by_identity: dict[str, Partition] = {}
+    for name, dataset in datasets.items():
+        require_specification(specification, dataset.specification, f"dataset {name!r}")
+        by_identity.update((partition.identity, partition) for partition in dataset.partitions)
+    partitions = tuple(by_identity.values())
+    if options.expected_partitions not in (None, len(partitions)):
+        raise ConflictError(
+            f"expected_partitions={options.expected_partitions}, "
+            f"but the datasets have {len(partitions)} partitions"
+        )
+    if not any(partition.summary.row_count for partition in partitions):
+        raise InvalidInputError(f"datasets {', '.join(datasets)} have no rows")
+
+    summary = _summarize_partitions(partitions, options)
+    feature_count = options.features or max(1, *(part.feature_count for part in partitions))
+    if feature_count < summary.feature_count:
+        raise InvalidInputError(
+            f"features={feature_count}, but the rows need {summary.feature_count} features"
+        )
+    shard_count = max(1, min(server_count, math.ceil(feature_count / MIN_SHARD_FEATURES)))
+    if previous is not None:
+        _validate_warm_start(options, specification, previous)
+        feature_count = max(feature_count, previous.problem.feature_count)
+        shard_count = previous.problem.shard_count
+
+    l1, l2 = (None if value is None else str(value) for value in (options.l1, options.l2))
+    objective = resolve_objective(options.loss, l1, l2, options.fit_intercept, summary.weight_sum)
+    previous_problem = previous.problem if previous else None
+    problem = create_problem(
+        objective,
+        options.method,
+        options.gap,
+        summary,
+        feature_count,
+        shard_count,
+        previous_problem,
+    )
+    return Plan(options.job_id, problem, previous_problem, specification, partitions)
+
+
+def _summarize_partitions(partitions: tuple[Partition, ...], options: JobOptions) -> RowSummary:
+    summary = merge_summaries(partition.summary for partition in partitions)
+    if all(partition.negative_sampling_rate == 1 for partition in partitions):
+        return summary
+    if options.loss == "squared":
+        raise InvalidInputError("a negative sampling rate needs loss=logistic or loss=hinge")
+    return merge_summaries(
+        reweight_summary(partition.summary, summary.min_label, partition.negative_sampling_rate)
+        for partition in partitions
+    )
+
+
+def _validate_warm_start(
+    options: JobOptions, specification: FeatureSpecification, previous: Plan
+) -> None:
+    owner = f"the certified version of model {options.model!r}"
+    require_specification(specification, previous.specification, owner)
+    if options.loss != previous.problem.objective.loss:
+        raise ConflictError(
+            f"warm start with loss={options.loss}, "
+            f"but {owner} has loss={previous.problem.objective.loss}"
+        )
+    if options.features is not None and options.features < previous.problem.feature_count:
+        raise ConflictError(
+            f"warm start with features={options.features}, "
+            f"but {owner} has {previous.problem.feature_count}"
+        )

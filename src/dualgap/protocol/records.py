@@ -1,0 +1,166 @@
+"""Stored records. The root is the only entry point; everything else is an immutable blob."""
+
+from typing import Literal
+
+import msgspec
+
+from dualgap.data.objective import Loss
+from dualgap.data.specification import FeatureSpecification
+from dualgap.data.summary import RowSummary
+from dualgap.storage.blob_client import BlobRange
+from dualgap.storage.digests import Digest
+
+JobState = Literal["queued", "running", "certified", "failed", "cancelled"]
+
+
+class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An encoded block inside a segment blob."""
+
+    location: BlobRange
+    row_count: int
+    nonzero_count: int
+
+
+class BlockList(msgspec.Struct, frozen=True):
+    """Blob: the blocks of one partition, in file order."""
+
+    blocks: tuple[BlockReference, ...]
+
+
+class Partition(msgspec.Struct, frozen=True):
+    """An imported file. identity hashes its content and read options, so imports are idempotent.
+
+    feature_count is the declared column count, at least summary.feature_count.
+    """
+
+    identity: str
+    name: str
+    block_list: Digest
+    summary: RowSummary
+    feature_count: int
+    negative_sampling_rate: float = 1.0
+
+
+class Dataset(msgspec.Struct, frozen=True):
+    """Blob: partitions in import order."""
+
+    specification: FeatureSpecification
+    partitions: tuple[Partition, ...]
+
+
+class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What a user submits; also the JSON body of POST /v1/jobs. A penalty may be "10/n"."""
+
+    job_id: str
+    model: str
+    datasets: tuple[str, ...]
+    loss: Loss = "logistic"
+    l1: str | float | None = None
+    l2: str | float | None = None
+    fit_intercept: bool = True
+    features: int | None = None
+    gap: float = 1e-4
+    max_rounds: int = 10_000
+    timeout: float | None = None
+    method: Literal["anchored", "cocoa+"] = "anchored"
+    warm_start: bool = False
+    expected_partitions: int | None = None
+
+
+class Version(msgspec.Struct, frozen=True):
+    """A committed model. gap, primal and dual are None until every row has been evaluated.
+
+    dual is the best bound of the job so far, and dual_manifest holds the duals that attain it.
+    """
+
+    model: str
+    version: int
+    job: str
+    round: int
+    manifest: Digest
+    target_gap: float
+    round_deadline_seconds: float
+    included_workers: int
+    committed_at: float
+    gap: float | None = None
+    primal: float | None = None
+    dual: float | None = None
+    dual_manifest: Digest | None = None
+    certified: bool = False
+
+
+class RoundRecord(msgspec.Struct, frozen=True):
+    """Measurements of a committed round. A round that only prepares a job has no version.
+
+    elapsed_seconds and sent_byte_count are totals since submission. slowest_workers holds
+    (node id, seconds). unevaluated_block_count refers to the version that the round started from.
+    """
+
+    round: int
+    elapsed_seconds: float
+    sent_byte_count: int
+    deadline_seconds: float
+    included_workers: int
+    phase_seconds: dict[str, float]
+    traffic: dict[str, int]
+    slowest_workers: tuple[tuple[str, float], ...]
+    unevaluated_block_count: int
+    version: Version | None = None
+
+
+class RoundHistory(msgspec.Struct, frozen=True):
+    """Blob: the rounds that have been moved out of the root."""
+
+    rounds: tuple[RoundRecord, ...]
+
+
+class Job(msgspec.Struct, frozen=True):
+    """head is the last committed manifest. The rounds in history precede recent_rounds."""
+
+    options: JobOptions
+    head: Digest
+    submitted_at: float
+    first_version: int
+    warm_start_version: int | None
+    state: JobState = "queued"
+    reason: str | None = None
+    round_count: int = 0
+    elapsed_seconds: float = 0.0
+    sent_byte_count: int = 0
+    evaluated_version: Version | None = None
+    history: Digest | None = None
+    recent_rounds: tuple[RoundRecord, ...] = ()
+
+    @property
+    def is_active(self) -> bool:
+        return self.state in ("queued", "running")
+
+
+class JobArchive(msgspec.Struct, frozen=True):
+    """Blob: finished jobs that have been moved out of the root, oldest first."""
+
+    jobs: tuple[Job, ...]
+
+
+class ModelRecord(msgspec.Struct, frozen=True):
+    """versions holds the retained versions in ascending order."""
+
+    next_version: int = 1
+    versions: tuple[Version, ...] = ()
+
+
+class Root(msgspec.Struct, frozen=True):
+    """Blob: all mutable state. Each leader increments epoch, and each change sequence.
+
+    Unreferenced blobs with a stamp below horizon may be deleted at any time. jobs is in
+    submission order.
+    """
+
+    sequence: int = 0
+    epoch: int = 0
+    horizon: int = 0
+    datasets: dict[str, Digest] = {}
+    models: dict[str, ModelRecord] = {}
+    jobs: tuple[Job, ...] = ()
+    job_archive: Digest | None = None
+    drained_nodes: tuple[str, ...] = ()

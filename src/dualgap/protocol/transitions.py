@@ -1,0 +1,193 @@
+"""Changes of the root. Each function returns a new root or raises, and performs no I/O."""
+
+import math
+import re
+
+from msgspec.structs import replace
+
+from dualgap.errors import (
+    CollectedError,
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    UnavailableError,
+)
+from dualgap.protocol.records import Job, JobState, ModelRecord, Root, RoundRecord, Version
+from dualgap.solver.certificate import Bounds
+from dualgap.storage.digests import Digest
+
+RETAINED_RECENT_VERSIONS = 3
+RETAINED_CERTIFIED_VERSIONS = 5
+NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+=@-]{0,127}")
+
+
+def validate_name(kind: str, name: str) -> None:
+    if not NAME_PATTERN.fullmatch(name):
+        raise InvalidInputError(
+            f"{kind} {name!r} must have 1 to 128 letters, digits or characters of '._:+=@-', "
+            "and start with a letter or digit"
+        )
+
+
+def validate_stamp(root: Root, stamp: int) -> None:
+    """Refuse to reference blobs that garbage collection may already have deleted."""
+    if stamp < root.horizon:
+        raise UnavailableError(
+            f"blobs with stamp={stamp} expired before their commit (horizon={root.horizon}); retry"
+        )
+
+
+def find_job(root: Root, job_id: str) -> Job | None:
+    return next((job for job in root.jobs if job.options.job_id == job_id), None)
+
+
+def get_model(root: Root, model: str) -> ModelRecord:
+    return root.models.get(model, ModelRecord())
+
+
+def find_certified_version(root: Root, model: str) -> Version | None:
+    versions = reversed(get_model(root, model).versions)
+    return next((version for version in versions if version.certified), None)
+
+
+def get_version(root: Root, model: str, selector: str) -> Version:
+    """Return the retained version that selector ("latest", "certified" or a number) names."""
+    record = get_model(root, model)
+    if not record.versions:
+        raise NotFoundError(f"model {model!r} has no version")
+    if selector == "latest":
+        return record.versions[-1]
+    if selector == "certified":
+        if certified := find_certified_version(root, model):
+            return certified
+        raise NotFoundError(f"model {model!r} has no certified version")
+    if not re.fullmatch(r"[0-9]{1,18}", selector) or not 0 < int(selector) < record.next_version:
+        raise NotFoundError(f"model {model!r} has no version {selector!r}")
+    for version in record.versions:
+        if version.version == int(selector):
+            return version
+    raise CollectedError(f"version {selector} of model {model!r} is no longer retained")
+
+
+def require_idle_model(root: Root, model: str) -> None:
+    for job in root.jobs:
+        if job.is_active and job.options.model == model:
+            raise ConflictError(f"model {model!r} has the active job {job.options.job_id!r}")
+
+
+def add_job(root: Root, job: Job) -> Root:
+    require_idle_model(root, job.options.model)
+    return replace(root, jobs=(*root.jobs, job))
+
+
+def replace_job(root: Root, job: Job) -> Root:
+    job_id = job.options.job_id
+    jobs = tuple(job if other.options.job_id == job_id else other for other in root.jobs)
+    return replace(root, jobs=jobs)
+
+
+def finish_job(
+    root: Root, job_id: str, state: JobState, reason: str, elapsed_seconds: float
+) -> Root:
+    """End a job. A job that has already ended keeps its result."""
+    job = find_job(root, job_id)
+    if job is None or not job.is_active:
+        return root
+    return replace_job(
+        root, replace(job, state=state, reason=reason, elapsed_seconds=elapsed_seconds)
+    )
+
+
+def get_job_at(root: Root, job_id: str, head: Digest) -> Job:
+    """Return the job, provided that it is active and has not advanced beyond head."""
+    job = find_job(root, job_id)
+    if job is None or not job.is_active or job.head != head:
+        raise ConflictError(f"job {job_id!r} is not active at manifest {head}")
+    return job
+
+
+def record_evaluation(
+    root: Root, job_id: str, head: Digest, bounds: Bounds | None, commit_seconds: float
+) -> Root:
+    """Add what is known only after the commit of head: its duration, and the version's gap."""
+    job = get_job_at(root, job_id, head)
+    if not job.recent_rounds:
+        return root
+    record = job.recent_rounds[-1]
+    record = replace(record, phase_seconds={**record.phase_seconds, "commit": commit_seconds})
+    if bounds is not None and record.version is not None:
+        version = _add_bounds(record.version, bounds, job.evaluated_version)
+        record = replace(record, version=version)
+        job = replace(job, evaluated_version=version)
+        root = _store_version(root, version)
+    return replace_job(root, replace(job, recent_rounds=(*job.recent_rounds[:-1], record)))
+
+
+def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: RoundRecord) -> Root:
+    """Advance a job from manifest base to head, and publish the round's version."""
+    job = get_job_at(root, job_id, base)
+    if record.version is not None:
+        root = _store_version(root, record.version)
+    job = replace(
+        job,
+        state="running",
+        head=head,
+        round_count=record.round,
+        elapsed_seconds=record.elapsed_seconds,
+        sent_byte_count=record.sent_byte_count,
+        recent_rounds=(*job.recent_rounds, record),
+    )
+    return replace_job(root, job)
+
+
+def promote_version(
+    root: Root, model: str, source_model: str, selector: str, committed_at: float
+) -> Root:
+    """Publish a certified version as model's next version, unless that is already its head."""
+    validate_name("model", model)
+    require_idle_model(root, model)
+    source = get_version(root, source_model, selector)
+    if not source.certified:
+        raise ConflictError(f"version {source.version} of model {source_model!r} is not certified")
+    record = get_model(root, model)
+    if record.versions and record.versions[-1].manifest == source.manifest:
+        return root
+    return _store_version(
+        root, replace(source, model=model, version=record.next_version, committed_at=committed_at)
+    )
+
+
+def delete_model(root: Root, model: str) -> Root:
+    if model not in root.models:
+        raise NotFoundError(f"model {model!r} does not exist")
+    require_idle_model(root, model)
+    return replace(root, models={**root.models, model: replace(root.models[model], versions=())})
+
+
+def compute_gap(bounds: Bounds, previous: Version | None) -> float:
+    """Return primal minus the job's best dual bound, rounded up."""
+    dual = max(bounds.dual, get_best_dual(previous))
+    return max(0.0, math.nextafter(bounds.primal - dual, math.inf))
+
+
+def get_best_dual(version: Version | None) -> float:
+    return -math.inf if version is None or version.dual is None else version.dual
+
+
+def _add_bounds(version: Version, bounds: Bounds, previous: Version | None) -> Version:
+    gap = compute_gap(bounds, previous)
+    version = replace(version, gap=gap, primal=bounds.primal, certified=gap <= version.target_gap)
+    if previous is not None and get_best_dual(previous) > bounds.dual:
+        return replace(version, dual=previous.dual, dual_manifest=previous.dual_manifest)
+    return replace(version, dual=bounds.dual, dual_manifest=version.manifest)
+
+
+def _store_version(root: Root, version: Version) -> Root:
+    """Append a version or replace the latest one, and apply retention."""
+    record = get_model(root, version.model)
+    assert version.version in (record.next_version - 1, record.next_version)
+    versions = [other for other in record.versions if other.version < version.version] + [version]
+    certified = [other for other in versions if other.certified]
+    retained = versions[-RETAINED_RECENT_VERSIONS:] + certified[-RETAINED_CERTIFIED_VERSIONS:]
+    record = ModelRecord(version.version + 1, tuple(filter(retained.__contains__, versions)))
+    return replace(root, models={**root.models, version.model: record})
