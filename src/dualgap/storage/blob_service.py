@@ -1,0 +1,162 @@
+"""Serves one server's blobs, and scrubs them in the background."""
+
+import asyncio
+import errno
+import logging
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from dualgap.concurrency import run_blocking
+from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
+from dualgap.storage.blob_messages import (
+    MAX_REPLY_SIZE,
+    DeleteBlobs,
+    FindBlobs,
+    ListBlobs,
+    PutBlob,
+    ReadExtents,
+    ReplicateBlobs,
+    VerifyBlob,
+)
+from dualgap.storage.digests import Buffer, Digest, compute_digest
+from dualgap.storage.disk import Disk
+from dualgap.storage.pack_store import PackStore, StampedBlob
+from dualgap.storage.range_stream import create_whole_range, stream_ranges
+from dualgap.transport.calls import Access, AnyRequest, Network, Router
+
+logger = logging.getLogger(__name__)
+
+# Deleting data requires a root commit and then compaction, so both must work on a full server.
+RECORD_RESERVE_SIZE = 64 << 20
+COMPACTION_RESERVE_SIZE = 8 << 20
+SCRUB_BYTES_PER_SECOND = 4 << 20
+SCRUB_PASS_INTERVAL = 30.0
+REPLICATION_READ_TIMEOUT = 10.0
+
+
+class BlobService:
+    """Requests wait until run has loaded the index. network is used to copy from other servers."""
+
+    def __init__(self, disk: Disk, router: Router, network: Network) -> None:
+        self._disk = disk
+        self._router = router
+        self._network = network
+        self._store = PackStore(disk, is_durable=True)
+        self._index_loaded = asyncio.Event()
+        self._add_handler(PutBlob, self._put_blob, Access.OPERATOR)
+        self._add_handler(ReadExtents, self._read_extents, Access.OPERATOR)
+        self._add_handler(FindBlobs, self._find_blobs, Access.OPERATOR)
+        self._add_handler(VerifyBlob, self._verify_blob, Access.OPERATOR)
+        self._add_handler(ListBlobs, self._list_blobs, Access.NODE)
+        self._add_handler(DeleteBlobs, self._delete_blobs, Access.NODE)
+        self._add_handler(ReplicateBlobs, self._replicate_blobs, Access.NODE)
+
+    @property
+    def is_writable(self) -> bool:
+        return self._disk.get_free_byte_count() > RECORD_RESERVE_SIZE
+
+    @property
+    def stored_byte_count(self) -> int:
+        return self._store.live_byte_count
+
+    async def run(self) -> None:
+        await run_blocking(self._store.load_index)
+        self._index_loaded.set()
+        while True:
+            try:
+                # Newest first: after a power loss, those are the packs that can be torn.
+                for name in reversed(self._store.list_packs()):
+                    await asyncio.sleep(await self._store.scrub_pack(name) / SCRUB_BYTES_PER_SECOND)
+            except OSError as error:
+                logger.warning("scrub_failed error=%s", error)
+            await asyncio.sleep(SCRUB_PASS_INTERVAL)
+
+    def _add_handler(
+        self,
+        request_type: type[AnyRequest],
+        handler: Callable[[AnyRequest], Awaitable[Any]],
+        access: Access,
+    ) -> None:
+        async def handle_request(request: AnyRequest) -> Any:
+            await self._index_loaded.wait()
+            try:
+                return await handler(request)
+            except OSError as error:
+                is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+                error_type = DiskFullError if is_full else UnavailableError
+                raise error_type(f"{request_type.__name__} failed on disk: {error}") from error
+
+        self._router.add_handler(request_type, handle_request, access)
+
+    def _require_space(self, byte_count: int, reserve_size: int) -> None:
+        free_byte_count = self._disk.get_free_byte_count()
+        if free_byte_count - byte_count < reserve_size:
+            raise DiskFullError(
+                f"the disk is full: byte_count={byte_count} free_byte_count={free_byte_count} "
+                f"reserve_size={reserve_size}"
+            )
+
+    async def _put_blob(self, request: PutBlob) -> None:
+        reserve_size = COMPACTION_RESERVE_SIZE if request.may_use_reserve else RECORD_RESERVE_SIZE
+        self._require_space(len(request.content), reserve_size)
+        if compute_digest(request.content) != request.digest:
+            raise InvalidInputError(f"content does not match digest={request.digest!r}")
+        await self._store.write_blobs([StampedBlob(request.digest, request.stamp, request.content)])
+
+    async def _read_extents(self, request: ReadExtents) -> list[bytes | None]:
+        extents = []
+        remaining_size = MAX_REPLY_SIZE
+        for digest, offset, length in request.extents:
+            entry = self._store.entries.get(digest)
+            length = max(0, min(length, entry.length - offset, remaining_size)) if entry else 0
+            extents.append((digest, offset, length))
+            remaining_size -= length
+            if remaining_size == 0:
+                break
+        contents = await self._store.read_extents(extents)
+        for index, (_, _, length) in enumerate(extents):
+            if length and contents[index] is None:
+                # The reply is now below MAX_REPLY_SIZE, so a clipped extent would look complete.
+                return contents[: index + 1]
+        return contents
+
+    async def _find_blobs(self, request: FindBlobs) -> list[Digest]:
+        return [digest for digest in request.digests if digest in self._store.entries]
+
+    async def _verify_blob(self, request: VerifyBlob) -> None:
+        if entry := self._store.entries.get(request.digest):
+            await self._store.scrub_pack(entry.file_name)
+
+    async def _list_blobs(self, request: ListBlobs) -> list[tuple[Digest, int, int]]:
+        entries = self._store.entries
+        return [(digest, entry.stamp, entry.length) for digest, entry in entries.items()]
+
+    async def _delete_blobs(self, request: DeleteBlobs) -> int:
+        deleted_count = 0
+        for digest in request.digests:
+            entry = self._store.entries.get(digest)
+            if entry is not None and entry.stamp < request.horizon:
+                self._store.remove_blob(digest)
+                deleted_count += 1
+        try:
+            await self._store.reclaim_space()
+        except OSError as error:
+            logger.warning("compaction_failed error=%s", error)
+        return deleted_count
+
+    async def _replicate_blobs(self, request: ReplicateBlobs) -> list[Digest]:
+        local_blobs = await self._store.read_blobs(request.digests)
+        contents: dict[Digest, Buffer] = {blob.digest: blob.content for blob in local_blobs}
+        address = request.source_address
+        corrupt_ranges = await stream_ranges(
+            lambda read: self._network.call(address, read, REPLICATION_READ_TIMEOUT),
+            [create_whole_range(digest) for digest in request.digests if digest not in contents],
+            contents,
+        )
+        self._require_space(sum(map(len, contents.values())), RECORD_RESERVE_SIZE)
+        await self._store.write_blobs(
+            [StampedBlob(digest, request.stamp, content) for digest, content in contents.items()]
+        )
+        for item in corrupt_ranges:
+            await self._network.call(address, VerifyBlob(item.blob), REPLICATION_READ_TIMEOUT)
+        return list(contents)

@@ -1,0 +1,49 @@
+"""Calls to etcd's JSON gateway."""
+
+import ssl
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from dualgap.errors import UnavailableError
+
+Message = dict[str, Any]
+
+
+class EtcdGateway:
+    """In replies, 64-bit integers are strings and fields with a zero value are omitted."""
+
+    def __init__(self, tls: ssl.SSLContext | None) -> None:
+        self._tls = tls
+        self._session: aiohttp.ClientSession | None = None
+
+    async def call_member(
+        self, endpoint: str, method: str, body: Message, timeout: float
+    ) -> Message:
+        """Post body to endpoint/v3/method. Every failure raises UnavailableError."""
+        if self._session is None:
+            connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0)
+            self._session = aiohttp.ClientSession(connector=connector)
+        try:
+            async with self._session.post(
+                f"{endpoint}/v3/{method}",
+                data=msgspec.json.encode(body),
+                timeout=aiohttp.ClientTimeout(total=timeout),
+                allow_redirects=False,
+            ) as response:
+                content = await response.read()
+            if response.status != 200:
+                raise UnavailableError(
+                    f"etcd at {endpoint} returned status={response.status} for {method}: "
+                    f"{content[:200].decode(errors='replace')}"
+                )
+            return msgspec.json.decode(content, type=Message)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            cause = str(error) or f"no reply within timeout={timeout:.1f} s"
+            raise UnavailableError(f"etcd at {endpoint} failed {method}: {cause}") from error
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+            self._session = None

@@ -1,0 +1,122 @@
+"""A MetadataStore on an etcd 3.4 cluster, with failover between its members."""
+
+import asyncio
+import ssl
+from base64 import b64decode, b64encode
+from collections.abc import Sequence
+
+from dualgap.errors import UnavailableError
+from dualgap.storage.etcd_gateway import EtcdGateway, Message
+from dualgap.storage.metadata import OPERATION_TIMEOUT
+from dualgap.storage.tasks import CompletionQueue, TaskSet
+
+KEY_PREFIX = b"dualgap/"
+HEDGE_DELAY = 0.15
+
+
+def _encode_bytes(value: bytes) -> str:
+    return b64encode(value).decode()
+
+
+def _encode_key(key: str, suffix: bytes = b"") -> str:
+    return _encode_bytes(KEY_PREFIX + key.encode() + suffix)
+
+
+def _decode_range(reply: Message) -> dict[str, bytes]:
+    return {
+        b64decode(item["key"]).removeprefix(KEY_PREFIX).decode(): b64decode(item.get("value", ""))
+        for item in reply.get("kvs", ())
+    }
+
+
+def _decode_transaction_read(reply: Message, key: str) -> bytes | None:
+    return _decode_range(reply["responses"][0]["response_range"]).get(key)
+
+
+class EtcdStore:
+    """Sends to the member that answered last, and to the next one after each HEDGE_DELAY.
+
+    A write can therefore be applied twice, or late. That is harmless for swap_value with values
+    that never repeat; put_value and delete_value are only used for node discovery.
+    """
+
+    def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
+        self.replica_count = 3
+        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._gateway = EtcdGateway(tls)
+        self._preferred_index = 0
+
+    async def read_value(self, key: str) -> bytes | None:
+        # A member that was paused can serve a stale range request or read-only transaction.
+        # The delete never runs, as no version is negative, but it forces the read through the log.
+        target = {"key": _encode_key(key)}
+        transaction = {
+            "compare": [{**target, "target": "VERSION", "result": "LESS", "version": 0}],
+            "success": [{"request_delete_range": target}],
+            "failure": [{"request_range": target}],
+        }
+        reply, _ = await self._call_cluster("kv/txn", transaction)
+        return _decode_transaction_read(reply, key)
+
+    async def swap_value(self, key: str, expected: bytes | None, value: bytes) -> bytes | None:
+        target = {"key": _encode_key(key)}
+        condition: Message = (
+            {"target": "VERSION", "version": 0}
+            if expected is None
+            else {"target": "VALUE", "value": _encode_bytes(expected)}
+        )
+        transaction = {
+            "compare": [{**target, **condition, "result": "EQUAL"}],
+            "success": [{"request_put": {**target, "value": _encode_bytes(value)}}],
+            "failure": [{"request_range": target}],
+        }
+        reply, attempt_count = await self._call_cluster("kv/txn", transaction)
+        current = value if reply.get("succeeded") else _decode_transaction_read(reply, key)
+        if current != value and attempt_count > 1:
+            raise UnavailableError(f"the swap of key={key} may have been applied and overwritten")
+        return current
+
+    async def put_value(self, key: str, value: bytes) -> None:
+        await self._call_cluster("kv/put", {"key": _encode_key(key), "value": _encode_bytes(value)})
+
+    async def list_values(self, prefix: str) -> dict[str, bytes]:
+        bounds = {"key": _encode_key(prefix), "range_end": _encode_key(prefix, b"\xff")}
+        reply, _ = await self._call_cluster("kv/range", {**bounds, "serializable": True})
+        return _decode_range(reply)
+
+    async def delete_value(self, key: str) -> None:
+        await self._call_cluster("kv/deleterange", {"key": _encode_key(key)})
+
+    async def close(self) -> None:
+        await self._gateway.close()
+
+    async def _call_cluster(self, method: str, body: Message) -> tuple[Message, int]:
+        """Return the first successful reply, and the number of attempts that were started.
+
+        Members are retried cyclically, because etcd silently drops a proposal that a follower
+        forwarded to a failed leader.
+        """
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + OPERATION_TIMEOUT
+        first_index = self._preferred_index
+        indices: dict[asyncio.Task[Message], int] = {}
+        failure_count = 0
+        cause = "no member replied"
+        with TaskSet() as tasks:
+            calls: CompletionQueue[Message] = CompletionQueue(tasks)
+            while (timeout := deadline - loop.time()) > 0:
+                index = (first_index + len(indices)) % len(self._endpoints)
+                call = self._gateway.call_member(self._endpoints[index], method, body, timeout)
+                indices[calls.start_task(call)] = index
+                while task := await calls.poll_task(HEDGE_DELAY):
+                    try:
+                        reply = task.result()
+                    except UnavailableError as error:
+                        cause = str(error)
+                        failure_count += 1
+                        if failure_count < len(self._endpoints):
+                            break  # The first failures cause a failover without delay.
+                    else:
+                        self._preferred_index = indices[task]
+                        return reply, len(indices)
+        raise UnavailableError(f"etcd is unavailable after timeout={OPERATION_TIMEOUT} s: {cause}")

@@ -1,0 +1,174 @@
+"""Reads ranges from whichever replicas answer."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator, Sequence
+
+from dualgap.concurrency import gather_results
+from dualgap.errors import NotFoundError, UnavailableError
+from dualgap.storage.blob_messages import (
+    MAX_REPLY_SIZE,
+    BlobRange,
+    FindBlobs,
+    ReadExtents,
+    VerifyBlob,
+)
+from dualgap.storage.digests import Buffer, Digest
+from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
+from dualgap.storage.range_stream import stream_ranges
+from dualgap.storage.server_health import HedgeTimer, ServerHealth
+from dualgap.storage.tasks import CompletionQueue, TaskSet
+
+MAX_CONCURRENT_BATCHES = 8
+MAX_BATCH_RANGE_COUNT = 1024
+LOCATE_TIMEOUT = 5.0
+TIMER_RESOLUTION = 0.001
+# Querying every server is expensive, so a read that is only slow waits this many hedge delays.
+LOCATE_DELAY_FACTOR = 20
+
+
+def split_into_batches(ranges: Sequence[BlobRange]) -> Iterator[list[BlobRange]]:
+    """Yield batches that fit in one reply, or that consist of one larger range."""
+    batch: list[BlobRange] = []
+    size = 0
+    for item in ranges:
+        if batch and (size + item.length > MAX_REPLY_SIZE or len(batch) == MAX_BATCH_RANGE_COUNT):
+            yield batch
+            batch, size = [], 0
+        batch.append(item)
+        size += item.length
+    if batch:
+        yield batch
+
+
+class HedgedRead:
+    """One read of many ranges, with one batch at a time in flight per server.
+
+    The ranges that a server fails to deliver, or on which it makes no progress for a hedge delay,
+    are read recursively with that server's address added to `excluded`.
+    """
+
+    def __init__(
+        self, health: ServerHealth, timer: HedgeTimer, server_set: ServerSet, timeout: float
+    ) -> None:
+        self._health = health
+        self._timer = timer
+        self._server_set = server_set
+        self._timeout = timeout
+        self._contents: dict[Digest, Buffer] = {}
+        self._candidates: dict[Digest, list[ServerInfo]] = {}
+        self._absent_blobs: set[Digest] = set()
+
+    async def read_ranges(self, ranges: Sequence[BlobRange]) -> list[Buffer]:
+        try:
+            async with asyncio.timeout(self._timeout):
+                await self._read_from_replicas(ranges, excluded=(), is_hedge=False)
+        except TimeoutError:
+            cause = f"timeout={self._timeout:g} s expired"
+        else:
+            cause = "no reachable server has an intact copy"
+        for item in self._select_unread(ranges):
+            if item.blob in self._absent_blobs:
+                raise NotFoundError(f"no server stores blob {item.blob}")
+            raise UnavailableError(f"cannot read blob {item.blob}: {cause}")
+        return [self._contents[item.digest] for item in ranges]
+
+    def _select_unread(self, ranges: Sequence[BlobRange]) -> list[BlobRange]:
+        return [item for item in ranges if item.digest not in self._contents]
+
+    def _choose_address(self, blob: Digest, excluded: tuple[str, ...]) -> str | None:
+        if blob not in self._candidates:
+            # The extra candidate is where a write goes when it skips a preferred server.
+            ranked = rank_servers(self._server_set.servers, blob)
+            self._candidates[blob] = select_servers(ranked, self._server_set.replica_count + 1)
+        servers = [server for server in self._candidates[blob] if server.address not in excluded]
+        return max(servers, key=self._health.is_responsive).address if servers else None
+
+    async def _read_from_replicas(
+        self, ranges: Sequence[BlobRange], excluded: tuple[str, ...], is_hedge: bool
+    ) -> None:
+        """is_hedge means that an excluded server may still deliver the ranges."""
+        groups: dict[str | None, list[BlobRange]] = {}
+        for item in self._select_unread(ranges):
+            groups.setdefault(self._choose_address(item.blob, excluded), []).append(item)
+        semaphore = asyncio.Semaphore(MAX_CONCURRENT_BATCHES)
+
+        async def read_group(address: str | None, group: list[BlobRange]) -> None:
+            if address is None:
+                await self._read_from_any_server(group, excluded, is_hedge)
+                return
+            for batch in split_into_batches(group):
+                async with semaphore:
+                    if self._choose_address(batch[0].blob, excluded) == address:
+                        await self._read_batch(address, batch, excluded, is_hedge)
+                    else:  # The server became suspected while this batch was queued.
+                        await self._read_from_replicas(batch, excluded, is_hedge)
+
+        await gather_results(read_group(address, group) for address, group in groups.items())
+
+    async def _read_batch(
+        self, address: str, batch: list[BlobRange], excluded: tuple[str, ...], is_hedge: bool
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        progress_time = loop.time()
+        excluded = (*excluded, address)
+
+        async def send_request(request: ReadExtents) -> list[memoryview | None]:
+            nonlocal progress_time
+            reply = await self._health.call_server(address, request, self._timeout)
+            if any(reply):
+                self._timer.record_latency(loop.time() - progress_time)
+            progress_time = loop.time()
+            return reply
+
+        async def read_primary() -> None:
+            with contextlib.suppress(UnavailableError):
+                corrupt_ranges = await stream_ranges(send_request, batch, self._contents)
+                for blob in dict.fromkeys(item.blob for item in corrupt_ranges):
+                    self._health.notify_server(address, VerifyBlob(blob))
+
+        with TaskSet() as tasks:
+            reads: CompletionQueue[None] = CompletionQueue(tasks)
+            primary = reads.start_task(read_primary())
+            while (delay := progress_time + self._timer.delay - loop.time()) > TIMER_RESOLUTION:
+                if await reads.poll_task(delay):
+                    primary.result()
+                    await self._read_from_replicas(batch, excluded, is_hedge)
+                    return
+            reads.start_task(self._read_from_replicas(batch, excluded, is_hedge=True))
+            while reads.pending_count and self._select_unread(batch):
+                (await reads.pop_task()).result()
+            if not primary.done():
+                self._health.suspect_server(address)
+
+    async def _read_from_any_server(
+        self, ranges: list[BlobRange], excluded: tuple[str, ...], is_hedge: bool
+    ) -> None:
+        """Query every server for the blobs of ranges, and read those that are found."""
+        if is_hedge:
+            await asyncio.sleep(min(LOCATE_DELAY_FACTOR * self._timer.delay, self._timeout / 4))
+        request = FindBlobs(list(dict.fromkeys(item.blob for item in ranges)))
+        servers = self._server_set.servers
+        absent_counts = dict.fromkeys(request.digests, 0)
+
+        async def query_server(server: ServerInfo) -> None:
+            with contextlib.suppress(UnavailableError):
+                found = set(await self._health.call_server(server.address, request, LOCATE_TIMEOUT))
+                for blob in request.digests:
+                    if blob in found:
+                        self._candidates[blob].append(server)
+                    else:
+                        absent_counts[blob] += 1
+
+        located: list[BlobRange] = []
+        with TaskSet() as tasks:
+            queries: CompletionQueue[None] = CompletionQueue(tasks)
+            for server in servers:
+                queries.start_task(query_server(server))
+            while queries.pending_count and len(located) < len(ranges):
+                (await queries.pop_task()).result()
+                located = [item for item in ranges if self._choose_address(item.blob, excluded)]
+        self._absent_blobs.update(
+            blob for blob, count in absent_counts.items() if count == len(servers) > 0
+        )
+        await self._read_from_replicas(located, excluded, is_hedge)

@@ -1,0 +1,102 @@
+"""Leader election. It provides liveness only: the root swap fences a deposed leader."""
+
+import asyncio
+import contextlib
+import logging
+
+import msgspec
+
+from dualgap.errors import UnavailableError
+from dualgap.storage.metadata import MetadataStore
+from dualgap.storage.records import decode_record, encode_record
+
+logger = logging.getLogger(__name__)
+
+LEASE_KEY = "lease"
+RENEWAL_INTERVAL = 0.25
+RENEWAL_TIMEOUT = 5.0
+POLL_INTERVAL = 0.2
+# Expiry counts consecutive successful polls instead of seconds. It therefore takes longer when
+# the machine or the store is slow, which is when renewals are late too.
+EXPIRY_POLL_COUNT = 8
+# A coordinator that released the lease lets the others poll first.
+REACQUIRE_POLL_COUNT = 3
+
+
+class _Lease(msgspec.Struct, frozen=True):
+    address: str
+    renewal_count: int
+    is_released: bool
+
+
+class LeaderLease:
+    """A counter in the metadata store that the leader increments and the others watch."""
+
+    def __init__(self, metadata: MetadataStore, address: str) -> None:
+        self._metadata = metadata
+        self._address = address
+        self._lease: _Lease | None = None
+        self._has_released = False
+
+    @property
+    def leader_address(self) -> str | None:
+        """The holder that was last observed."""
+        return None if self._lease is None or self._lease.is_released else self._lease.address
+
+    async def acquire_lease(self) -> None:
+        """Return once this coordinator holds the lease."""
+        unchanged_count = 0
+        while True:
+            previous = self._lease
+            try:
+                self._observe_value(await self._metadata.read_value(LEASE_KEY))
+                unchanged_count = unchanged_count + 1 if self._lease == previous else 0
+                if unchanged_count >= self._get_required_poll_count():
+                    if await self._write_lease(is_released=False):
+                        return
+                    unchanged_count = 0
+            except UnavailableError as error:
+                logger.info("lease_poll_failed error=%s", error)
+                unchanged_count = 0
+            await asyncio.sleep(POLL_INTERVAL)
+
+    async def hold_lease(self) -> None:
+        """Renew until another coordinator holds the lease, or renewals fail for RENEWAL_TIMEOUT."""
+        loop = asyncio.get_running_loop()
+        renewal_time = loop.time()
+        while self.leader_address == self._address:
+            await asyncio.sleep(RENEWAL_INTERVAL)
+            try:
+                if self.leader_address == self._address:
+                    await self._write_lease(is_released=False)
+                renewal_time = loop.time()
+            except UnavailableError as error:
+                logger.warning("lease_renewal_failed error=%s", error)
+                if loop.time() - renewal_time > RENEWAL_TIMEOUT:
+                    self._lease = None
+
+    async def release_lease(self) -> None:
+        """Let another coordinator acquire at once. If the store is unavailable, it expires."""
+        self._has_released = True
+        with contextlib.suppress(UnavailableError):
+            # The first swap fails if a cancelled renewal was applied.
+            while self.leader_address == self._address:
+                await self._write_lease(is_released=True)
+
+    def _get_required_poll_count(self) -> int:
+        if self._lease is None:
+            return 0
+        if self._lease.address == self._address:
+            return REACQUIRE_POLL_COUNT if self._lease.is_released and self._has_released else 0
+        return 0 if self._lease.is_released else EXPIRY_POLL_COUNT
+
+    def _observe_value(self, value: bytes | None) -> None:
+        self._lease = None if value is None else decode_record(value, _Lease)
+
+    async def _write_lease(self, is_released: bool) -> bool:
+        """Replace the lease that was last observed, and return whether this node now holds it."""
+        expected = None if self._lease is None else encode_record(self._lease)
+        renewal_count = 0 if self._lease is None else self._lease.renewal_count + 1
+        value = encode_record(_Lease(self._address, renewal_count, is_released))
+        self._observe_value(await self._metadata.swap_value(LEASE_KEY, expected, value))
+        return self.leader_address == self._address

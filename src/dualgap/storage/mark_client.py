@@ -1,0 +1,92 @@
+"""Quorum operations on the holders of the high-water mark."""
+
+import contextlib
+from collections.abc import Iterable
+
+from dualgap.concurrency import gather_results
+from dualgap.errors import UnavailableError
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.root_record import (
+    HOLDER_MAJORITY,
+    MarkHolder,
+    MarkReply,
+    PeekMark,
+    RaiseMark,
+    RootRecord,
+)
+from dualgap.storage.tasks import CompletionQueue, TaskSet
+
+RAISE_TIMEOUT = 2.0
+PEEK_TIMEOUT = 1.0
+
+
+def select_newest(records: Iterable[RootRecord]) -> RootRecord:
+    """Return the first record that has the highest revision."""
+    return max(records, key=lambda record: record.revision)
+
+
+def _has_quorum(record: RootRecord, replies: dict[MarkHolder, MarkReply]) -> bool:
+    return all(
+        len({replies[holder].node_id for holder in holders if holder in replies}) >= HOLDER_MAJORITY
+        for holders in (record.holders, record.outgoing_holders or record.holders)
+    )
+
+
+def _is_marked(record: RootRecord, replies: dict[MarkHolder, MarkReply]) -> bool:
+    votes = {holder: reply for holder, reply in replies.items() if reply.mark == record}
+    return _has_quorum(record, votes)
+
+
+class MarkClient:
+    def __init__(self, blobs: BlobClient) -> None:
+        self._blobs = blobs
+        self._calls = TaskSet()
+
+    def resolve_address(self, holder: MarkHolder) -> str:
+        for server in self._blobs.server_set.servers:
+            if server.node_id == holder.node_id:
+                return server.address
+        return holder.address
+
+    async def raise_marks(self, record: RootRecord) -> RootRecord:
+        """Return record once it is marked, or else a record that supersedes it.
+
+        That is the newest mark of a majority, or a marked record of the same revision.
+        """
+        calls: CompletionQueue[MarkReply] = CompletionQueue(self._calls)
+        network, request = self._blobs.network, RaiseMark(record)
+        holders = {
+            calls.start_task(
+                network.call(self.resolve_address(holder), request, RAISE_TIMEOUT)
+            ): holder
+            for holder in dict.fromkeys(record.holders + record.outgoing_holders)
+        }
+        replies: dict[MarkHolder, MarkReply] = {}
+        cause = "the holders store different records"
+        while calls.pending_count:
+            task = await calls.pop_task()
+            try:
+                reply = replies[holders[task]] = task.result()
+            except UnavailableError as error:
+                cause = str(error)
+                continue
+            if _is_marked(reply.mark, replies):
+                return reply.mark
+            newest = select_newest(reply.mark for reply in replies.values())
+            if newest.revision > record.revision and _has_quorum(record, replies):
+                return newest
+        raise UnavailableError(
+            f"no majority of mark holders confirmed sequence={record.pointer.sequence}: {cause}"
+        )
+
+    async def peek_marks(self, addresses: Iterable[str]) -> dict[str, RootRecord]:
+        """Return the stored marks of the servers that answer, by address."""
+        marks = {}
+
+        async def peek_mark(address: str) -> None:
+            with contextlib.suppress(UnavailableError):
+                reply = await self._blobs.network.call(address, PeekMark(), PEEK_TIMEOUT)
+                marks[address] = reply.mark
+
+        await gather_results(peek_mark(address) for address in addresses)
+        return marks

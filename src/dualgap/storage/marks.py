@@ -1,0 +1,148 @@
+"""A server's copy of the high-water mark, which exposes a rollback of the metadata store."""
+
+import asyncio
+import logging
+
+from dualgap.concurrency import run_blocking
+from dualgap.errors import UnavailableError
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.digests import compute_digest
+from dualgap.storage.disk import Disk
+from dualgap.storage.mark_client import MarkClient, select_newest
+from dualgap.storage.metadata import MetadataStore
+from dualgap.storage.pack_format import encode_header, scan_pack
+from dualgap.storage.records import decode_record, encode_record
+from dualgap.storage.root_record import INITIAL_RECORD, MarkReply, PeekMark, RaiseMark, RootRecord
+from dualgap.storage.root_register import read_root_record
+from dualgap.storage.tasks import Batcher
+from dualgap.transport.calls import Router
+
+logger = logging.getLogger(__name__)
+
+SLOT_NAMES = ("mark-0", "mark-1")
+CATCH_UP_RETRY_INTERVAL = 0.1
+CATCH_UP_WAIT_TIMEOUT = 1.0
+# After this time the metadata store substitutes for one unreachable peer. Otherwise a power loss
+# that also destroys one holder would stop the cluster permanently.
+LOST_PEER_TIMEOUT = 15.0
+
+
+class MarkFile:
+    """Overwrites two files alternately: a torn write keeps the previous mark, and a write needs
+    one fdatasync and no free space. Methods block."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._next_slot_index = 0
+
+    def load_mark(self) -> RootRecord:
+        mark = INITIAL_RECORD
+        sizes = self._disk.list_files()
+        for index, name in enumerate(SLOT_NAMES):
+            for digest, entry in scan_pack(self._disk, name, sizes.get(name, 0)):
+                content = self._disk.read_file(name, entry.offset, entry.length)
+                if compute_digest(content) != digest:
+                    continue
+                record = decode_record(content, RootRecord)
+                if record.revision > mark.revision:
+                    self._disk.sync_file(name)  # The writer may have crashed before its sync.
+                    mark, self._next_slot_index = record, 1 - index
+        return mark
+
+    def save_mark(self, mark: RootRecord) -> None:
+        content = encode_record(mark)
+        header = encode_header(compute_digest(content), mark.revision, len(content))
+        name = SLOT_NAMES[self._next_slot_index]
+        self._disk.write_file(name, 0, [header, content])
+        self._disk.sync_file(name)
+        self._next_slot_index = 1 - self._next_slot_index
+
+
+class MarkService:
+    """Runs on every server, and is idle until a RaiseMark request names it as a holder.
+
+    A server cannot tell whether its disk is current, so after every start it reads the marks of
+    its peers before it answers RaiseMark.
+    """
+
+    def __init__(
+        self, node_id: str, disk: Disk, router: Router, metadata: MetadataStore, blobs: BlobClient
+    ) -> None:
+        self._node_id = node_id
+        self._file = MarkFile(disk)
+        self._metadata = metadata
+        self._client = MarkClient(blobs)
+        self._mark = INITIAL_RECORD
+        self._newest_requested = INITIAL_RECORD
+        self._loaded = asyncio.Event()
+        self._requested = asyncio.Event()
+        self._caught_up = asyncio.Event()
+        self._writes = Batcher(self._store_newest)
+        router.add_handler(RaiseMark, self._raise_mark)
+        router.add_handler(PeekMark, self._peek_mark)
+
+    async def run(self) -> None:
+        self._mark = await run_blocking(self._file.load_mark)
+        self._loaded.set()
+        await self._requested.wait()
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + LOST_PEER_TIMEOUT
+        while not self._caught_up.is_set():
+            try:
+                record = await self._read_peers(may_skip_peer=loop.time() > deadline)
+                await self._writes.submit_item(record)
+                self._caught_up.set()
+            except UnavailableError as error:
+                logger.debug("mark_catch_up_failed error=%s", error)
+                await asyncio.sleep(CATCH_UP_RETRY_INTERVAL)
+        logger.info("mark_caught_up sequence=%d", self._mark.pointer.sequence)
+        await loop.create_future()
+
+    async def _read_peers(self, may_skip_peer: bool) -> RootRecord:
+        """Return the newest mark, following changes of the holders to the current ones."""
+        records = [self._mark]
+        queried: list[str] = []
+        while True:
+            # Stored marks precede the requested record, which may be a fork of equal revision.
+            newest = select_newest([*records, self._newest_requested])
+            peers = (holder for holder in newest.holders if holder.node_id != self._node_id)
+            addresses = [self._client.resolve_address(holder) for holder in peers]
+            if addresses == queried:
+                return newest
+            marks = await self._client.peek_marks(addresses)
+            records += marks.values()
+            queried = addresses
+            unreachable = [address for address in addresses if address not in marks]
+            if unreachable and select_newest([newest, *records]).holders == newest.holders:
+                if len(unreachable) > 1 or not may_skip_peer:
+                    raise UnavailableError(f"mark holders {unreachable} did not answer")
+                records.append(await read_root_record(self._metadata))
+                logger.warning("mark_peer_skipped address=%s", unreachable[0])
+
+    async def _store_newest(self, records: list[RootRecord]) -> None:
+        newest = select_newest(records)
+        if newest.revision > self._mark.revision:
+            try:
+                await run_blocking(self._file.save_mark, newest)
+            except OSError as error:
+                raise UnavailableError(f"{self._node_id} cannot store its mark: {error}") from error
+            self._mark = newest
+
+    async def _raise_mark(self, request: RaiseMark) -> MarkReply:
+        if not self._caught_up.is_set():
+            self._newest_requested = select_newest([self._newest_requested, request.record])
+            self._requested.set()
+            try:
+                async with asyncio.timeout(CATCH_UP_WAIT_TIMEOUT):
+                    await self._caught_up.wait()
+            except TimeoutError:
+                raise UnavailableError(
+                    f"mark holder {self._node_id} restarted and has not read both peers yet"
+                ) from None
+        if request.record.revision > self._mark.revision:
+            await self._writes.submit_item(request.record)
+        return MarkReply(self._node_id, self._mark)
+
+    async def _peek_mark(self, request: PeekMark) -> MarkReply:
+        await self._loaded.wait()
+        return MarkReply(self._node_id, self._mark)

@@ -1,0 +1,51 @@
+"""Chooses a blob's servers by rendezvous hashing, spread over zones."""
+
+from collections.abc import Iterable, Sequence
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from dualgap.storage.digests import Digest
+
+
+class ServerInfo(msgspec.Struct, frozen=True):
+    node_id: str
+    address: str
+    zone: str
+    is_live: bool = True
+    is_writable: bool = True
+    is_draining: bool = False
+
+    @property
+    def accepts_blobs(self) -> bool:
+        return self.is_live and self.is_writable and not self.is_draining
+
+
+class ServerSet(msgspec.Struct, frozen=True):
+    servers: tuple[ServerInfo, ...]
+    replica_count: int
+
+    @property
+    def majority_count(self) -> int:
+        return self.replica_count // 2 + 1
+
+
+def rank_servers(servers: Iterable[ServerInfo], digest: Digest) -> list[ServerInfo]:
+    """Return servers in digest's order of preference, which no other server's presence changes."""
+    seed = xxh3_64_intdigest(digest.encode())
+    return sorted(servers, key=lambda server: xxh3_64_intdigest(server.node_id.encode(), seed))
+
+
+def select_servers(
+    ranked: Sequence[ServerInfo], count: int, occupied: Iterable[ServerInfo] = ()
+) -> list[ServerInfo]:
+    """Return up to count of ranked, preferring zones that differ from each other and occupied."""
+    zones = {server.zone for server in occupied}
+    selected: list[ServerInfo] = []
+    skipped: list[ServerInfo] = []
+    for server in ranked:
+        if len(selected) >= count:
+            return selected
+        (skipped if server.zone in zones else selected).append(server)
+        zones.add(server.zone)
+    return (selected + skipped)[:count]

@@ -1,0 +1,96 @@
+"""Writes one blob to a majority of its replicas."""
+
+import asyncio
+
+from dualgap.errors import DiskFullError, UnavailableError
+from dualgap.storage.blob_messages import PutBlob
+from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
+from dualgap.storage.server_health import HedgeTimer, ServerHealth
+from dualgap.storage.tasks import CompletionQueue
+
+# Each multiple of this size adds one hedge delay to the time that a put may take.
+HEDGE_UNIT_SIZE = 2 << 20
+
+
+class QuorumWrite:
+    """Sends to replica_count servers, and to one more for each failure and each hedge delay."""
+
+    def __init__(
+        self,
+        health: ServerHealth,
+        timer: HedgeTimer,
+        server_set: ServerSet,
+        request: PutBlob,
+        timeout: float,
+    ) -> None:
+        self._health = health
+        self._timer = timer
+        self._server_set = server_set
+        self._request = request
+        self._loop = asyncio.get_running_loop()
+        self._deadline = self._loop.time() + timeout
+        self._size_factor = 1 + len(request.content) / HEDGE_UNIT_SIZE
+        self._unused = rank_servers(server_set.servers, request.digest)
+        self._calls: CompletionQueue[None] = CompletionQueue(health.background_tasks)
+        self._pending: dict[asyncio.Task[None], tuple[ServerInfo, float]] = {}
+        self._acknowledged: list[ServerInfo] = []
+
+    async def write_blob(self) -> None:
+        """Return after a majority has acknowledged. The other calls continue in the background."""
+        errors: list[UnavailableError] = []
+        backoff_factor = 1
+        for index in range(self._server_set.replica_count):
+            self._start_call(is_required=index < self._server_set.majority_count)
+        while len(self._acknowledged) < self._server_set.majority_count:
+            if not self._pending:
+                raise self._create_error(errors)
+            task = await self._calls.poll_task(self._hedge_delay * backoff_factor)
+            if task is None:
+                backoff_factor *= 2
+                self._start_call(is_required=True)
+                continue
+            server, start_time = self._pending.pop(task)
+            try:
+                task.result()
+            except UnavailableError as error:
+                errors.append(error)
+                self._start_call(is_required=True)
+            else:
+                self._acknowledged.append(server)
+                self._timer.record_latency((self._loop.time() - start_time) / self._size_factor)
+        for task, (server, start_time) in self._pending.items():
+            self._watch_call(task, server.address, start_time)
+
+    @property
+    def _hedge_delay(self) -> float:
+        return self._timer.delay * self._size_factor
+
+    def _watch_call(self, task: asyncio.Task[None], address: str, start_time: float) -> None:
+        """Suspect address if task is late, so that contents do not accumulate for a slow server."""
+        delay = max(0.0, start_time + self._hedge_delay - self._loop.time())
+        handle = self._loop.call_later(delay, self._health.suspect_server, address)
+        task.add_done_callback(lambda _: handle.cancel())
+
+    def _start_call(self, is_required: bool) -> None:
+        """Send to the best unused server; if is_required, even to one that appears unusable."""
+        timeout = self._deadline - self._loop.time()
+        responsive = [server for server in self._unused if self._health.is_responsive(server)]
+        candidates = [server for server in responsive if server.accepts_blobs]
+        if is_required:
+            candidates = candidates or responsive or self._unused
+        if not candidates or timeout <= 0:
+            return
+        occupied = self._acknowledged + [server for server, _ in self._pending.values()]
+        (target,) = select_servers(candidates, 1, occupied)
+        # A replaced server can be listed under two node ids, and must not count as two replicas.
+        self._unused = [server for server in self._unused if server.address != target.address]
+        call = self._health.call_server(target.address, self._request, timeout)
+        self._pending[self._calls.start_task(call)] = target, self._loop.time()
+
+    def _create_error(self, errors: list[UnavailableError]) -> UnavailableError:
+        disk_errors = [error for error in errors if isinstance(error, DiskFullError)]
+        cause = (disk_errors or errors or ["too few servers"])[-1]
+        return (DiskFullError if disk_errors else UnavailableError)(
+            f"blob {self._request.digest} was stored on {len(self._acknowledged)} of "
+            f"{self._server_set.majority_count} required servers: {cause}"
+        )

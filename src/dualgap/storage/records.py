@@ -1,0 +1,25 @@
+"""The stored form of a Struct: one format version byte, followed by msgpack."""
+
+from typing import TypeVar
+
+import msgspec
+
+from dualgap.errors import FormatVersionError
+from dualgap.storage.digests import Buffer
+
+Record = TypeVar("Record")
+
+FORMAT_VERSION = 1
+
+
+def encode_record(record: msgspec.Struct) -> bytes:
+    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(record)
+
+
+def decode_record(content: Buffer, record_type: type[Record]) -> Record:
+    if content[0] != FORMAT_VERSION:
+        raise FormatVersionError(
+            f"stored {record_type.__name__} has format_version={content[0]}, "
+            f"this release reads format_version={FORMAT_VERSION}"
+        )
+    return msgspec.msgpack.decode(memoryview(content)[1:], type=record_type)

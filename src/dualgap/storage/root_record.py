@@ -1,0 +1,62 @@
+"""The value that the metadata store and the mark holders keep, and the requests that carry it."""
+
+import msgspec
+
+from dualgap.storage.digests import Digest
+from dualgap.transport.calls import Request
+
+HOLDER_COUNT = 3
+HOLDER_MAJORITY = 2
+
+
+class RootPointer(msgspec.Struct, frozen=True):
+    sequence: int
+    digest: Digest | None
+
+
+INITIAL_POINTER = RootPointer(0, None)
+
+
+class MarkHolder(msgspec.Struct, frozen=True, array_like=True):
+    """A server that starts at the address of a lost holder is that holder with an empty disk."""
+
+    node_id: str
+    address: str
+
+
+class RootRecord(msgspec.Struct, frozen=True):
+    """revision increases by 1 with each change of the pointer or of the holders.
+
+    A record is *marked* once a majority of holders, and of outgoing_holders if there are any, has
+    stored it. A holder stores at most one record per revision, and a record is only derived from
+    a marked one. Marked records therefore form one chain, even if the store is rolled back, and
+    previous_pointer, the pointer of the preceding revision, is always committed.
+    """
+
+    revision: int
+    pointer: RootPointer
+    previous_pointer: RootPointer
+    holders: tuple[MarkHolder, ...]
+    outgoing_holders: tuple[MarkHolder, ...] = ()
+
+    def derive_record(self, pointer: RootPointer, holders: tuple[MarkHolder, ...]) -> "RootRecord":
+        outgoing_holders = () if holders == self.holders else self.holders
+        return RootRecord(self.revision + 1, pointer, self.pointer, holders, outgoing_holders)
+
+
+INITIAL_RECORD = RootRecord(0, INITIAL_POINTER, INITIAL_POINTER, ())
+
+
+class MarkReply(msgspec.Struct, frozen=True):
+    node_id: str
+    mark: RootRecord
+
+
+class RaiseMark(Request[MarkReply], frozen=True):
+    """Store record durably if its revision exceeds the mark's, and return the resulting mark."""
+
+    record: RootRecord
+
+
+class PeekMark(Request[MarkReply], frozen=True):
+    """Return the stored mark, even if the server has not caught up since it started."""

@@ -1,0 +1,208 @@
+"""The root pointer: a compare-and-swap register in the metadata store, backed by the mark."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+
+from dualgap.errors import ConflictError, UnavailableError
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.holder_selection import HolderSelector, select_initial_holders
+from dualgap.storage.mark_client import MarkClient, select_newest
+from dualgap.storage.metadata import MetadataStore
+from dualgap.storage.records import decode_record, encode_record
+from dualgap.storage.root_record import HOLDER_MAJORITY, INITIAL_RECORD, RootPointer, RootRecord
+from dualgap.storage.tasks import Batcher
+
+__all__ = ["ROOT_KEY", "RootPointer", "RootRegister", "read_root_record"]
+
+logger = logging.getLogger(__name__)
+
+ROOT_KEY = "root"
+RETRY_TIMEOUT = 5.0
+RETRY_INTERVAL = 0.05
+
+
+def _decode_value(value: bytes | None) -> RootRecord:
+    return INITIAL_RECORD if value is None else decode_record(value, RootRecord)
+
+
+async def read_root_record(metadata: MetadataStore) -> RootRecord:
+    return _decode_value(await metadata.read_value(ROOT_KEY))
+
+
+async def _retry_operation(
+    operation: Callable[[], Awaitable[RootRecord]],
+) -> tuple[RootRecord, bool]:
+    """Return the result of operation, and whether an earlier attempt had an unknown outcome."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + RETRY_TIMEOUT
+    is_retry = False
+    while True:
+        try:
+            return await operation(), is_retry
+        except UnavailableError:
+            if loop.time() >= deadline:
+                raise
+        is_retry = True
+        await asyncio.sleep(RETRY_INTERVAL)
+
+
+class RootRegister:
+    """No method returns or acknowledges a pointer before its record is marked (see RootRecord).
+
+    With replica_count = 1 there are no holders, and every stored record counts as marked.
+    """
+
+    def __init__(self, metadata: MetadataStore, blobs: BlobClient) -> None:
+        self._metadata = metadata
+        self._blobs = blobs
+        self._has_marks = metadata.replica_count > 1
+        self._marks = MarkClient(blobs)
+        self._selector = HolderSelector()
+        self._reads: Batcher[None, RootPointer] = Batcher(lambda _: self._read_marked_pointer())
+        self._write_lock = asyncio.Lock()
+        self._marked_record: RootRecord | None = None
+
+    async def read_pointer(self) -> RootPointer:
+        """Return the committed pointer. Concurrent calls share a read that starts after them."""
+        return await self._reads.submit_item(None)
+
+    async def recover_pointer(self) -> RootPointer:
+        """Return the committed pointer, after restoring a rolled-back store from the mark.
+
+        In a new replicated cluster this chooses the holders, and raises UnavailableError until
+        three servers of the server set answer.
+        """
+        async with self._write_lock:
+            return (await self._recover_record()).pointer
+
+    async def swap_pointer(self, expected: RootPointer, new: RootPointer) -> None:
+        """Commit new if the pointer is expected.
+
+        ConflictError means that new was not stored, UnavailableError that the outcome is unknown.
+        """
+        async with self._write_lock:
+            base = self._marked_record
+            if base is None or base.pointer != expected:
+                base = await self._recover_record()
+            while base.pointer == expected:
+                if await self._commit_record(base, base.derive_record(new, base.holders)):
+                    return
+                # A rollback or a change of holders fails the swap although the pointer is equal.
+                base = await self._recover_record()
+            if base.pointer != new:
+                raise ConflictError(f"the root pointer is {base.pointer}, expected {expected}")
+
+    async def maintain_holders(self) -> None:
+        """Restore a rolled-back store, and replace at most one draining or lost holder."""
+        if not self._has_marks:
+            return
+        base = self._marked_record
+        if base is None or (await read_root_record(self._metadata)) != base:
+            async with self._write_lock:
+                latest = self._marked_record
+                # Recovery is unnecessary if a concurrent commit explains the difference.
+                base = await self._recover_record() if latest is None or latest is base else latest
+        now = asyncio.get_running_loop().time()
+        holders = self._selector.select_holders(base.holders, self._blobs.server_set.servers, now)
+        if holders == base.holders and not base.outgoing_holders:
+            return
+        # A new holder must read both peers before it votes.
+        if len(await self._marks.peek_marks(holder.address for holder in holders)) < len(holders):
+            return
+        async with self._write_lock:
+            current = await self._recover_record()
+            if current.holders != base.holders:
+                return
+            # The first record needs majorities of both groups, and the second ends the transition.
+            while current.holders != holders or current.outgoing_holders:
+                record = current.derive_record(current.pointer, holders)
+                if not await self._commit_record(current, record):
+                    return
+                current = record
+        logger.info("mark_holders_changed node_ids=%s", [holder.node_id for holder in holders])
+
+    async def _read_marked_pointer(self) -> RootPointer:
+        record = await read_root_record(self._metadata)
+        mark = await self._raise_marks(record)
+        if mark == record:
+            return record.pointer
+        while True:
+            # Either a commit overtook this read, or the store was rolled back.
+            queried, record = record, await read_root_record(self._metadata)
+            if record != mark and record.revision <= mark.revision:
+                raise UnavailableError(
+                    f"the metadata store at sequence={record.pointer.sequence} is behind the "
+                    f"high-water mark at sequence={mark.pointer.sequence}"
+                )
+            # If the holders are unchanged, no revision above mark's was marked before this read.
+            is_bounded = mark.holders == queried.holders
+            mark = await self._raise_marks(record)
+            if mark == record:
+                return record.pointer
+            if is_bounded and mark.revision > record.revision:
+                return mark.previous_pointer
+
+    async def _raise_marks(self, record: RootRecord) -> RootRecord:
+        if not self._has_marks:
+            return record
+        if not record.holders:
+            raise UnavailableError("no leader has initialized or restored the root pointer yet")
+        return await self._marks.raise_marks(record)
+
+    async def _swap_record(self, expected: RootRecord, record: RootRecord) -> RootRecord:
+        value = None if expected == INITIAL_RECORD else encode_record(expected)
+        return _decode_value(
+            await self._metadata.swap_value(ROOT_KEY, value, encode_record(record))
+        )
+
+    async def _commit_record(self, base: RootRecord, record: RootRecord) -> bool:
+        """Store and mark record. Return False if it certainly was not stored."""
+        self._marked_record = None
+        stored, is_retry = await _retry_operation(lambda: self._swap_record(base, record))
+        if stored != record and not is_retry:
+            return False
+        if stored == record:
+            stored, _ = await _retry_operation(lambda: self._raise_marks(record))
+        if stored != record:
+            raise UnavailableError(
+                f"the swap to sequence={record.pointer.sequence} has an unknown outcome: "
+                f"the root pointer is now {stored.pointer}"
+            )
+        self._marked_record = record
+        return True
+
+    async def _recover_record(self) -> RootRecord:
+        """Return a record that is both stored and marked."""
+        record = await read_root_record(self._metadata)
+        while True:
+            try:
+                successor = await self._raise_marks(record)
+            except UnavailableError:
+                # The store may have been rolled back to before its current holders were chosen.
+                successor = await self._search_servers(record)
+                if successor == record:
+                    raise
+            if successor == record:
+                self._marked_record = record
+                return record
+            logger.info(
+                "root_record_behind_mark stored_revision=%d mark_revision=%d",
+                record.revision,
+                successor.revision,
+            )
+            record = await self._swap_record(record, successor)
+
+    async def _search_servers(self, record: RootRecord) -> RootRecord:
+        """Return the newest of record and all servers' marks, or a new cluster's first record."""
+        servers = {server.address: server for server in self._blobs.server_set.servers}
+        marks = await self._marks.peek_marks(servers)
+        newest = select_newest([record, *marks.values()])
+        if newest != INITIAL_RECORD:
+            return newest
+        if len(servers) - len(marks) >= HOLDER_MAJORITY:
+            raise UnavailableError(
+                f"only {len(marks)} of {len(servers)} servers confirmed that the cluster is new"
+            )
+        holders = select_initial_holders([servers[address] for address in sorted(marks)])
+        return newest.derive_record(newest.pointer, holders)

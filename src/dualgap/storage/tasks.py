@@ -1,0 +1,103 @@
+"""Tasks that outlive their caller, and calls that concurrent callers share."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, Generic, TypeVar
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+class TaskSet:
+    """Keeps tasks alive until they end. The exception of a task that nobody awaits is dropped.
+
+    Used as a context manager, it cancels the remaining tasks on exit.
+    """
+
+    def __init__(self) -> None:
+        # A dict iterates in insertion order, which keeps simulations deterministic.
+        self._tasks: dict[asyncio.Task[Any], None] = {}
+
+    def __enter__(self) -> "TaskSet":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.cancel_tasks()
+
+    def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+        task = asyncio.create_task(coroutine)
+        self._tasks[task] = None
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def cancel_tasks(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    async def join_tasks(self) -> None:
+        while self._tasks:
+            await asyncio.wait([next(iter(self._tasks))])
+
+    def _finish_task(self, task: asyncio.Task[Any]) -> None:
+        del self._tasks[task]
+        if not task.cancelled():
+            task.exception()
+
+
+class CompletionQueue(Generic[Result]):
+    """Returns tasks in the order of completion. pending_count tasks have not been returned yet."""
+
+    def __init__(self, tasks: TaskSet) -> None:
+        self.pending_count = 0
+        self._tasks = tasks
+        self._completed: asyncio.Queue[asyncio.Task[Result]] = asyncio.Queue()
+
+    def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+        task = self._tasks.start_task(coroutine)
+        task.add_done_callback(self._completed.put_nowait)
+        self.pending_count += 1
+        return task
+
+    async def pop_task(self) -> asyncio.Task[Result]:
+        task = await self._completed.get()
+        self.pending_count -= 1
+        return task
+
+    async def poll_task(self, timeout: float) -> asyncio.Task[Result] | None:
+        """Return the next completed task, or None after timeout seconds."""
+        try:
+            async with asyncio.timeout(timeout):
+                return await self.pop_task()
+        except TimeoutError:
+            return None if self._completed.empty() else await self.pop_task()
+
+
+class Batcher(Generic[Item, Result]):
+    """Runs one batch at a time. An item joins a batch that starts after it was submitted."""
+
+    def __init__(self, process_batch: Callable[[list[Item]], Awaitable[Result]]) -> None:
+        self._process_batch = process_batch
+        self._queue: list[tuple[Item, asyncio.Future[Result]]] = []
+        self._task: asyncio.Task[None] | None = None
+
+    async def submit_item(self, item: Item) -> Result:
+        """Return the result of item's batch. Cancelling the caller does not cancel the batch."""
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self._queue.append((item, future))
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._drain_queue())
+        return await future
+
+    async def _drain_queue(self) -> None:
+        while self._queue:
+            batch, self._queue = self._queue, []
+            try:
+                result = await self._process_batch([item for item, _ in batch])
+            except Exception as error:
+                for _, future in batch:
+                    if not future.done():
+                        future.set_exception(error)
+            else:
+                for _, future in batch:
+                    if not future.done():
+                        future.set_result(result)
