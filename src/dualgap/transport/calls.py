@@ -9,6 +9,7 @@ import msgspec
 
 from dualgap.errors import InvalidInputError, PermissionDeniedError
 
+Message = TypeVar("Message")
 Reply = TypeVar("Reply")
 
 
@@ -48,6 +49,16 @@ def get_reply_decoder(request_type: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(get_args(request_type.__orig_bases__[0])[0])
 
 
+def decode_message(
+    decoder: msgspec.msgpack.Decoder[Message], body: bytes | memoryview, name: str
+) -> Message:
+    """Decode body, and raise InvalidInputError for every kind of malformed input."""
+    try:
+        return decoder.decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"malformed {name}: {error}") from error
+
+
 class Router:
     """The serving side: maps the class name of a request to its handler."""
 
@@ -74,8 +85,4 @@ class Router:
             raise PermissionDeniedError(
                 f"{name} requires access={required_access.name}, the credential has {access.name}"
             )
-        try:
-            request = decoder.decode(body)
-        except msgspec.DecodeError as error:
-            raise InvalidInputError(f"malformed {name}: {error}") from error
-        return await handler(request)
+        return await handler(decode_message(decoder, body, name))

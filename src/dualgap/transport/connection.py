@@ -1,0 +1,153 @@
+"""A TCP connection that carries messages, with flow control. Both ends build on it."""
+
+import asyncio
+import logging
+import socket
+from dataclasses import dataclass
+from typing import Any, cast
+
+from dualgap.errors import InvalidInputError
+from dualgap.transport.frames import (
+    CHUNK_SIZE,
+    HEADER,
+    MAX_MESSAGE_SIZE,
+    READ_BUFFER_SIZE,
+    FrameDecoder,
+    allocate_buffer,
+    encode_header,
+)
+
+logger = logging.getLogger(__name__)
+
+# TCP doubles its retransmission interval, so a connection that outlived a long partition would stay
+# silent for as long again. The kernel closes it instead, and the next call opens a new one.
+ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5
+_TCP_OPTIONS = {
+    "TCP_USER_TIMEOUT": ACKNOWLEDGEMENT_TIMEOUT_SECONDS * 1000,
+    # Keepalive only reclaims idle connections, of which one machine can have 250,000.
+    "TCP_KEEPIDLE": 60,
+    "TCP_KEEPINTVL": 5,
+    # Bounds the unsent bytes in the kernel, which a small message cannot overtake.
+    "TCP_NOTSENT_LOWAT": 2 * CHUNK_SIZE,
+}
+
+
+def _configure_socket(connected_socket: Any) -> None:
+    connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _TCP_OPTIONS.items():
+        if hasattr(socket, name):
+            connected_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+class Endpoint:
+    """The state that all connections of one node share."""
+
+    def __init__(self) -> None:
+        self.sent_byte_count = 0
+        self.received_byte_count = 0
+        self.read_buffer = allocate_buffer(READ_BUFFER_SIZE)
+
+
+@dataclass(slots=True)
+class _QueuedMessage:
+    kind: int
+    body: bytes
+    offset: int = 0
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Messages wait here, not in the transport's buffer, so that they can be discarded.
+
+    A peer that stops reading therefore costs only the memory of calls that are still awaited.
+    """
+
+    def __init__(self, endpoint: Endpoint, max_message_size: int = MAX_MESSAGE_SIZE) -> None:
+        self.is_closed = False
+        self._endpoint = endpoint
+        self._decoder = FrameDecoder(self._handle_message, endpoint.read_buffer, max_message_size)
+        self._transport: asyncio.Transport | None = None
+        self._is_writable = False
+        # Both queues are keyed by call id, and are empty whenever the transport is writable.
+        self._small_messages: dict[int, _QueuedMessage] = {}
+        self._large_messages: dict[int, _QueuedMessage] = {}
+        self._queued_byte_count = 0
+
+    def _handle_message(self, kind: int, call_id: int, body: bytes | memoryview) -> None:
+        raise NotImplementedError
+
+    def _reject_stream(self, error: InvalidInputError) -> None:
+        """Close the connection, because the peer has sent an invalid frame."""
+        raise NotImplementedError
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self.is_closed or transport.is_closing():
+            self._transport.abort()
+            return
+        _configure_socket(transport.get_extra_info("socket"))
+        self.resume_writing()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close at once, and discard unsent messages."""
+        self.is_closed = True
+        self._is_writable = False
+        self._small_messages.clear()
+        self._large_messages.clear()
+        if self._transport is not None:
+            transport, self._transport = self._transport, None
+            transport.abort()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._decoder.get_buffer()
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._endpoint.received_byte_count += nbytes
+        try:
+            if not self.is_closed:
+                self._decoder.consume_buffer(nbytes)
+        except InvalidInputError as error:
+            peer = self._transport and self._transport.get_extra_info("peername")
+            logger.warning("frame_rejected peer=%s error=%s", peer, error)
+            self._reject_stream(error)
+
+    def pause_writing(self) -> None:
+        self._is_writable = False
+
+    def resume_writing(self) -> None:
+        self._is_writable = True
+        self._flush_messages()
+
+    def _send_message(self, kind: int, call_id: int, body: bytes) -> None:
+        if not self.is_closed:
+            queue = self._small_messages if len(body) <= CHUNK_SIZE else self._large_messages
+            queue[call_id] = _QueuedMessage(kind, body)
+            self._queued_byte_count += len(body)
+            self._flush_messages()
+
+    def _discard_message(self, call_id: int) -> bool:
+        """Return whether a message was still queued, in which case the peer never handles it."""
+        message = self._small_messages.pop(call_id, None) or self._large_messages.pop(call_id, None)
+        if message is not None:
+            self._queued_byte_count -= len(message.body)
+        return message is not None
+
+    def _flush_messages(self) -> None:
+        while self._is_writable and (queue := self._small_messages or self._large_messages):
+            if self._transport is None or self._transport.is_closing():
+                return
+            call_id = next(iter(queue))
+            message = queue[call_id]
+            body, offset = message.body, message.offset
+            message.offset += CHUNK_SIZE
+            if message.offset >= len(body):
+                self._discard_message(call_id)
+            chunk = memoryview(body)[offset : message.offset]
+            self._endpoint.sent_byte_count += HEADER.size + len(chunk)
+            header = encode_header(message.kind, call_id, len(body), offset)
+            if len(chunk) < READ_BUFFER_SIZE:
+                self._transport.write(header + chunk)
+            else:
+                self._transport.writelines((header, chunk))

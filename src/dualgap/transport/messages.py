@@ -1,0 +1,70 @@
+"""The msgpack bodies of requests, replies and errors."""
+
+import logging
+from typing import Any
+
+import msgspec
+
+from dualgap.errors import DualgapError, InvalidInputError, UnavailableError
+from dualgap.transport.calls import Access, Request, Router, decode_message, get_reply_decoder
+from dualgap.transport.frames import ERROR, MAX_MESSAGE_SIZE, REPLY
+
+logger = logging.getLogger(__name__)
+
+_ENCODER = msgspec.msgpack.Encoder()
+_REQUEST_DECODER = msgspec.msgpack.Decoder(tuple[str, msgspec.Raw])
+_ERROR_DECODER = msgspec.msgpack.Decoder(tuple[list[str], str])
+
+
+def encode_request(request: Request[Any]) -> bytes:
+    name = type(request).__name__
+    return _encode_body((name, request), name)
+
+
+def _encode_body(value: object, name: str) -> bytes:
+    body = _ENCODER.encode(value)
+    if len(body) > MAX_MESSAGE_SIZE:
+        raise InvalidInputError(
+            f"a message of {name} has {len(body)} bytes, the limit is {MAX_MESSAGE_SIZE}"
+        )
+    return body
+
+
+def encode_error(error: DualgapError) -> bytes:
+    """Base classes are listed too, because the caller may not have imported the exact class."""
+    names = [base.__name__ for base in type(error).__mro__ if issubclass(base, DualgapError)]
+    # A message can quote a file name that is not valid UTF-8.
+    return _ENCODER.encode((names, str(error).encode(errors="backslashreplace").decode()))
+
+
+def _decode_error(body: bytes | memoryview) -> DualgapError:
+    names, message = decode_message(_ERROR_DECODER, body, "error")
+    error_types = [DualgapError]
+    for error_type in error_types:
+        error_types.extend(error_type.__subclasses__())
+    types_by_name = {error_type.__name__: error_type for error_type in error_types}
+    known_types = (types_by_name[name] for name in names if name in types_by_name)
+    return next(known_types, DualgapError)(message)
+
+
+async def serve_request(
+    router: Router, body: bytes | memoryview, access: Access
+) -> tuple[int, bytes]:
+    """Run the handler of an encoded request, and return the kind and body of the response."""
+    name = "request"
+    try:
+        name, request_body = decode_message(_REQUEST_DECODER, body, name)
+        reply = await router.dispatch_request(name, memoryview(request_body), access)
+        return REPLY, _encode_body(reply, name)
+    except DualgapError as error:
+        return ERROR, encode_error(error)
+    except Exception as error:
+        logger.exception("handler_failed request=%s", name)
+        return ERROR, encode_error(UnavailableError(f"the handler of {name} failed: {error!r}"))
+
+
+def decode_response(request: Request[Any], kind: int, body: bytes | memoryview) -> Any:
+    """Return the reply to request, or raise the error that body holds."""
+    if kind == ERROR:
+        raise _decode_error(body)
+    return decode_message(get_reply_decoder(type(request)), body, "reply")

@@ -1,0 +1,136 @@
+"""The calling side: one multiplexed TCP connection per peer."""
+
+import asyncio
+import itertools
+from typing import cast
+
+from dualgap.errors import DualgapError, FormatVersionError, InvalidInputError, UnavailableError
+from dualgap.transport.addresses import parse_address
+from dualgap.transport.calls import Access, Reply, Request, Router
+from dualgap.transport.connection import ACKNOWLEDGEMENT_TIMEOUT_SECONDS, Connection, Endpoint
+from dualgap.transport.frames import CANCEL, ERROR, REPLY, REQUEST, FrameError
+from dualgap.transport.messages import decode_response, encode_error, encode_request, serve_request
+from dualgap.transport.tls import TlsContext
+
+# The kind and body of a response, or None after a timeout. An exception stored in the future would
+# form a reference cycle that keeps the request in memory until the next garbage collection.
+_Response = tuple[int, bytes | memoryview] | None
+
+
+class _OutgoingConnection(Connection):
+    """Calls made while the connection is being established wait in its queue."""
+
+    def __init__(self, endpoint: Endpoint, address: str, tls: TlsContext | None) -> None:
+        super().__init__(endpoint)
+        self._address = address
+        self._loop = asyncio.get_running_loop()
+        self._call_ids = itertools.count(1)
+        self._responses: dict[int, asyncio.Future[_Response]] = {}
+        self._has_response = False
+        self.connect_task = self._loop.create_task(self._connect(*parse_address(address), tls))
+
+    async def _connect(self, host: str, port: int, tls: TlsContext | None) -> None:
+        try:
+            async with asyncio.timeout(ACKNOWLEDGEMENT_TIMEOUT_SECONDS):
+                await self._loop.create_connection(
+                    lambda: self, host, port, ssl=tls.client if tls else None
+                )
+        except (OSError, UnicodeError) as error:
+            cause = str(error) or type(error).__name__
+            self.fail_calls(UnavailableError(f"cannot connect to {self._address}: {cause}"))
+
+    async def exchange_messages(self, request: Request[Reply], timeout: float) -> _Response:
+        call_id = next(self._call_ids)
+        self._send_message(REQUEST, call_id, encode_request(request))
+        response: asyncio.Future[_Response] = self._loop.create_future()
+        self._responses[call_id] = response
+        timer = self._loop.call_later(timeout, _expire_response, response)
+        try:
+            return await response
+        finally:
+            timer.cancel()
+            is_unanswered = self._responses.pop(call_id, None) is not None
+            if is_unanswered and not self._discard_message(call_id):
+                self._send_message(CANCEL, call_id, b"")
+
+    def _handle_message(self, kind: int, call_id: int, body: bytes | memoryview) -> None:
+        if kind != REPLY and kind != ERROR:
+            raise FrameError(f"frame has kind={kind}, expected a reply or an error")
+        self._has_response = True
+        # Call id 0 carries the reason for which the peer closes the connection.
+        for answered_id in (call_id,) if call_id else list(self._responses):
+            response = self._responses.pop(answered_id, None)
+            if response is not None and not response.done():
+                response.set_result((kind, body))
+
+    def _reject_stream(self, error: InvalidInputError) -> None:
+        error_type = FormatVersionError if type(error) is FormatVersionError else UnavailableError
+        self.fail_calls(error_type(f"invalid response from {self._address}: {error}"))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        cause = str(exc or "closed by the peer")
+        if not self._has_response:
+            cause += " (before any reply; if the node uses TLS, check --tls-directory)"
+        self.fail_calls(UnavailableError(f"lost the connection to {self._address}: {cause}"))
+
+    def fail_calls(self, error: DualgapError) -> None:
+        """Close the connection, and raise a copy of error from every pending call."""
+        self.close()
+        self._handle_message(ERROR, 0, encode_error(error))
+
+
+def _expire_response(response: asyncio.Future[_Response]) -> None:
+    if not response.done():
+        response.set_result(None)
+
+
+class TcpNetwork(Endpoint):
+    """Implements Network for one event loop. Byte counts include headers but not TLS overhead."""
+
+    def __init__(self, tls: TlsContext | None = None) -> None:
+        super().__init__()
+        self.tls = tls
+        self._connections: dict[str, _OutgoingConnection] = {}
+        self._local_routers: dict[str, Router] = {}
+        self._local_tasks: set[asyncio.Task[tuple[int, bytes]]] = set()
+
+    def add_local_router(self, address: str, router: Router) -> None:
+        """Serve this network's own calls to address from router, without a socket."""
+        self._local_routers[address] = router
+
+    async def call(self, address: str, request: Request[Reply], timeout: float) -> Reply:
+        if router := self._local_routers.get(address):
+            response = await self._call_local_router(router, request, timeout)
+        else:
+            response = await self._get_connection(address).exchange_messages(request, timeout)
+        if response is None:
+            raise UnavailableError(
+                f"{address} did not answer {type(request).__name__} within timeout={timeout:.3g} s"
+            )
+        return cast(Reply, decode_response(request, *response))
+
+    def _get_connection(self, address: str) -> _OutgoingConnection:
+        connection = self._connections.get(address)
+        if connection is None or connection.is_closed:
+            connection = self._connections[address] = _OutgoingConnection(self, address, self.tls)
+        return connection
+
+    async def _call_local_router(
+        self, router: Router, request: Request[Reply], timeout: float
+    ) -> _Response:
+        """As in a remote call, the handler gets a copy and outlives a cancelled caller."""
+        task = asyncio.create_task(serve_request(router, encode_request(request), Access.NODE))
+        self._local_tasks.add(task)
+        task.add_done_callback(self._local_tasks.discard)
+        await asyncio.wait([task], timeout=timeout)
+        return task.result() if task.done() and not task.cancelled() else None
+
+    async def close(self) -> None:
+        """Close every connection. Pending calls raise UnavailableError."""
+        connections, self._connections = self._connections.values(), {}
+        tasks = [*self._local_tasks, *(connection.connect_task for connection in connections)]
+        for connection in connections:
+            connection.fail_calls(UnavailableError("the network was closed"))
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

@@ -1,0 +1,55 @@
+"""Mutual TLS, and the access level that a peer's certificate grants.
+
+One authority signs node credentials and another signs operator and reader credentials. Callers and
+etcd trust only the first, so a client credential can neither impersonate a node nor reach etcd.
+"""
+
+import asyncio
+import ssl
+from dataclasses import dataclass
+from pathlib import Path
+
+from dualgap.errors import InvalidInputError
+from dualgap.transport.calls import Access
+
+AUTHORITY_FILE = "ca.pem"
+CLIENT_AUTHORITY_FILE = "client-ca.pem"
+CERTIFICATE_FILE = "certificate.pem"
+KEY_FILE = "key.pem"
+
+
+@dataclass(frozen=True)
+class TlsContext:
+    client: ssl.SSLContext
+    server: ssl.SSLContext
+
+
+def load_tls(directory: Path) -> TlsContext:
+    """Load one credential directory that `dualgap certs` has written."""
+    client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # The node authority signs a single identity, which every node has, at any address.
+    client.check_hostname = False
+    server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server.num_tickets = 0  # No caller resumes a session.
+    try:
+        for context in (client, server):
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            context.verify_mode = ssl.CERT_REQUIRED
+            context.load_cert_chain(directory / CERTIFICATE_FILE, directory / KEY_FILE)
+            context.load_verify_locations(directory / AUTHORITY_FILE)
+        server.load_verify_locations(directory / CLIENT_AUTHORITY_FILE)
+    except OSError as error:
+        raise InvalidInputError(
+            f"TLS directory {directory} needs {AUTHORITY_FILE}, {CLIENT_AUTHORITY_FILE}, "
+            f"{CERTIFICATE_FILE} and {KEY_FILE} from `dualgap certs`: {error}"
+        ) from error
+    return TlsContext(client, server)
+
+
+def get_peer_access(transport: asyncio.BaseTransport) -> Access:
+    """Return the level that the certificate's organizational unit names; NODE without TLS."""
+    if transport.get_extra_info("sslcontext") is None:
+        return Access.NODE
+    certificate = transport.get_extra_info("peercert") or {}
+    subject = dict(attribute for names in certificate.get("subject", ()) for attribute in names)
+    return Access.__members__.get(subject.get("organizationalUnitName", "").upper(), Access.READER)
