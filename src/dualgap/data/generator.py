@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.normalization import normalize_rows
+from dualgap.data.parallel import run_in_order
 from dualgap.data.rows import Rows, collect_rows
 from dualgap.errors import InvalidInputError
 from dualgap.kernels import compile_kernel
@@ -111,12 +112,15 @@ def generate_partition(settings: GeneratorSettings, partition_index: int) -> Row
     )
 
 
-def generate_batches(settings: GeneratorSettings, partition_index: int) -> Iterator[Rows]:
+def generate_batches(
+    settings: GeneratorSettings, partition_index: int, thread_count: int = 1
+) -> Iterator[Rows]:
     """Yield the rows of generate_partition in bounded memory."""
     scale, shift = _calibrate_margins(settings)
     row_count = count_partition_rows(settings, partition_index)
     new_feature_count = count_partition_features(settings, partition_index) - settings.feature_count
-    for start in range(0, row_count, BATCH_ROW_COUNT):
+
+    def generate_batch(start: int) -> Rows:
         row_indices = np.arange(start, min(start + BATCH_ROW_COUNT, row_count))
         partitions = np.full_like(row_indices, partition_index)
         indices, values, margins, noise = _sample_rows(
@@ -125,7 +129,12 @@ def generate_batches(settings: GeneratorSettings, partition_index: int) -> Itera
         targets = margins * scale + shift + noise
         labels = targets.astype(np.float32) if settings.is_regression else targets > 0
         offsets = np.arange(len(labels) + 1) * FIELD_COUNT
-        yield normalize_rows(offsets, indices.ravel(), values.ravel(), labels)[0]
+        return normalize_rows(offsets, indices.ravel(), values.ravel(), labels)[0]
+
+    starts = range(0, row_count, BATCH_ROW_COUNT)
+    return run_in_order(
+        (functools.partial(generate_batch, start) for start in starts), thread_count
+    )
 
 
 @functools.lru_cache(maxsize=8)

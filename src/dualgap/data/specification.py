@@ -31,6 +31,7 @@ class ReadOptions(msgspec.Struct, frozen=True):
     header: bool | None = None
     delimiter: str | None = None
     file_format: FileFormat | None = None
+    is_label_absent: bool = False  # For predictions on a table without a header.
 
     def __post_init__(self) -> None:
         if self.index_base not in (None, 0, 1):
@@ -59,6 +60,7 @@ class ColumnHashing(msgspec.Struct, frozen=True):
     numeric_columns: tuple[str, ...]
     categorical_columns: tuple[str, ...]
     numeric_transform: NumericTransform
+    positional_column_count: int | None = None  # Set iff the columns have positions as names.
 
 
 class FeatureSpecification(msgspec.Struct, frozen=True):

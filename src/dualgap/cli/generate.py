@@ -1,0 +1,140 @@
+"""Write synthetic click logs, one file per partition."""
+
+import argparse
+import functools
+import re
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import CancelledError, ThreadPoolExecutor
+from pathlib import Path
+from typing import get_args
+
+from dualgap.data.generator import (
+    MAX_PARTITION_COUNT,
+    PARTITION_KEYS,
+    GeneratorSettings,
+    count_partition_features,
+    count_partition_rows,
+    generate_batches,
+)
+from dualgap.data.parallel import count_cores
+from dualgap.data.rows import Rows
+from dualgap.data.writers import OutputFormat, write_partition
+from dualgap.errors import InvalidInputError
+
+DEFAULTS = GeneratorSettings(row_count=200_000, feature_count=2500, partition_count=8)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("directory", type=Path, metavar="DIRECTORY")
+    for option, metavar, default, description in (
+        ("--rows", "N", DEFAULTS.row_count, "rows in all partitions together"),
+        ("--features", "D", DEFAULTS.feature_count, "number of columns"),
+        ("--partitions", "K", DEFAULTS.partition_count, "number of partitions"),
+        ("--seed", "SEED", DEFAULTS.seed, "selects the true model and the rows"),
+        ("--positive-rate", "RATE", DEFAULTS.positive_rate, "expected share of label 1"),
+        ("--signal", "X", DEFAULTS.signal, "standard deviation of the true margin"),
+        ("--drift", "SHARE", DEFAULTS.drift, "share of keys that are local to nearby partitions"),
+        ("--size-ratio", "X", DEFAULTS.size_ratio, "bound on the ratio of partition sizes"),
+        ("--threads", "COUNT", count_cores(), "number of threads"),
+    ):
+        parser.add_argument(
+            option,
+            type=type(default),
+            default=default,
+            metavar=metavar,
+            help=f"{description} (default: %(default)s)",
+        )
+    parser.add_argument(
+        "--format", choices=get_args(OutputFormat), default="npz", help="default: npz"
+    )
+    parser.add_argument(
+        "--index-base", type=int, choices=(0, 1), default=0, help="first feature index (default: 0)"
+    )
+    parser.add_argument(
+        "--partition-key",
+        choices=PARTITION_KEYS,
+        default=DEFAULTS.partition_key,
+        help="the field that is constant within a partition (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--counter-column", action="store_true", help="add an unscaled counter from 1 to 1,000"
+    )
+    parser.add_argument("--regression", action="store_true", help="write real-valued labels")
+    parser.add_argument(
+        "--only",
+        type=_parse_partition_indices,
+        metavar="INDICES",
+        help="write only these partitions, such as 7 or 0-3,8; indices from K on continue the "
+        "timeline and add new features",
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    settings = GeneratorSettings(
+        row_count=arguments.rows,
+        feature_count=arguments.features,
+        partition_count=arguments.partitions,
+        seed=arguments.seed,
+        positive_rate=arguments.positive_rate,
+        has_counter_column=arguments.counter_column,
+        partition_key=arguments.partition_key,
+        size_ratio=arguments.size_ratio,
+        is_regression=arguments.regression,
+        signal=arguments.signal,
+        drift=arguments.drift,
+    )
+    if arguments.threads < 1:
+        raise InvalidInputError(f"--threads {arguments.threads} is not positive")
+    try:
+        arguments.directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise InvalidInputError(
+            f"{arguments.directory}: cannot create: {error.strerror}"
+        ) from error
+    count_rows = functools.partial(count_partition_rows, settings)
+    # Starting with the largest partitions lets all threads finish at about the same time.
+    indices = sorted(
+        arguments.only or range(settings.partition_count), key=count_rows, reverse=True
+    )
+    row_count = sum(map(count_rows, indices))
+    is_stopping = threading.Event()
+
+    def generate_until_stopped(index: int) -> Iterator[Rows]:
+        thread_count = round(arguments.threads * count_rows(index) / row_count)
+        for rows in generate_batches(settings, index, thread_count):
+            if is_stopping.is_set():
+                raise CancelledError
+            yield rows
+
+    def write_file(index: int) -> None:
+        write_partition(
+            arguments.directory / f"part-{index:05d}.{arguments.format}",
+            generate_until_stopped(index),
+            arguments.format,
+            count_partition_features(settings, index),
+            arguments.index_base,
+        )
+
+    with ThreadPoolExecutor(arguments.threads) as executor:
+        try:
+            list(executor.map(write_file, indices))
+        finally:
+            is_stopping.set()  # After an error or an interrupt, unfinished files are removed.
+    print(
+        f"wrote {row_count} rows in {len(indices)} files to {arguments.directory}", file=sys.stderr
+    )
+    return 0
+
+
+def _parse_partition_indices(text: str) -> list[int]:
+    indices: set[int] = set()
+    for item in text.split(","):
+        match = re.fullmatch(r"(\d+)(?:-(\d+))?", item.strip())
+        if not match or not int(match[1]) <= int(match[2] or match[1]) < MAX_PARTITION_COUNT:
+            raise argparse.ArgumentTypeError(
+                f"{item!r} is not an index or an ascending range below {MAX_PARTITION_COUNT}"
+            )
+        indices.update(range(int(match[1]), int(match[2] or match[1]) + 1))
+    return sorted(indices)

@@ -1,0 +1,49 @@
+"""Print one prediction per row: a probability for the logistic loss, otherwise the margin."""
+
+import argparse
+import os
+import signal
+import sys
+from pathlib import Path
+
+import msgspec
+
+from dualgap.cli.read_options import add_read_arguments, get_read_options
+from dualgap.data.model_file import load_model
+from dualgap.data.scoring import predict_files
+from dualgap.data.writers import write_lines
+
+BROKEN_PIPE_EXIT_STATUS = 128 + signal.SIGPIPE
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("files", nargs="+", type=Path, metavar="FILE", help="file or directory")
+    parser.add_argument(
+        "--weights",
+        required=True,
+        type=Path,
+        metavar="MODEL",
+        help="model.npz; its feature specification replaces the defaults below",
+    )
+    parser.add_argument(
+        "--no-label",
+        action="store_true",
+        help="a table without a header lacks the label column of the training files",
+    )
+    add_read_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    options = msgspec.structs.replace(
+        get_read_options(arguments), is_label_absent=arguments.no_label
+    )
+    model = load_model(arguments.weights)
+    try:
+        for predictions in predict_files(arguments.files, model, options):
+            write_lines(sys.stdout.buffer, predictions)
+        sys.stdout.buffer.flush()
+    except BrokenPipeError:
+        # The consumer, such as head, has exited. The interpreter flushes stdout again at exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return BROKEN_PIPE_EXIT_STATUS
+    return 0

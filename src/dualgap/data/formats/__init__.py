@@ -1,0 +1,1 @@
+"""One Source class per file format, and the code that they share."""

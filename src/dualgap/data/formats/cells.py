@@ -1,0 +1,119 @@
+"""Converts Arrow columns to numbers and to category text, alike for CSV and Parquet."""
+
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from dualgap.data.formats.text import quote_text
+from dualgap.data.normalization import InvalidRowError
+from dualgap.errors import InvalidInputError
+
+MISSING_NUMBERS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
+BOOLEAN_NUMBERS = {"false": "0", "true": "1"}
+
+
+def convert_numbers(cells: Any, name: str, has_decimal_comma: bool = False) -> NDArray[np.float64]:
+    """Return the cells as float64, with NaN for each missing cell."""
+    if pa.types.is_dictionary(cells.type):
+        cells = cells.dictionary_decode()
+    if pa.types.is_decimal(cells.type):  # The direct cast is not correctly rounded.
+        cells = cells.cast(pa.string())
+    try:
+        numbers = cells.cast(pa.float64(), safe=False)
+    except pa.ArrowNotImplementedError:
+        raise InvalidInputError(
+            f"column {quote_text(name)} has type {cells.type}; expected numbers"
+        ) from None
+    except pa.ArrowInvalid:
+        numbers = _parse_numbers(convert_text(cells, name), name, has_decimal_comma)
+    return np.asarray(numbers.to_numpy(zero_copy_only=False))
+
+
+def convert_required_numbers(
+    cells: Any, name: str, has_decimal_comma: bool = False
+) -> NDArray[np.float64]:
+    numbers = convert_numbers(cells, name, has_decimal_comma)
+    is_missing = np.isnan(numbers)
+    if is_missing.any():
+        raise InvalidRowError(f"column {quote_text(name)} has no value", int(is_missing.argmax()))
+    return numbers
+
+
+def convert_text(cells: Any, name: str) -> Any:
+    """Return the cells as strings without surrounding whitespace."""
+    try:
+        return pc.utf8_trim_whitespace(cells.cast(pa.string()))
+    except pa.ArrowInvalid:
+        raise InvalidRowError(
+            f"column {quote_text(name)} is not valid UTF-8; save the file in that encoding",
+            _find_cast_failure(cells, pa.string()),
+        ) from None
+
+
+def encode_categories(
+    cells: Any, name: str, has_decimal_comma: bool
+) -> tuple[Any, NDArray[np.int32]]:
+    """Return the canonical text of the distinct cells, "" if missing, and each cell's position."""
+    if pa.types.is_dictionary(cells.type):  # The dictionary may be far longer than the batch.
+        cells = cells.dictionary_decode()
+    try:
+        if pa.types.is_floating(cells.type):
+            cells = _format_floats(cells.cast(pa.float64()), cells.cast(pa.string()))
+        encoded = cells.dictionary_encode(null_encoding="encode")
+        positions = encoded.indices.to_numpy()
+        categories = convert_text(encoded.dictionary, name).fill_null("")
+    except pa.ArrowNotImplementedError:
+        raise InvalidInputError(
+            f"column {quote_text(name)} has the unsupported type {cells.type}; list it in "
+            "--ignore-columns"
+        ) from None
+    except InvalidRowError as error:
+        raise InvalidRowError(str(error), int(np.argmax(positions == error.row_index))) from None
+    # pandas writes the integer 7 as 7.0 in exactly those files where its column has a missing cell.
+    for separator in ".," if has_decimal_comma else ".":
+        if f"{separator}0".encode() in (categories.buffers()[2] or pa.py_buffer(b"")).to_pybytes():
+            categories = pc.replace_substring_regex(categories, rf"^(-?\d+)[{separator}]0+$", r"\1")
+    return categories, positions
+
+
+def _format_floats(numbers: Any, text: Any) -> Any:
+    """Return text, but with integers in full where Arrow uses an exponent, and null for NaN."""
+    integers = numbers.cast(pa.int64(), safe=False)
+    is_integer = pc.equal(integers.cast(pa.float64(), safe=False), numbers)
+    text = pc.if_else(is_integer, integers.cast(pa.string()), text)
+    return pc.if_else(pc.is_nan(numbers), None, text)
+
+
+def _parse_numbers(cells: Any, name: str, has_decimal_comma: bool) -> Any:
+    """Parse text that a plain cast rejects."""
+    text = pc.ascii_lower(cells)
+    text = pc.if_else(pc.is_in(text, pa.array(MISSING_NUMBERS)), None, text)
+    for word, digit in BOOLEAN_NUMBERS.items():
+        text = pc.if_else(pc.equal(text, word), digit, text)
+    if has_decimal_comma:
+        text = pc.replace_substring(text, ",", ".")
+    try:
+        return text.cast(pa.float64())
+    except pa.ArrowInvalid:
+        row = _find_cast_failure(text, pa.float64())
+        raise InvalidRowError(
+            f"column {quote_text(name)} has {quote_text(cells[row].as_py())}; expected a number "
+            "such as -1234.5, without units or digit grouping",
+            row,
+        ) from None
+
+
+def _find_cast_failure(cells: Any, target_type: Any) -> int:
+    """Bisect for the first cell that cannot be cast, because Arrow's error has no position."""
+    start, stop = 0, len(cells)
+    while stop - start > 1:
+        middle = (start + stop) // 2
+        try:
+            cells[start:middle].cast(target_type)
+            start = middle
+        except pa.ArrowInvalid:
+            stop = middle
+    return start

@@ -1,0 +1,111 @@
+"""Reads text files, compressed or not, as chunks of UTF-8 that end at line boundaries."""
+
+import codecs
+import contextlib
+import io
+import lzma
+import re
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.data.limits import MAX_LINE_BYTE_COUNT
+from dualgap.data.normalization import InvalidRowError
+
+LINE_FEED, CARRIAGE_RETURN = b"\n\r"
+ESTIMATE_BYTE_COUNT = 2**22
+MAX_QUOTED_LENGTH = 60
+# Group names are pyarrow's codec names.
+COMPRESSION_SIGNATURE = re.compile(
+    rb"(?P<gzip>\x1f\x8b)|(?P<zstd>\x28\xb5\x2f\xfd|\x50\x2a\x4d\x18)|(?P<bz2>BZh[1-9])"
+    rb"|(?P<lz4>\x04\x22\x4d\x18)|(?P<xz>\xfd7zXZ)"
+)
+
+
+@contextlib.contextmanager
+def open_text(path: Path) -> Iterator[tuple[io.BufferedReader, io.BufferedReader]]:
+    """Yield the decompressed content without its byte order mark, and the underlying file."""
+    with path.open("rb") as file:
+        stream: Any = file
+        if signature := COMPRESSION_SIGNATURE.match(file.peek()):
+            import pyarrow
+
+            codec = signature.lastgroup
+            if codec == "xz":
+                stream = lzma.LZMAFile(file)  # noqa: SIM115 (closed by the with statement below)
+            else:
+                stream = io.BufferedReader(pyarrow.CompressedInputStream(file, codec))
+        if stream.peek().startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+            import pyarrow
+
+            utf16_stream = pyarrow.PythonFile(stream, "r")
+            stream = io.BufferedReader(
+                pyarrow.transcoding_input_stream(utf16_stream, "utf-16", "utf-8")
+            )
+        elif stream.peek().startswith(codecs.BOM_UTF8):
+            stream.read(len(codecs.BOM_UTF8))
+        with stream:
+            yield stream, file
+
+
+def read_sample(path: Path, byte_count: int) -> bytes:
+    with open_text(path) as (stream, _):
+        return stream.read(byte_count)
+
+
+def estimate_line_count(path: Path) -> int:
+    with open_text(path) as (stream, file):
+        sample = stream.read(ESTIMATE_BYTE_COUNT)
+        line_count = count_line_ends(np.frombuffer(sample, np.uint8))
+        if len(sample) < ESTIMATE_BYTE_COUNT:
+            return line_count + (sample[-1:] not in b"\r\n")
+        return max(1, line_count) * path.stat().st_size // file.tell()
+
+
+def count_line_ends(text: NDArray[np.uint8]) -> int:
+    """Count LF, CRLF and CR."""
+    is_line_feed, is_return = text == LINE_FEED, text == CARRIAGE_RETURN
+    pair_count = np.count_nonzero(is_return[:-1] & is_line_feed[1:])
+    return int(np.count_nonzero(is_line_feed) + np.count_nonzero(is_return) - pair_count)
+
+
+def find_last_line_end(text: bytes) -> int:
+    """Return the length of the complete lines. A final CR may be the first half of a CRLF."""
+    end = text.rfind(b"\n") + 1
+    return max(end, text.rfind(b"\r", end, -1) + 1)
+
+
+def read_chunks(
+    path: Path,
+    chunk_byte_count: int,
+    skipped_byte_count: int = 0,
+    find_end: Callable[[bytes], int] = find_last_line_end,
+) -> Iterator[memoryview]:
+    """Yield the content in chunks that end with LF or CR, which is added to the last if absent."""
+    with open_text(path) as (stream, _):
+        stream.read(skipped_byte_count)
+        remainder = b""
+        # Doubling the read size keeps the time linear in the length of a long line.
+        while content := stream.read(
+            min(max(chunk_byte_count, len(remainder)), MAX_LINE_BYTE_COUNT + 1 - len(remainder))
+        ):
+            text = remainder + content
+            end = find_end(text)
+            if end:
+                yield memoryview(text)[:end]
+            remainder = text[end:]
+            if len(remainder) > MAX_LINE_BYTE_COUNT:
+                raise InvalidRowError(f"the row exceeds the limit of {MAX_LINE_BYTE_COUNT} bytes")
+        if remainder:
+            text = remainder + b"\n"
+            if find_end(text) < len(text):
+                raise InvalidRowError("a quoted cell has no closing quote")
+            yield memoryview(text)
+
+
+def quote_text(text: str) -> str:
+    """Return input text for an error message: truncated, with control characters escaped."""
+    return repr(text if len(text) <= MAX_QUOTED_LENGTH else text[:MAX_QUOTED_LENGTH] + "...")

@@ -1,0 +1,41 @@
+"""Runs a stream of tasks in threads, in order and in bounded memory."""
+
+import os
+from collections import deque
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
+
+Result = TypeVar("Result")
+
+
+def count_cores() -> int:
+    """Return the number of cores that this process may use."""
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
+
+
+def run_in_order(tasks: Iterator[Callable[[], Result]], thread_count: int) -> Iterator[Result]:
+    """Yield each task's result. Results and exceptions come in the order of a sequential run.
+
+    Unlike Executor.map, this consumes at most thread_count + 1 tasks ahead of the caller.
+    """
+    if thread_count <= 1:
+        yield from (task() for task in tasks)
+        return
+    pending: deque[Future[Result]] = deque()
+    with ThreadPoolExecutor(thread_count) as executor:
+        while True:
+            try:
+                pending.append(executor.submit(next(tasks)))
+            except StopIteration:
+                break
+            except Exception as error:
+                pending.append(Future())
+                pending[-1].set_exception(error)
+                break
+            if len(pending) > thread_count:
+                yield pending.popleft().result()
+        while pending:
+            yield pending.popleft().result()
