@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, Generic, ParamSpec, TypeVar
 
 Parameters = ParamSpec("Parameters")
 Item = TypeVar("Item")
@@ -60,9 +60,72 @@ def start_shared_task(coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Re
     return task
 
 
+async def await_with_check(
+    coroutine: Coroutine[Any, Any, Result], check: Callable[[], None], interval_seconds: float
+) -> Result:
+    """Await coroutine and call check periodically. An exception from check cancels coroutine."""
+    task = start_shared_task(coroutine)
+    try:
+        while not task.done():
+            check()
+            await asyncio.wait([task], timeout=interval_seconds)
+        return task.result()
+    finally:
+        task.cancel()
+
+
 def has_task_failed(task: asyncio.Future[Any]) -> bool:
     return task.done() and (task.cancelled() or task.exception() is not None)
 
 
 def get_loop_time() -> float:
     return asyncio.get_running_loop().time()
+
+
+class Notifier:
+    """Wakes every task that is waiting at the time of a notification."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify_waiters(self) -> None:
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def wait_for_notification(self, timeout: float) -> None:
+        """Return after the next notification, or after timeout seconds."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self._event.wait()
+
+
+class TaskCache(Generic[Item, Result]):
+    """An LRU cache in which concurrent callers share one computation. Failures are not cached."""
+
+    def __init__(self, capacity: int) -> None:
+        self._capacity = capacity
+        self._futures: dict[Item, asyncio.Future[Result]] = {}
+
+    async def get_result(
+        self, key: Item, compute_result: Callable[[], Coroutine[Any, Any, Result]]
+    ) -> Result:
+        future = self._futures.get(key)
+        if future is None or has_task_failed(future):
+            future = start_shared_task(compute_result())
+        self._insert_future(key, future)
+        return await asyncio.shield(future)
+
+    def find_result(self, key: Item) -> Result | None:
+        future = self._futures.get(key)
+        return future.result() if future and future.done() and not has_task_failed(future) else None
+
+    def put_result(self, key: Item, result: Result) -> None:
+        future = asyncio.get_running_loop().create_future()
+        future.set_result(result)
+        self._insert_future(key, future)
+
+    def _insert_future(self, key: Item, future: asyncio.Future[Result]) -> None:
+        self._futures.pop(key, None)
+        self._futures[key] = future
+        if len(self._futures) > self._capacity:
+            del self._futures[next(iter(self._futures))]

@@ -101,6 +101,7 @@ class PullModel(Request[ModelSlice | None], frozen=True, array_like=True):
     """Worker to server: return the shard's model, as a difference from previous if possible."""
 
     features: FeatureListReference
+    attempt_id: AttemptId
     shard: ShardReference
     previous: ShardReference | None
 

@@ -152,12 +152,14 @@ class ModelRecord(msgspec.Struct, frozen=True):
 class Root(msgspec.Struct, frozen=True):
     """Blob: all mutable state. Each leader increments epoch, and each change sequence.
 
+    leader makes the roots of two candidates differ, so that only one sees its swap succeed.
     Unreferenced blobs with a stamp below horizon may be deleted at any time. jobs is in
     submission order.
     """
 
     sequence: int = 0
     epoch: int = 0
+    leader: str = ""
     horizon: int = 0
     datasets: dict[str, Digest] = {}
     models: dict[str, ModelRecord] = {}

@@ -3,7 +3,7 @@
 import math
 import re
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from dualgap.errors import (
     CollectedError,
@@ -12,7 +12,15 @@ from dualgap.errors import (
     NotFoundError,
     UnavailableError,
 )
-from dualgap.protocol.records import Job, JobState, ModelRecord, Root, RoundRecord, Version
+from dualgap.protocol.records import (
+    Job,
+    JobOptions,
+    JobState,
+    ModelRecord,
+    Root,
+    RoundRecord,
+    Version,
+)
 from dualgap.solver.certificate import Bounds
 from dualgap.storage.digests import Digest
 
@@ -75,6 +83,15 @@ def require_idle_model(root: Root, model: str) -> None:
             raise ConflictError(f"model {model!r} has the active job {job.options.job_id!r}")
 
 
+def require_same_options(job: Job, options: JobOptions) -> None:
+    for name, value in asdict(job.options).items():
+        if getattr(options, name) != value:
+            raise ConflictError(
+                f"job {options.job_id!r} exists with {name}={value!r}, "
+                f"not {getattr(options, name)!r}"
+            )
+
+
 def add_job(root: Root, job: Job) -> Root:
     require_idle_model(root, job.options.model)
     return replace(root, jobs=(*root.jobs, job))
@@ -96,6 +113,14 @@ def finish_job(
     return replace_job(
         root, replace(job, state=state, reason=reason, elapsed_seconds=elapsed_seconds)
     )
+
+
+def set_history(root: Root, job_id: str, history: Digest, last_round: int) -> Root:
+    """Replace a job's rounds up to last_round by the blob that holds them."""
+    job = find_job(root, job_id)
+    assert job is not None
+    rounds = tuple(record for record in job.recent_rounds if record.round > last_round)
+    return replace_job(root, replace(job, history=history, recent_rounds=rounds))
 
 
 def get_job_at(root: Root, job_id: str, head: Digest) -> Job:
@@ -121,6 +146,12 @@ def record_evaluation(
         job = replace(job, evaluated_version=version)
         root = _store_version(root, version)
     return replace_job(root, replace(job, recent_rounds=(*job.recent_rounds[:-1], record)))
+
+
+def record_sent_bytes(root: Root, job_id: str, head: Digest, sent_byte_count: int) -> Root:
+    return replace_job(
+        root, replace(get_job_at(root, job_id, head), sent_byte_count=sent_byte_count)
+    )
 
 
 def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: RoundRecord) -> Root:

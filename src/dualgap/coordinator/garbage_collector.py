@@ -1,0 +1,107 @@
+"""Finds the blobs that the root references, repairs them, and deletes the others."""
+
+import asyncio
+import logging
+from collections import deque
+
+from dualgap.concurrency import gather_results, get_loop_time
+from dualgap.coordinator.term import Term
+from dualgap.errors import NotFoundError, UnavailableError
+from dualgap.node.committed_state import RECORD_TIMEOUT
+from dualgap.protocol.manifest import Manifest, Plan
+from dualgap.protocol.records import BlockList, Dataset, JobArchive, Root
+from dualgap.storage.digests import Digest
+from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
+
+logger = logging.getLogger(__name__)
+Record = Root | Dataset | BlockList | JobArchive | Plan | Manifest
+# Maps each referenced blob to its record type, or to None if it references no other blob.
+References = dict[Digest, type[Record] | None]
+SCAN_SECONDS = 3.0
+MAX_SCAN_SECONDS = 30.0
+# Lets downloads of a just superseded version start, and imports renew a lease with a new leader.
+GRACE_SECONDS = 15.0
+
+
+def list_references(record: Record) -> References:
+    references: dict[Digest | None, type[Record] | None] = {}
+    match record:
+        case Root():
+            references = dict.fromkeys(record.datasets.values(), Dataset)
+            references[record.job_archive] = JobArchive
+            for job in record.jobs:
+                references[job.history] = None
+                references[job.head if job.is_active else None] = Manifest
+            versions = [version for model in record.models.values() for version in model.versions]
+            references.update((version.manifest, Manifest) for version in versions)
+            versions += [
+                job.evaluated_version
+                for job in record.jobs
+                if job.is_active and job.evaluated_version
+            ]
+            references.update((version.dual_manifest, Manifest) for version in versions)
+        case Dataset() | Plan():
+            references = {partition.block_list: BlockList for partition in record.partitions}
+        case BlockList():
+            references = dict.fromkeys(block.location.blob for block in record.blocks)
+        case JobArchive():
+            references = dict.fromkeys(job.history for job in record.jobs)
+        case Manifest():
+            references = dict.fromkeys(link.blob for group in record.groups for link in group.chain)
+            for parts in record.shards + record.base_shards:
+                references.update(dict.fromkeys(parts))
+            references[record.plan] = Plan
+    return {digest: kind for digest, kind in references.items() if digest is not None}
+
+
+class GarbageCollector:
+    def __init__(self, term: Term) -> None:
+        self.report: MaintenanceReport | None = None
+        self._term = term
+        self._references: dict[Digest, References] = {}
+        self._recent_stamps: deque[tuple[float, int]] = deque()
+        self._horizon_limit = 0
+
+    async def run(self) -> None:
+        while True:
+            start_time = get_loop_time()
+            try:
+                await self._scan_blobs()
+            except (UnavailableError, NotFoundError) as error:
+                logger.warning("storage_scan_failed error=%r", str(error))
+            scan_seconds = get_loop_time() - start_time
+            await asyncio.sleep(min(MAX_SCAN_SECONDS, SCAN_SECONDS + 10 * scan_seconds))
+
+    async def _scan_blobs(self) -> None:
+        """Commit the horizon first: later commits then reference only this scan's or newer blobs."""
+        writer, now = self._term.writer, get_loop_time()
+        self._recent_stamps.append((now, writer.last_stamp))
+        while self._recent_stamps[0][0] < now - GRACE_SECONDS:
+            self._horizon_limit = self._recent_stamps.popleft()[1] + 1
+        await writer.advance_horizon(self._horizon_limit)
+        root_digest, horizon = writer.pointer.digest, writer.root.horizon
+        assert root_digest is not None
+        referenced = await self.find_referenced_blobs(root_digest, writer.root)
+        self.report = await maintain_blobs(self._term.blobs, referenced, horizon)
+
+    async def find_referenced_blobs(self, root_digest: Digest, root: Root) -> list[Digest]:
+        """Raises if any record is unreadable, so that a partial result never causes a deletion."""
+        visited = {root_digest: list_references(root)}
+        referenced: References = {root_digest: Root}
+        level = visited[root_digest]
+        while level:
+            referenced.update(level)
+            records = {key: kind for key, kind in level.items() if kind and key not in visited}
+            children = await gather_results(
+                self._read_references(*item) for item in records.items()
+            )
+            visited.update(zip(records, children, strict=True))
+            level = {key: kind for references in children for key, kind in references.items()}
+        self._references = visited
+        return list(referenced)
+
+    async def _read_references(self, digest: Digest, record_type: type[Record]) -> References:
+        if digest in self._references:
+            return self._references[digest]
+        record: Record = await self._term.blobs.get_record(digest, record_type, RECORD_TIMEOUT)
+        return list_references(record)

@@ -1,0 +1,86 @@
+"""Runs active jobs one at a time, in submission order, and enforces their timeouts."""
+
+import asyncio
+import logging
+
+from dualgap.concurrency import get_loop_time
+from dualgap.coordinator.job_runner import JobRunner, create_job_runner
+from dualgap.coordinator.term import Term
+from dualgap.errors import DualgapError, UnavailableError
+from dualgap.protocol.api import MAX_WAIT_SECONDS, GetJob, JobStatus
+from dualgap.protocol.records import Job
+
+logger = logging.getLogger(__name__)
+POLL_SECONDS = 0.25
+
+
+class JobQueue:
+    def __init__(self, term: Term) -> None:
+        self.runner: JobRunner | None = None
+        self._term = term
+
+    def list_active_jobs(self) -> tuple[Job, ...]:
+        return tuple(job for job in self._term.writer.root.jobs if job.is_active)
+
+    async def run(self) -> None:
+        while True:
+            if jobs := self.list_active_jobs():
+                await self._supervise_job(jobs[0])
+            else:
+                await self._term.writer.commits.wait_for_notification(MAX_WAIT_SECONDS)
+
+    async def get_job(self, request: GetJob) -> JobStatus:
+        reader, writer = self._term.reader, self._term.writer
+        end_time = get_loop_time() + min(request.wait_seconds, MAX_WAIT_SECONDS)
+        while True:
+            job = await reader.read_job(writer.root, request.job_id)
+            has_news = not job.is_active or job.round_count > request.after_round
+            if has_news or writer.is_fenced or not get_loop_time() < end_time:
+                break
+            await writer.commits.wait_for_notification(max(0.001, end_time - get_loop_time()))
+        rounds = await reader.read_rounds(job, request.after_round)
+        runner = self.runner
+        if runner is None or runner.job.options != job.options or not job.is_active:
+            return JobStatus(job, rounds)
+        pool = runner.workers
+        last_error = pool.last_error if pool.workers else "no worker is available"
+        return JobStatus(job, rounds, pool.scheduler.count_unowned_blocks(), last_error)
+
+    async def _supervise_job(self, job: Job) -> None:
+        """Run job until a commit ends it."""
+        task = asyncio.create_task(self._run_job(job))
+        try:
+            while (jobs := self.list_active_jobs()) and jobs[0].options == job.options:
+                if task.done():
+                    return task.result()
+                await self._term.writer.commits.wait_for_notification(POLL_SECONDS)
+                await self._enforce_timeouts()
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+            self.runner = None
+
+    async def _run_job(self, job: Job) -> None:
+        try:
+            self.runner = await create_job_runner(self._term, job)
+            await self.runner.run_job()
+        except UnavailableError as error:
+            logger.warning("job_start_delayed job=%s error=%r", job.options.job_id, str(error))
+        except DualgapError as error:
+            await self._fail_job(job, str(error))
+        except Exception as error:
+            # Otherwise the job would stop every leader in turn and block the queue.
+            logger.exception("job_crashed job=%s", job.options.job_id)
+            await self._fail_job(job, f"internal error: {error!r}")
+
+    async def _enforce_timeouts(self) -> None:
+        for job in self.list_active_jobs():
+            timeout = job.options.timeout
+            if timeout is not None and self._term.get_elapsed_seconds(job) > timeout:
+                await self._fail_job(job, f"reached timeout={timeout:g} s")
+
+    async def _fail_job(self, job: Job, reason: str) -> None:
+        try:
+            await self._term.finish_job(job, "failed", reason)
+        except UnavailableError as error:
+            logger.warning("job_finish_delayed job=%s error=%r", job.options.job_id, str(error))

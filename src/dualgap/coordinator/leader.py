@@ -1,0 +1,174 @@
+"""One term of a leader: membership, the requests that only a leader serves, and background work."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from dualgap.concurrency import gather_results, get_loop_time
+from dualgap.coordinator.garbage_collector import GarbageCollector
+from dualgap.coordinator.job_queue import JobQueue
+from dualgap.coordinator.operations import Operations
+from dualgap.coordinator.term import TICK_SECONDS, Term
+from dualgap.errors import UnavailableError
+from dualgap.node.leader_link import list_registered_nodes
+from dualgap.protocol import api
+from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply
+from dualgap.protocol.membership import Member
+from dualgap.transport.calls import Access, Request
+
+LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
+    api.GetStatus: Access.READER,
+    api.GetJob: Access.READER,
+    api.OpenImport: Access.OPERATOR,
+    api.CloseImport: Access.OPERATOR,
+    api.AddPartitions: Access.OPERATOR,
+    api.DeleteDataset: Access.OPERATOR,
+    api.SubmitJob: Access.OPERATOR,
+    api.CancelJob: Access.OPERATOR,
+    api.PromoteVersion: Access.OPERATOR,
+    api.DeleteModel: Access.OPERATOR,
+    api.DrainNode: Access.OPERATOR,
+}
+MAINTENANCE_SECONDS = 1.0
+# A leader does not resign earlier than this, which gives all nodes time to find it.
+MIN_TERM_SECONDS = 5.0
+
+
+class Leader:
+    def __init__(self, term: Term) -> None:
+        self._term = term
+        self._membership = term.membership
+        self._jobs = JobQueue(term)
+        self._collector = GarbageCollector(term)
+        self._operations = operations = Operations(term)
+        self._server_set = term.blobs.server_set
+        self._server_set_id = term.create_id()
+        self._exclusive_handlers: dict[type, Callable[[Any], Awaitable[Any]]] = {
+            api.AddPartitions: operations.add_partitions,
+            api.DeleteDataset: operations.delete_dataset,
+            api.SubmitJob: operations.submit_job,
+            api.CancelJob: operations.cancel_job,
+            api.PromoteVersion: operations.promote_version,
+            api.DeleteModel: operations.delete_model,
+            api.DrainNode: operations.drain_node,
+        }
+        self._update_server_set()
+
+    async def run_term(self) -> None:
+        """Raise UnavailableError when the term must end."""
+        await gather_results(
+            [self._run_clock(), self._run_maintenance(), self._jobs.run(), self._collector.run()]
+        )
+
+    def handle_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+        self._membership.record_heartbeat(heartbeat)
+        has_server_set = heartbeat.server_set_id == self._server_set_id
+        return HeartbeatReply(
+            self._membership.get_heartbeat_seconds(),
+            self._jobs.runner is not None,
+            self._server_set_id,
+            None if has_server_set else self._server_set,
+        )
+
+    async def handle_request(self, request: Request[Any]) -> Any:
+        """Serve one of LEADER_REQUESTS."""
+        writer = self._term.writer
+        if isinstance(request, api.GetStatus):
+            return self._get_status()
+        # A request that commits nothing would otherwise be answered from a deposed leader's root.
+        if (await self._term.reader.read_root()).epoch != writer.root.epoch:
+            writer.is_fenced = True
+        if writer.is_fenced:
+            raise UnavailableError("this coordinator is no longer the leader")
+        match request:
+            case api.GetJob():
+                return await self._jobs.get_job(request)
+            case api.OpenImport():
+                self._update_server_set()
+                stamp = writer.renew_import_lease(request.lease_id, request.stamp)
+                worker_count = len(self._membership.list_available_nodes("worker"))
+                return api.ImportLease(stamp, self._server_set, worker_count)
+            case api.CloseImport():
+                return writer.release_import_lease(request.lease_id)
+        handler = self._exclusive_handlers[type(request)]
+        return await self._operations.run_exclusively(functools.partial(handler, request))
+
+    async def _run_clock(self) -> None:
+        while not self._term.writer.is_fenced:
+            start_time = get_loop_time()
+            await asyncio.sleep(TICK_SECONDS)
+            # Time in which this process did not run must not count against other nodes.
+            self._membership.time += min(get_loop_time() - start_time, 2 * TICK_SECONDS)
+            self._update_server_set()
+        raise UnavailableError("another leader has committed, or a commit has an unknown outcome")
+
+    def _update_server_set(self) -> None:
+        self._membership.drained_nodes = self._term.writer.root.drained_nodes
+        server_set = self._membership.get_server_set(self._term.context.metadata.replica_count)
+        if server_set != self._server_set:
+            self._server_set, self._server_set_id = server_set, self._term.create_id()
+            self._term.blobs.server_set = server_set
+
+    async def _run_maintenance(self) -> None:
+        while True:
+            await asyncio.sleep(MAINTENANCE_SECONDS)
+            reason, coordinator_count = self._find_resignation_reason(), 0
+            with contextlib.suppress(UnavailableError):
+                if reason:
+                    metadata = self._term.context.metadata
+                    coordinator_count = sum(
+                        node.node_id
+                        not in (self._term.context.node_id, *self._membership.drained_nodes)
+                        for node in await list_registered_nodes(metadata, "coordinator")
+                    )
+            if coordinator_count:
+                raise UnavailableError(f"resigning because {reason}")
+            with contextlib.suppress(UnavailableError):
+                await self._operations.run_exclusively(self._operations.archive_jobs)
+
+    def _find_resignation_reason(self) -> str | None:
+        membership = self._membership
+        if membership.time < MIN_TERM_SECONDS:
+            return None
+        if self._term.context.node_id in membership.drained_nodes:
+            return "this coordinator is drained"
+        if membership.is_majority_unreachable("server"):
+            return "most servers are unreachable"
+        has_no_workers = not membership.list_members("worker")
+        if self._jobs.list_active_jobs() and (
+            has_no_workers or membership.is_majority_unreachable("worker")
+        ):
+            return "most workers are unreachable"
+        return None
+
+    def _get_status(self) -> api.ClusterStatus:
+        self._update_server_set()
+        report, members = self._collector.report, self._membership.members
+        return api.ClusterStatus(
+            leader=self._term.context.node_id,
+            nodes=tuple(self._get_node_status(members[node_id]) for node_id in sorted(members)),
+            server_set=self._server_set,
+            under_replicated_blob_count=report.under_replicated_count if report else None,
+            missing_blob_count=report.missing_count if report else None,
+            stored_byte_count=report.stored_byte_count if report else None,
+            active_jobs=self._jobs.list_active_jobs(),
+        )
+
+    def _get_node_status(self, member: Member) -> api.NodeStatus:
+        identity, runner = member.identity, self._jobs.runner
+        owned_blocks = runner.workers.scheduler.owned_blocks if runner else {}
+        return api.NodeStatus(
+            node_id=identity.node_id,
+            role=identity.role,
+            address=identity.address,
+            zone=identity.zone,
+            is_live=member.sent_byte_count is not None and self._membership.is_live(member),
+            is_suspended=self._membership.is_suspended(member),
+            is_draining=identity.node_id in self._membership.drained_nodes,
+            free_byte_count=member.load.free_byte_count,
+            sent_byte_count=member.sent_byte_count or 0,
+            received_byte_count=member.received_byte_count,
+            block_count=len(owned_blocks.get(identity.node_id, ())),
+        )

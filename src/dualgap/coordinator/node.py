@@ -1,0 +1,148 @@
+"""The coordinator: serves reads, forwards other requests to the leader, and competes to lead."""
+
+import asyncio
+import contextlib
+import logging
+from typing import Any, TypeVar, cast
+
+import msgspec
+from msgspec.structs import replace
+
+from dualgap.concurrency import await_with_check, gather_results, get_loop_time
+from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
+from dualgap.coordinator.reads import StateReader
+from dualgap.coordinator.root_writer import RootWriter
+from dualgap.coordinator.term import TICK_SECONDS, Term
+from dualgap.errors import UnavailableError
+from dualgap.node.context import NodeContext
+from dualgap.node.leader_link import LeaderLink
+from dualgap.protocol import api
+from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply, LeaderRedirect, NodeLoad
+from dualgap.storage.lease import LeaderLease
+from dualgap.storage.root_register import RootRegister
+from dualgap.transport.calls import Access, Request, Router, get_reply_decoder
+
+logger = logging.getLogger(__name__)
+Reply = TypeVar("Reply")
+FORWARD_TIMEOUT = 30.0
+TERM_START_TIMEOUT = 5.0
+# After a term, other coordinators get this long to acquire the lease.
+CANDIDACY_DELAY_SECONDS = 1.0
+
+
+class ForwardedRequest(Request[bytes], frozen=True):
+    """A follower passes a request to the leader. It is never forwarded a second time."""
+
+    name: str
+    body: bytes
+
+
+class Coordinator:
+    def __init__(self, context: NodeContext) -> None:
+        self.context = context
+        self._link = LeaderLink(context, "coordinator", NodeLoad)
+        self.blobs = self._link.blobs
+        self._lease = LeaderLease(context.metadata, context.address)
+        self._register = RootRegister(context.metadata, self.blobs)
+        self.reader = reader = StateReader(self._register, self.blobs)
+        self._leader: Leader | None = None
+        self._leader_router = Router()
+        router = context.router
+        router.add_handler(Heartbeat, self._handle_heartbeat)
+        router.add_handler(ForwardedRequest, self._handle_forwarded_request)
+        router.add_handler(api.GetVersion, reader.get_version, Access.READER)
+        router.add_handler(api.ListVersions, reader.list_versions, Access.READER)
+        router.add_handler(api.GetDataset, reader.get_dataset, Access.READER)
+        router.add_handler(api.ListDatasets, reader.list_datasets, Access.READER)
+        router.add_handler(api.ListJobs, reader.list_jobs, Access.READER)
+        for request_type, access in LEADER_REQUESTS.items():
+            router.add_handler(request_type, self.call_leader, access)
+            self._leader_router.add_handler(request_type, self._handle_as_leader)
+
+    @property
+    def is_leader(self) -> bool:
+        return self._leader is not None
+
+    async def run(self) -> None:
+        await gather_results([self._link.run(), self._run_elections()])
+
+    async def call_leader(self, request: Request[Reply]) -> Reply:
+        """Serve one of LEADER_REQUESTS here or on the leader. The caller has checked access."""
+        address = self._lease.leader_address
+        if self._leader is not None or address is None or address == self.context.address:
+            return cast(Reply, await self._handle_as_leader(request))
+
+        def require_same_leader() -> None:
+            if self._lease.leader_address != address:
+                raise UnavailableError("the leader changed during the request")
+
+        forwarded = ForwardedRequest(type(request).__name__, msgspec.msgpack.encode(request))
+        call = self.context.network.call(address, forwarded, FORWARD_TIMEOUT)
+        body = await await_with_check(call, require_same_leader, TICK_SECONDS)
+        return cast(Reply, get_reply_decoder(type(request)).decode(body))
+
+    async def _handle_as_leader(self, request: Request[Any]) -> Any:
+        if self._leader is None:
+            raise UnavailableError("the cluster has no leader")
+        return await self._leader.handle_request(request)
+
+    async def _handle_forwarded_request(self, request: ForwardedRequest) -> bytes:
+        reply = await self._leader_router.dispatch_request(request.name, request.body, Access.NODE)
+        return msgspec.msgpack.encode(reply)
+
+    async def _handle_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply | LeaderRedirect:
+        if self._leader is None:
+            return LeaderRedirect(self._lease.leader_address)
+        return self._leader.handle_heartbeat(heartbeat)
+
+    async def _run_elections(self) -> None:
+        while True:
+            try:
+                await self._lease.acquire_lease()
+                await gather_results([self._hold_lease(), self._run_term()])
+            except UnavailableError as error:
+                logger.warning("term_ended reason=%r", str(error))
+            with contextlib.suppress(UnavailableError):
+                await self._lease.release_lease()
+            await asyncio.sleep(CANDIDACY_DELAY_SECONDS)
+
+    async def _hold_lease(self) -> None:
+        await self._lease.hold_lease()
+        raise UnavailableError("the leader lease was lost")
+
+    async def _run_term(self) -> None:
+        end_time = get_loop_time() + TERM_START_TIMEOUT
+        while True:
+            try:
+                term = await self._start_term()
+                break
+            except UnavailableError:
+                if get_loop_time() > end_time:
+                    raise
+                await asyncio.sleep(TICK_SECONDS)
+        logger.info("term_started epoch=%d", term.writer.root.epoch)
+        self._leader = Leader(term)
+        try:
+            await gather_results([self._leader.run_term(), self._maintain_mark_holders()])
+        finally:
+            self._leader, term.writer.is_fenced = None, True
+            term.writer.commits.notify_waiters()
+
+    async def _start_term(self) -> Term:
+        """Commit a new epoch, which makes every pending swap of earlier leaders fail."""
+        servers = await self._link.discover_servers()
+        pointer = await self._register.recover_pointer()
+        root = await self.reader.read_root_at(pointer)
+        writer = RootWriter(self._register, self.blobs, pointer, root)
+        leader = f"{self.context.node_id}/{self.context.incarnation}"
+        await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))
+        term = Term(self.context, self.blobs, self.reader, writer)
+        for server in servers:
+            term.membership.add_registered_node(server)
+        return term
+
+    async def _maintain_mark_holders(self) -> None:
+        while True:
+            await asyncio.sleep(MAINTENANCE_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._register.maintain_holders()

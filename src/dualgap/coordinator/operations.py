@@ -1,0 +1,197 @@
+"""The leader's changes to datasets, jobs, models and nodes."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from dualgap.concurrency import start_shared_task
+from dualgap.coordinator.term import Term
+from dualgap.errors import NotFoundError
+from dualgap.node.committed_state import RECORD_TIMEOUT, read_manifest
+from dualgap.protocol import api, transitions
+from dualgap.protocol.manifest import Manifest, inherit_groups
+from dualgap.protocol.planning import create_plan, require_specification, validate_options
+from dualgap.protocol.records import (
+    Dataset,
+    Job,
+    JobArchive,
+    JobOptions,
+    Root,
+    RoundHistory,
+    Version,
+)
+from dualgap.solver.controller import create_controller
+from dualgap.storage.digests import Digest
+
+logger = logging.getLogger(__name__)
+Result = TypeVar("Result")
+# These limits keep the root, which every round rewrites, small.
+MAX_RECENT_ROUNDS = 64
+MAX_ARCHIVED_JOBS = 500
+
+
+class Operations:
+    """Call each method through run_exclusively: it relies on datasets and idle models not changing
+    between its reads and its commit.
+    """
+
+    def __init__(self, term: Term) -> None:
+        self._term = term
+        self._reader = term.reader
+        self._writer = term.writer
+        self._lock = asyncio.Lock()
+
+    async def run_exclusively(self, operation: Callable[[], Awaitable[Result]]) -> Result:
+        """Run operation to its end, even if the caller is cancelled."""
+
+        async def run_operation() -> Result:
+            async with self._lock:
+                return await operation()
+
+        return await asyncio.shield(start_shared_task(run_operation()))
+
+    async def add_partitions(self, request: api.AddPartitions) -> None:
+        transitions.validate_name("dataset", request.dataset)
+        root = self._writer.root
+        dataset = Dataset(request.specification, ())
+        if request.dataset in root.datasets:
+            dataset = await self._reader.read_dataset(root, request.dataset)
+        owner = f"dataset {request.dataset!r}"
+        require_specification(request.specification, dataset.specification, owner)
+        partitions = {partition.identity: partition for partition in dataset.partitions}
+        for partition in request.partitions:
+            partitions.setdefault(partition.identity, partition)
+        if len(partitions) > len(dataset.partitions):
+            dataset = replace(dataset, partitions=tuple(partitions.values()))
+            await self._store_dataset(request.dataset, dataset, request.stamp)
+
+    async def delete_dataset(self, request: api.DeleteDataset) -> None:
+        dataset = await self._reader.read_dataset(self._writer.root, request.dataset)
+        partitions = tuple(
+            partition
+            for partition in dataset.partitions
+            if request.identities is not None and partition.identity not in request.identities
+        )
+        with self._writer.hold_stamp() as stamp:
+            await self._store_dataset(
+                request.dataset, replace(dataset, partitions=partitions), stamp
+            )
+
+    async def submit_job(self, request: api.SubmitJob) -> Job:
+        options, root = request.options, self._writer.root
+        start_time = self._term.context.get_monotonic_time()
+        validate_options(options)
+        if job := await self._reader.find_job(root, options.job_id):
+            transitions.require_same_options(job, options)
+            return job
+        transitions.require_idle_model(root, options.model)
+        source = (
+            transitions.find_certified_version(root, options.model) if options.warm_start else None
+        )
+        with self._writer.hold_stamp() as stamp:
+            new_job = Job(
+                options,
+                head=await self._write_initial_manifest(root, options, source, stamp),
+                submitted_at=self._term.context.get_wall_time(),
+                first_version=transitions.get_model(root, options.model).next_version,
+                warm_start_version=source.version if source else None,
+            )
+            self._term.submission_times[options.job_id] = start_time
+            await self._writer.commit_change(lambda root: transitions.add_job(root, new_job), stamp)
+        logger.info("job_submitted job=%s model=%s", options.job_id, options.model)
+        return new_job
+
+    async def cancel_job(self, request: api.CancelJob) -> Job:
+        job = await self._reader.read_job(self._writer.root, request.job_id)
+        if job.is_active:
+            await self._term.finish_job(job, "cancelled", "cancelled by a user")
+        return await self._reader.read_job(self._writer.root, request.job_id)
+
+    async def promote_version(self, request: api.PromoteVersion) -> Version:
+        now = self._term.context.get_wall_time()
+        root = await self._writer.commit_change(
+            lambda root: transitions.promote_version(
+                root, request.model, request.source_model, request.selector, now
+            )
+        )
+        return transitions.get_version(root, request.model, "latest")
+
+    async def delete_model(self, request: api.DeleteModel) -> None:
+        await self._writer.commit_change(lambda root: transitions.delete_model(root, request.model))
+
+    async def drain_node(self, request: api.DrainNode) -> None:
+        node_ids = set(self._writer.root.drained_nodes)
+        if request.node_id not in node_ids | self._term.membership.members.keys():
+            raise NotFoundError(f"node {request.node_id!r} does not exist")
+        node_ids.discard(request.node_id)
+        if request.is_draining:
+            node_ids.add(request.node_id)
+        drained_nodes = tuple(sorted(node_ids))
+        await self._writer.commit_change(lambda root: replace(root, drained_nodes=drained_nodes))
+
+    async def archive_jobs(self) -> None:
+        """Move old rounds and finished jobs from the root to blobs."""
+        for job in self._writer.root.jobs:
+            if len(job.recent_rounds) > (MAX_RECENT_ROUNDS if job.is_active else 0):
+                await self._archive_rounds(job)
+        root = self._writer.root
+        finished = tuple(job for job in root.jobs if not job.is_active and not job.recent_rounds)
+        if not finished:
+            return
+        jobs = await self._reader.read_archived_jobs(root) + finished
+        with self._writer.hold_stamp() as stamp:
+            digest = await self._put_record(JobArchive(jobs[-MAX_ARCHIVED_JOBS:]), stamp)
+
+            def remove_jobs(root: Root) -> Root:
+                remaining = tuple(job for job in root.jobs if job not in finished)
+                return replace(root, jobs=remaining, job_archive=digest)
+
+            await self._writer.commit_change(remove_jobs, stamp)
+
+    async def _archive_rounds(self, job: Job) -> None:
+        # The last round of an active job stays in the root, because it still receives its gap.
+        last_round = job.round_count - job.is_active
+        rounds = (await self._reader.read_rounds(job))[:last_round]
+        with self._writer.hold_stamp() as stamp:
+            digest = await self._put_record(RoundHistory(rounds), stamp)
+            await self._writer.commit_change(
+                lambda root: transitions.set_history(root, job.options.job_id, digest, last_round),
+                stamp,
+            )
+
+    async def _write_initial_manifest(
+        self, root: Root, options: JobOptions, source: Version | None, stamp: int
+    ) -> Digest:
+        blobs = self._term.blobs
+        datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
+        server_count = len(self._term.membership.list_available_nodes("server"))
+        previous, previous_plan = None, None
+        if source is not None:
+            previous, previous_plan = await read_manifest(blobs, source.manifest)
+        plan = create_plan(options, datasets, server_count, previous_plan)
+        blocks = await self._term.read_blocks(plan)
+        previous_blocks = await self._term.read_blocks(previous_plan) if previous_plan else []
+        manifest = Manifest(
+            plan=await self._put_record(plan, stamp),
+            round=0,
+            groups=inherit_groups(previous.groups if previous else (), previous_blocks, blocks),
+            shards=previous.shards if previous else ((),) * plan.problem.shard_count,
+            controller=create_controller(plan.problem, previous.controller if previous else None),
+        )
+        return await self._put_record(manifest, stamp)
+
+    async def _store_dataset(self, name: str, dataset: Dataset, stamp: int) -> None:
+        """Commit dataset under name. A dataset without partitions is removed."""
+        datasets = dict(self._writer.root.datasets)
+        if dataset.partitions:
+            datasets[name] = await self._put_record(dataset, stamp)
+        else:
+            del datasets[name]
+        await self._writer.commit_change(lambda root: replace(root, datasets=datasets), stamp)
+
+    async def _put_record(self, record: msgspec.Struct, stamp: int) -> Digest:
+        return await self._term.blobs.put_record(record, stamp, RECORD_TIMEOUT)

@@ -1,0 +1,112 @@
+"""Linearizable reads, which every coordinator serves without the leader."""
+
+from typing import Any, TypeVar
+
+import msgspec
+
+from dualgap.concurrency import TaskCache, gather_results
+from dualgap.errors import CollectedError, NotFoundError, UnavailableError
+from dualgap.protocol import transitions
+from dualgap.protocol.api import GetDataset, GetVersion, ListDatasets, ListJobs, ListVersions
+from dualgap.protocol.records import (
+    Dataset,
+    Job,
+    JobArchive,
+    Root,
+    RoundHistory,
+    RoundRecord,
+    Version,
+)
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.digests import Digest
+from dualgap.storage.root_register import RootPointer, RootRegister
+
+Record = TypeVar("Record", bound=msgspec.Struct)
+READ_TIMEOUT = 2.0
+CACHED_RECORD_COUNT = 64
+
+
+class StateReader:
+    def __init__(self, register: RootRegister, blobs: BlobClient) -> None:
+        self._register = register
+        self._blobs = blobs
+        self._records = TaskCache[Digest, Any](CACHED_RECORD_COUNT)
+
+    async def read_record(self, digest: Digest, record_type: type[Record]) -> Record:
+        try:
+            record: Record = await self._records.get_result(
+                digest, lambda: self._blobs.get_record(digest, record_type, READ_TIMEOUT)
+            )
+        except NotFoundError as error:
+            # The user's model or job may well exist, so this must not become a 404.
+            raise UnavailableError(f"no server has {record_type.__name__} {digest}") from error
+        return record
+
+    async def read_root_at(self, pointer: RootPointer) -> Root:
+        return Root() if pointer.digest is None else await self.read_record(pointer.digest, Root)
+
+    async def read_root(self) -> Root:
+        """Return a root that was the latest at some time during this call."""
+        return await self.read_root_at(await self._register.read_pointer())
+
+    async def read_dataset(self, root: Root, name: str) -> Dataset:
+        if name not in root.datasets:
+            raise NotFoundError(f"dataset {name!r} does not exist")
+        return await self.read_record(root.datasets[name], Dataset)
+
+    async def read_archived_jobs(self, root: Root) -> tuple[Job, ...]:
+        if root.job_archive is None:
+            return ()
+        return (await self.read_record(root.job_archive, JobArchive)).jobs
+
+    async def find_job(self, root: Root, job_id: str) -> Job | None:
+        if job := transitions.find_job(root, job_id):
+            return job
+        jobs = await self.read_archived_jobs(root)
+        return next((job for job in jobs if job.options.job_id == job_id), None)
+
+    async def read_job(self, root: Root, job_id: str) -> Job:
+        if job := await self.find_job(root, job_id):
+            return job
+        raise NotFoundError(f"job {job_id!r} does not exist")
+
+    async def read_rounds(self, job: Job, after_round: int = 0) -> tuple[RoundRecord, ...]:
+        rounds = job.recent_rounds
+        if job.history is not None and after_round < job.round_count - len(rounds):
+            rounds = (await self.read_record(job.history, RoundHistory)).rounds + rounds
+        return tuple(record for record in rounds if record.round > after_round)
+
+    async def get_version(self, request: GetVersion) -> Version:
+        root = await self.read_root()
+        try:
+            return transitions.get_version(root, request.model, request.selector)
+        except CollectedError:
+            if version := await self._find_in_history(root, request.model, int(request.selector)):
+                return version
+            raise
+
+    async def list_versions(self, request: ListVersions) -> tuple[Version, ...]:
+        root = await self.read_root()
+        if request.model is None:
+            return tuple(version for model in root.models.values() for version in model.versions)
+        transitions.get_version(root, request.model, "latest")  # Refuses an unknown model.
+        return root.models[request.model].versions
+
+    async def get_dataset(self, request: GetDataset) -> Dataset:
+        return await self.read_dataset(await self.read_root(), request.dataset)
+
+    async def list_datasets(self, request: ListDatasets) -> dict[str, Dataset]:
+        root = await self.read_root()
+        datasets = await gather_results(self.read_dataset(root, name) for name in root.datasets)
+        return dict(zip(root.datasets, datasets, strict=True))
+
+    async def list_jobs(self, request: ListJobs) -> tuple[Job, ...]:
+        root = await self.read_root()
+        return await self.read_archived_jobs(root) + root.jobs
+
+    async def _find_in_history(self, root: Root, model: str, number: int) -> Version | None:
+        for job in reversed(await self.read_archived_jobs(root) + root.jobs):
+            if job.options.model == model and job.first_version <= number:
+                versions = (record.version for record in await self.read_rounds(job))
+                return next((item for item in versions if item and item.version == number), None)
+        return None

@@ -1,0 +1,55 @@
+"""The state that a leader's components share during one epoch."""
+
+import logging
+
+from dualgap.concurrency import TaskCache
+from dualgap.coordinator.reads import StateReader
+from dualgap.coordinator.root_writer import RootWriter
+from dualgap.node.committed_state import read_blocks
+from dualgap.node.context import NodeContext
+from dualgap.protocol import transitions
+from dualgap.protocol.manifest import Block, Plan
+from dualgap.protocol.membership import Membership
+from dualgap.protocol.records import Job, JobState, Partition
+from dualgap.storage.blob_client import BlobClient
+
+logger = logging.getLogger(__name__)
+# The interval at which the leader checks heartbeats and deadlines.
+TICK_SECONDS = 0.05
+
+
+class Term:
+    def __init__(
+        self, context: NodeContext, blobs: BlobClient, reader: StateReader, writer: RootWriter
+    ) -> None:
+        self.context = context
+        self.blobs = blobs
+        self.reader = reader
+        self.writer = writer
+        self.membership = Membership()
+        self.submission_times: dict[str, float] = {}
+        self._id_counter = 0
+        self._blocks = TaskCache[tuple[Partition, ...], list[Block]](2)
+
+    def create_id(self) -> tuple[int, int]:
+        """Return an id that is larger than every id of this and of earlier leaders."""
+        self._id_counter += 1
+        return self.writer.root.epoch, self._id_counter
+
+    def get_elapsed_seconds(self, job: Job) -> float:
+        """Return the time since submission. It excludes time without a leader."""
+        now = self.context.get_monotonic_time()
+        return now - self.submission_times.setdefault(job.options.job_id, now - job.elapsed_seconds)
+
+    async def read_blocks(self, plan: Plan) -> list[Block]:
+        partitions = plan.partitions
+        return await self._blocks.get_result(
+            partitions, lambda: read_blocks(self.blobs, partitions)
+        )
+
+    async def finish_job(self, job: Job, state: JobState, reason: str) -> None:
+        job_id, seconds = job.options.job_id, self.get_elapsed_seconds(job)
+        await self.writer.commit_change(
+            lambda root: transitions.finish_job(root, job_id, state, reason, seconds)
+        )
+        logger.info("job_finished job=%s state=%s reason=%r", job_id, state, reason)

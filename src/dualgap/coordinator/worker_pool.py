@@ -1,0 +1,194 @@
+"""Keeps a job's blocks loaded on the available workers."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from dualgap.concurrency import Notifier
+from dualgap.coordinator.term import TICK_SECONDS, Term
+from dualgap.errors import DualgapError, NotCertifiedError, UnavailableError
+from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.protocol.manifest import Block, Manifest, Plan, select_groups
+from dualgap.protocol.pacing import Pacing
+from dualgap.protocol.scheduler import BlockScheduler
+
+logger = logging.getLogger(__name__)
+# The fixed work of a row's coordinate step, in units of the work for one nonzero.
+ROW_COST = 10
+# Workers find a new leader within this time.
+FAILOVER_SECONDS = 1.5
+MAX_ERRORS_PER_WORKER = 5
+
+
+@dataclass
+class LoadBatch:
+    """Loads that started together. One is late if it takes far longer than most of them."""
+
+    start_time: float
+    size: int
+    finished_count: int = 0
+    expiry_time: float = math.inf
+
+
+class WorkerPool:
+    """manifest must be kept at the job's last commit, because loads read its duals."""
+
+    def __init__(
+        self,
+        term: Term,
+        plan: Plan,
+        manifest: Manifest,
+        blocks: Sequence[Block],
+        previous_owners: dict[int, str],
+        pacing: Pacing,
+    ) -> None:
+        self.manifest = manifest
+        self.workers: dict[str, NodeIdentity] = {}
+        self.changes = Notifier()
+        self.last_error: str | None = None
+        costs = [
+            item.reference.nonzero_count + ROW_COST * item.reference.row_count for item in blocks
+        ]
+        self.scheduler = BlockScheduler(costs, previous_owners, pacing.speeds)
+        self._term = term
+        self._plan = plan
+        self._blocks = blocks
+        self._pacing = pacing
+        self._loads: dict[asyncio.Task[None], tuple[str, LoadBatch | None]] = {}
+        self._expected_worker_count = len(set(previous_owners.values()))
+        self._last_join_time = -math.inf
+        self._needs_rebalance = False
+        self._error_counts: dict[str, int] = {}
+        self._admit_workers(term.membership.list_available_nodes("worker"))
+
+    def close(self) -> None:
+        for task in self._loads:
+            task.cancel()
+
+    def record_commit(self, manifest: Manifest, have_speeds_changed: bool) -> None:
+        self.manifest, self.last_error = manifest, None
+        self._error_counts.clear()
+        self._needs_rebalance |= have_speeds_changed
+
+    def record_error(self, node_id: str, error: DualgapError) -> None:
+        """Note a failed call. Errors that a retry does not clear eventually fail the job."""
+        self.last_error = f"{node_id}: {error}"
+        if not isinstance(error, UnavailableError):
+            self._error_counts[node_id] = self._error_counts.get(node_id, 0) + 1
+
+    def evict_worker(self, worker_id: str, reason: str) -> None:
+        if worker_id not in self.workers:
+            return
+        logger.warning("worker_evicted worker=%s reason=%r", worker_id, reason)
+        self._term.membership.suspend_node(worker_id, self._pacing.get_deadline_seconds())
+        self.scheduler.remove_worker(worker_id)
+        del self.workers[worker_id]
+        for task, (loading_id, _) in list(self._loads.items()):
+            if loading_id == worker_id:
+                task.cancel()
+                del self._loads[task]
+        self.changes.notify_waiters()
+
+    def update_workers(self) -> None:
+        """Apply changes of membership, and start the loads that they require."""
+        membership, scheduler = self._term.membership, self.scheduler
+        if max(self._error_counts.values(), default=0) >= MAX_ERRORS_PER_WORKER:
+            raise NotCertifiedError(f"repeated error on {self.last_error}")
+        self._pacing.heartbeat_seconds = membership.get_heartbeat_seconds()
+        membership.absence_seconds = self._pacing.get_deadline_seconds() / 2
+        available = membership.list_available_nodes("worker")
+        for worker_id, identity in list(self.workers.items()):
+            if available.get(worker_id) is not identity:
+                self.evict_worker(worker_id, "absent, restarted or drained")
+        for worker_id, batch in list(self._loads.values()):
+            if batch is not None and membership.time > batch.expiry_time:
+                self.evict_worker(worker_id, "loaded its blocks too slowly")
+                available.pop(worker_id, None)
+        if len(available) > len(self.workers):
+            self._last_join_time = membership.time
+            self._admit_workers(available)
+        if scheduler.count_unowned_blocks():
+            if self._is_membership_settled() and (loads := scheduler.plan_unowned_blocks()):
+                self._expected_worker_count = len(self.workers)
+                self._start_loads(loads, LoadBatch(membership.time, len(loads)))
+        elif self._needs_rebalance and not scheduler.has_loads():
+            self._needs_rebalance = False
+            self._expected_worker_count = len(self.workers)
+            self._start_loads(scheduler.plan_rebalance(), None)
+
+    async def wait_for_owners(self, max_wait_seconds: float) -> None:
+        """Return when all blocks are loaded, or after max_wait_seconds when most are."""
+        end_time = self._term.membership.time + max_wait_seconds
+        while True:
+            self.update_workers()
+            unowned_count = self.scheduler.count_unowned_blocks()
+            has_waited = self._term.membership.time >= end_time
+            if unowned_count == 0 or (has_waited and 2 * unowned_count < len(self._blocks)):
+                return
+            await self.changes.wait_for_notification(TICK_SECONDS)
+
+    def _admit_workers(self, available: Mapping[str, NodeIdentity]) -> None:
+        for worker_id, identity in available.items():
+            if worker_id not in self.workers:
+                self.workers[worker_id] = identity
+                self.scheduler.add_worker(worker_id)
+                self._needs_rebalance = True
+
+    def _is_membership_settled(self) -> bool:
+        """Delay an assignment while workers are returning, so that the first do not get all rows."""
+        membership, worker_count = self._term.membership, len(self.workers)
+        if worker_count >= self._expected_worker_count > 0:
+            return True
+        if self._expected_worker_count and membership.time < FAILOVER_SECONDS:
+            return False
+        if membership.time - self._last_join_time < 2 * self._pacing.heartbeat_seconds:
+            return 3 * worker_count >= 2 * self._expected_worker_count > 0 and self._has_owners()
+        if 2 * worker_count >= self._expected_worker_count:
+            return True
+        workers = membership.list_members("worker")
+        absence_times = [
+            item.last_heartbeat_time for item in workers if not membership.is_live(item)
+        ]
+        absent_seconds = membership.time - max(absence_times, default=0.0)
+        return absent_seconds > 3 * self._pacing.get_deadline_seconds()
+
+    def _has_owners(self) -> bool:
+        return self.scheduler.count_unowned_blocks() < len(self._blocks)
+
+    def _start_loads(self, loads: Mapping[str, Sequence[int]], batch: LoadBatch | None) -> None:
+        load_id, problem = self._term.create_id(), self._plan.problem
+        for worker_id, groups in select_groups(self.manifest.groups, loads).items():
+            blocks = tuple(self._blocks[block_id] for block_id in loads[worker_id])
+            request = LoadBlocks(load_id, self.manifest.plan, problem, blocks, groups)
+            task = asyncio.create_task(self._run_load(self.workers[worker_id], request, batch))
+            self._loads[task] = (worker_id, batch)
+            task.add_done_callback(lambda task: self._loads.pop(task, None))
+
+    async def _run_load(
+        self, worker: NodeIdentity, request: LoadBlocks, batch: LoadBatch | None
+    ) -> None:
+        pacing, worker_id = self._pacing, worker.node_id
+        byte_count = sum(block.reference.location.length for block in request.blocks)
+        try:
+            timeout = pacing.get_load_timeout(byte_count)
+            await self._term.context.network.call(worker.address, request, timeout)
+        except DualgapError as error:
+            self.record_error(worker_id, error)
+            await asyncio.sleep(TICK_SECONDS)  # Limits the retry rate if every worker fails.
+            self.evict_worker(worker_id, str(error))
+            return
+        is_first_load = not self.scheduler.owned_blocks[worker_id]
+        self.scheduler.confirm_load(worker_id, [block.block_id for block in request.blocks])
+        if batch is None:
+            return
+        batch.finished_count += 1
+        seconds = self._term.membership.time - batch.start_time
+        if batch.finished_count == math.ceil(2 * batch.size / 3):
+            if is_first_load:
+                pacing.load_seconds = max(pacing.load_seconds, seconds)
+            batch.expiry_time = batch.start_time + max(pacing.get_deadline_seconds(), 4 * seconds)
+        if self.scheduler.count_unowned_blocks() == 0:
+            logger.info("blocks_loaded workers=%d seconds=%.2f", len(self.workers), seconds)
+            self.changes.notify_waiters()

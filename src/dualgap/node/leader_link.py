@@ -1,0 +1,141 @@
+"""Registers a node, finds the leader, and sends it heartbeats."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from typing import TypeVar
+
+import msgspec
+
+from dualgap.concurrency import get_loop_time
+from dualgap.errors import UnavailableError
+from dualgap.node.context import NodeContext
+from dualgap.protocol.api import Role
+from dualgap.protocol.heartbeats import (
+    MIN_HEARTBEAT_SECONDS,
+    Heartbeat,
+    LeaderRedirect,
+    NodeIdentity,
+    NodeLoad,
+)
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.metadata import MetadataStore
+from dualgap.storage.placement import ServerInfo, ServerSet
+from dualgap.transport.calls import Request
+
+logger = logging.getLogger(__name__)
+Reply = TypeVar("Reply")
+HEARTBEAT_TIMEOUT = 1.0
+DISCOVERY_SECONDS = 0.5
+# A node releases a job's memory when no job is active and it has had no work for this long.
+IDLE_SECONDS = 5.0
+
+
+def get_registration_key(role: Role, node_id: str) -> str:
+    return f"nodes/{role}/{node_id}"
+
+
+async def list_registered_nodes(metadata: MetadataStore, role: Role) -> list[NodeIdentity]:
+    values = await metadata.list_values(get_registration_key(role, ""))
+    return [msgspec.msgpack.decode(values[key], type=NodeIdentity) for key in sorted(values)]
+
+
+class LeaderLink:
+    """Keeps blobs.server_set current: from the leader, or without one from the registrations."""
+
+    def __init__(self, context: NodeContext, role: Role, get_load: Callable[[], NodeLoad]) -> None:
+        self.identity = NodeIdentity(
+            context.node_id, role, context.address, context.zone, context.incarnation
+        )
+        self.blobs = BlobClient(context.network)
+        self._context = context
+        self._get_load = get_load
+        self._leader_address: str | None = None
+        self._coordinator_addresses: list[str] = []
+        self._server_set_id: tuple[int, int] | None = None
+        self._unanswered_counts: dict[str, int] = {}
+        self._is_training = False
+        self._last_work_time = 0.0
+
+    def record_work(self) -> None:
+        self._last_work_time = get_loop_time()
+
+    async def wait_until_idle(self) -> None:
+        while True:
+            await asyncio.sleep(IDLE_SECONDS)
+            if not self._is_training and get_loop_time() - self._last_work_time > IDLE_SECONDS:
+                return
+
+    async def call_leader(self, request: Request[Reply], timeout: float) -> Reply:
+        if self._leader_address is None:
+            raise UnavailableError(f"node {self.identity.node_id} has not found a leader")
+        return await self._context.network.call(self._leader_address, request, timeout)
+
+    async def discover_servers(self) -> list[NodeIdentity]:
+        """Use every registered server, which a new leader needs to read the root."""
+        metadata = self._context.metadata
+        nodes = await list_registered_nodes(metadata, "server")
+        servers = tuple(ServerInfo(node.node_id, node.address, node.zone) for node in nodes)
+        self.blobs.server_set = ServerSet(servers, metadata.replica_count)
+        self._server_set_id = None
+        return nodes
+
+    async def run(self) -> None:
+        if self.identity.role != "worker":
+            await self._register_node()
+        next_discovery_time = 0.0
+        while True:
+            if not self._coordinator_addresses or get_loop_time() >= next_discovery_time:
+                with contextlib.suppress(UnavailableError):
+                    await self._discover_nodes()
+                next_discovery_time = get_loop_time() + DISCOVERY_SECONDS
+            for address in self._coordinator_addresses:
+                if redirect_address := await self._send_heartbeats(address):
+                    await self._send_heartbeats(redirect_address)
+            await asyncio.sleep(MIN_HEARTBEAT_SECONDS / 3)
+
+    async def _register_node(self) -> None:
+        key = get_registration_key(self.identity.role, self.identity.node_id)
+        while True:
+            try:
+                await self._context.metadata.put_value(key, msgspec.msgpack.encode(self.identity))
+                return
+            except UnavailableError as error:
+                logger.warning("registration_failed error=%r", str(error))
+                await asyncio.sleep(MIN_HEARTBEAT_SECONDS)
+
+    async def _discover_nodes(self) -> None:
+        coordinators = await list_registered_nodes(self._context.metadata, "coordinator")
+        self._coordinator_addresses = [node.address for node in coordinators]
+        if self.identity.role != "worker" and self._server_set_id is None:
+            await self.discover_servers()
+
+    async def _send_heartbeats(self, address: str) -> str | None:
+        """Return when address stops answering as the leader, with the address that it suggests."""
+        network = self._context.network
+        while True:
+            unanswered_count = self._unanswered_counts.get(address, 0)
+            heartbeat = Heartbeat(
+                self.identity,
+                self._get_load(),
+                network.sent_byte_count,
+                network.received_byte_count,
+                unanswered_count,
+                self._server_set_id,
+            )
+            try:
+                reply = await network.call(address, heartbeat, HEARTBEAT_TIMEOUT)
+            except UnavailableError:
+                self._unanswered_counts[address] = unanswered_count + 1
+                if unanswered_count == 0:
+                    continue
+                return None
+            self._unanswered_counts[address] = 0
+            if isinstance(reply, LeaderRedirect):
+                return reply.address
+            self._leader_address = address
+            self._is_training = reply.is_training
+            if reply.server_set is not None:
+                self.blobs.server_set, self._server_set_id = reply.server_set, reply.server_set_id
+            await asyncio.sleep(reply.interval_seconds)

@@ -1,0 +1,45 @@
+"""Condenses the workers' reports of one round."""
+
+import statistics
+from collections.abc import Mapping, Sequence
+
+from dualgap.protocol.attempt import Attempt
+from dualgap.protocol.messages import Ready
+from dualgap.protocol.pacing import Pacing
+
+SLOWEST_WORKER_COUNT = 3
+
+
+def compute_median_phases(reports: Sequence[Ready]) -> dict[str, float]:
+    return {
+        name: statistics.median(ready.phase_seconds[name] for ready in reports)
+        for name in reports[0].phase_seconds
+    }
+
+
+def sum_traffic(reports: Sequence[Ready]) -> dict[str, int]:
+    return {name: sum(ready.traffic[name] for ready in reports) for name in reports[0].traffic}
+
+
+def find_slowest_workers(reports: Mapping[str, Ready]) -> tuple[tuple[str, float], ...]:
+    seconds = {worker: sum(ready.phase_seconds.values()) for worker, ready in reports.items()}
+    return tuple(sorted(seconds.items(), key=lambda item: -item[1])[:SLOWEST_WORKER_COUNT])
+
+
+def update_pacing(
+    pacing: Pacing, attempt: Attempt, nonzero_counts: Sequence[int], is_sweep: bool
+) -> bool:
+    """Record the pass times of a committed attempt. Returns whether a worker's speed changed."""
+    loads, pass_seconds = {}, {}
+    for worker_id, ready in attempt.included.items():
+        if ready.processed_nonzero_count:
+            loads[worker_id] = sum(
+                sum(map(nonzero_counts.__getitem__, group.block_ids))
+                for group in attempt.groups[worker_id]
+            )
+            completed_fraction = ready.processed_nonzero_count / loads[worker_id]
+            pass_seconds[worker_id] = ready.phase_seconds["pass"] / completed_fraction
+    load_seconds = (ready.phase_seconds["load"] for ready in attempt.included.values())
+    pacing.rebuild_seconds = max(pacing.rebuild_seconds, statistics.median(load_seconds))
+    pacing.record_passes(pass_seconds, is_sweep)
+    return pacing.update_speeds(pass_seconds, loads)

@@ -1,0 +1,52 @@
+"""The JSON form of a job, shared by the HTTP API and the CLI."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from dualgap.protocol.api import JobStatus
+from dualgap.protocol.records import Job, RoundRecord
+
+
+def describe_job(job: Job) -> dict[str, Any]:
+    """version, gap, primal and dual belong to the last version that was evaluated completely."""
+    version = job.evaluated_version
+    return {
+        "id": job.options.job_id,
+        "model": job.options.model,
+        "state": job.state,
+        "reason": job.reason,
+        "rounds": job.round_count,
+        "version": version.version if version else None,
+        "gap": version.gap if version else None,
+        "primal": version.primal if version else None,
+        "dual": version.dual if version else None,
+        "warm_start_version": job.warm_start_version,
+        "submitted_at": job.submitted_at,
+        "train_seconds": job.elapsed_seconds,
+        "bytes_sent": job.sent_byte_count,
+        "options": msgspec.to_builtins(job.options),
+    }
+
+
+def list_gap_history(rounds: Sequence[RoundRecord]) -> list[dict[str, float]]:
+    return [
+        {
+            "round": record.round,
+            "version": record.version.version,
+            "seconds": record.elapsed_seconds,
+            "gap": record.version.gap,
+        }
+        for record in rounds
+        if record.version is not None and record.version.gap is not None
+    ]
+
+
+def describe_job_status(status: JobStatus) -> dict[str, Any]:
+    return describe_job(status.job) | {
+        "gap_history": list_gap_history(status.rounds),
+        "round_history": msgspec.to_builtins(status.rounds),
+        "unloaded_blocks": status.unloaded_block_count,
+        "last_error": status.last_error,
+    }

@@ -1,0 +1,86 @@
+"""The server: stores blobs, may hold the high-water mark, and hosts the shards sent to it."""
+
+from dualgap.concurrency import TaskCache, gather_results
+from dualgap.errors import UnavailableError
+from dualgap.node.committed_state import RECORD_TIMEOUT
+from dualgap.node.context import NodeContext
+from dualgap.node.leader_link import LeaderLink
+from dualgap.protocol.heartbeats import AttemptId, NodeLoad
+from dualgap.protocol.manifest import Plan
+from dualgap.protocol.messages import (
+    ApplyStep,
+    ModelSlice,
+    PullModel,
+    PushUpdate,
+    ShardReference,
+    StoredShard,
+    SumUpdates,
+)
+from dualgap.server.model_files import ModelFiles
+from dualgap.server.shard_host import ShardHost
+from dualgap.solver.parameters import ShardReduction
+from dualgap.storage.blob_service import BlobService
+from dualgap.storage.digests import Digest
+from dualgap.storage.disk import Disk
+from dualgap.storage.marks import MarkService
+
+
+class Server:
+    def __init__(self, context: NodeContext, blob_disk: Disk, mark_disk: Disk) -> None:
+        self._context = context
+        self._disk = blob_disk
+        self._link = LeaderLink(context, "server", self._get_load)
+        self._blob_service = BlobService(blob_disk, context.router)
+        self._mark_service = MarkService(
+            context.node_id, mark_disk, context.router, context.metadata, self._link.blobs
+        )
+        self.model_files = ModelFiles(self._link)
+        self._attempt_id: AttemptId = (0, 0)
+        self._plan_digest: Digest | None = None
+        self._plans = TaskCache[Digest, Plan](1)
+        self._hosts: dict[int, ShardHost] = {}
+        context.router.add_handler(PullModel, self._pull_model)
+        context.router.add_handler(PushUpdate, self._push_update)
+        context.router.add_handler(SumUpdates, self._sum_updates)
+        context.router.add_handler(ApplyStep, self._apply_step)
+
+    async def run(self) -> None:
+        services = (self._link, self._blob_service, self._mark_service)
+        await gather_results([*(service.run() for service in services), self._release_idle_hosts()])
+
+    async def _release_idle_hosts(self) -> None:
+        while True:
+            await self._link.wait_until_idle()
+            self._hosts = {}
+
+    def _get_load(self) -> NodeLoad:
+        return NodeLoad(self._disk.get_free_byte_count(), self._blob_service.is_writable)
+
+    async def _pull_model(self, request: PullModel) -> ModelSlice | None:
+        return await (await self._get_host(request.attempt_id, request.shard)).pull_model(request)
+
+    async def _push_update(self, request: PushUpdate) -> bool | None:
+        return await (await self._get_host(request.attempt_id, request.shard)).push_update(request)
+
+    async def _sum_updates(self, request: SumUpdates) -> ShardReduction:
+        return await (await self._get_host(request.attempt_id, request.shard)).sum_updates(request)
+
+    async def _apply_step(self, request: ApplyStep) -> StoredShard:
+        return await (await self._get_host(request.attempt_id, request.shard)).apply_step(request)
+
+    async def _get_host(self, attempt_id: AttemptId, shard: ShardReference) -> ShardHost:
+        """Return the shard's host. The first request of a newer job releases all other hosts."""
+        self._link.record_work()
+        if shard.plan != self._plan_digest:
+            if attempt_id < self._attempt_id:
+                raise UnavailableError(f"attempt {attempt_id} belongs to an earlier job")
+            self._plan_digest, self._hosts = shard.plan, {}
+        self._attempt_id = max(self._attempt_id, attempt_id)
+        hosts, blobs = self._hosts, self._link.blobs
+        if shard.shard_index not in hosts:
+            plan = await self._plans.get_result(
+                shard.plan, lambda: blobs.get_record(shard.plan, Plan, RECORD_TIMEOUT)
+            )
+            host = ShardHost(self._context, blobs, plan, shard.shard_index)
+            hosts.setdefault(shard.shard_index, host)
+        return hosts[shard.shard_index]

@@ -1,0 +1,115 @@
+"""A worker's rows and duals in memory. All of it is a cache of committed state."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from dualgap.concurrency import gather_results, map_concurrently, run_blocking
+from dualgap.data.rows import Rows
+from dualgap.errors import UnavailableError
+from dualgap.node.committed_state import decode_rows
+from dualgap.node.duals import Duals, read_duals, split_duals
+from dualgap.protocol.manifest import Block, DualGroup
+from dualgap.protocol.messages import LoadBlocks
+from dualgap.solver.local_problem import LocalProblem
+from dualgap.solver.problem import Problem
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.digests import Digest
+
+READ_TIMEOUT = 60.0
+READ_BATCH_BYTES = 64 * 2**20
+CONCURRENT_READ_BATCHES = 2
+
+
+class BlockSet:
+    """Loaded rows wait outside local_problem until an attempt assigns their blocks."""
+
+    def __init__(self, problem: Problem, blobs: BlobClient, block_cache: BlockCache) -> None:
+        self.local_problem = LocalProblem(problem)
+        self._problem = problem
+        self._blobs = blobs
+        self._block_cache = block_cache
+        self._epoch = 0
+        self._blocks: dict[int, Block] = {}
+        self._unassigned_rows: dict[int, Rows] = {}
+        self._duals: dict[int, dict[Digest | None, Duals]] = {}
+
+    def get_assigned_blocks(self) -> list[Block]:
+        return [self._blocks[block_id] for block_id in self.local_problem.block_ids]
+
+    async def load_blocks(self, request: LoadBlocks) -> None:
+        if request.attempt_id[0] > self._epoch:
+            # A new leader does not know what its predecessor had this worker load.
+            self._epoch = request.attempt_id[0]
+            self._unassigned_rows.clear()
+        self._blocks.update((block.block_id, block) for block in request.blocks)
+        block_ids = [block.block_id for block in request.blocks]
+        await gather_results([self._load_rows(block_ids), self._load_duals(request.groups)])
+
+    async def assign_blocks(self, block_ids: Sequence[int]) -> None:
+        """Make local_problem consist of exactly block_ids."""
+        if not self._blocks.keys() >= set(block_ids):
+            raise UnavailableError("the attempt assigns blocks that this worker has not loaded")
+        previous_ids = set(self.local_problem.block_ids)
+        added_ids = [block_id for block_id in block_ids if block_id not in previous_ids]
+        removed_ids = sorted(previous_ids.difference(block_ids))
+        while not self._unassigned_rows.keys() >= set(added_ids):
+            await self._load_rows(added_ids)
+        for block_id in removed_ids:
+            self._duals.pop(block_id, None)
+        added = {block_id: self._unassigned_rows.pop(block_id) for block_id in added_ids}
+        await run_blocking(self.local_problem.change_blocks, added, removed_ids)
+
+    async def get_duals(self, groups: Sequence[DualGroup]) -> Duals:
+        """Return the duals of the assigned blocks in exactly the states that groups name."""
+        await self._load_duals(groups)
+        states = {block_id: group.state for group in groups for block_id in group.block_ids}
+        return np.concatenate(
+            [self._duals[block_id][states[block_id]] for block_id in self.local_problem.block_ids]
+        )
+
+    def stage_duals(self, groups: Sequence[DualGroup], staged: DualGroup, duals: Duals) -> None:
+        """Keep the two states that the next attempt can name: that of groups, and staged."""
+        for group in groups:
+            state = group.state
+            for block_id in group.block_ids:
+                self._duals[block_id] = {state: self._duals[block_id][state]}
+        row_counts = [block.reference.row_count for block in self.get_assigned_blocks()]
+        for block_id, values in zip(staged.block_ids, split_duals(duals, row_counts), strict=True):
+            self._duals[block_id][staged.state] = values
+
+    async def _load_duals(self, groups: Sequence[DualGroup]) -> None:
+        missing_groups = [
+            group
+            for group in groups
+            if any(group.state not in self._duals.get(block_id, ()) for block_id in group.block_ids)
+        ]
+        if missing_groups:
+            duals = await read_duals(self._blobs, missing_groups, self._blocks, READ_TIMEOUT)
+            for group in missing_groups:
+                for block_id in group.block_ids:
+                    self._duals.setdefault(block_id, {})[group.state] = duals[block_id]
+
+    async def _load_rows(self, block_ids: Sequence[int]) -> None:
+        loaded_ids = {*self.local_problem.block_ids, *self._unassigned_rows}
+        batches: dict[int, list[Block]] = {}
+        byte_count = 0
+        for block_id in block_ids:
+            if block_id not in loaded_ids:
+                block = self._blocks[block_id]
+                batches.setdefault(byte_count // READ_BATCH_BYTES, []).append(block)
+                byte_count += block.reference.location.length
+        await map_concurrently(self._load_batch, batches.values(), CONCURRENT_READ_BATCHES)
+
+    async def _load_batch(self, blocks: Sequence[Block]) -> None:
+        locations = [block.reference.location for block in blocks]
+        contents = await self._block_cache.get_ranges(locations, READ_TIMEOUT)
+
+        def decode_batch() -> dict[int, Rows]:
+            return {
+                block.block_id: decode_rows(block, content, self._problem.class_labels)
+                for block, content in zip(blocks, contents, strict=True)
+            }
+
+        self._unassigned_rows.update(await run_blocking(decode_batch))

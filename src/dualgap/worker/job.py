@@ -1,0 +1,151 @@
+"""A worker's part of an attempt: load, pull, solve, and stage the result."""
+
+import asyncio
+
+import numpy as np
+import xxhash
+
+from dualgap.concurrency import gather_results, run_blocking
+from dualgap.errors import UnavailableError
+from dualgap.node.context import NodeContext
+from dualgap.node.duals import Duals, encode_duals
+from dualgap.node.phase_timer import PhaseTimer
+from dualgap.protocol.attempt import list_states
+from dualgap.protocol.heartbeats import AttemptId
+from dualgap.protocol.manifest import DualGroup
+from dualgap.protocol.messages import LoadBlocks, Ready, RunAttempt, TransferFailure
+from dualgap.solver.local_problem import StepResult
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.block_cache import BlockCache
+from dualgap.worker.block_set import BlockSet
+from dualgap.worker.shard_exchange import ShardExchange, ShardUnavailableError
+
+# Bounds the time to reload a block's duals, and the disk space that a version retains.
+MAX_CHAIN_LENGTH = 12
+
+
+class WorkerJob:
+    def __init__(
+        self, context: NodeContext, blobs: BlobClient, block_cache: BlockCache, request: LoadBlocks
+    ) -> None:
+        self.plan = request.plan
+        self.blocks = BlockSet(request.problem, blobs, block_cache)
+        self._context = context
+        self._blobs = blobs
+        self._exchange: ShardExchange | None = None
+        self._lock = asyncio.Lock()
+        self._attempt_id: AttemptId | None = None
+
+    async def run_attempt(self, request: RunAttempt) -> Ready | TransferFailure:
+        self._attempt_id = request.attempt_id
+        timer = PhaseTimer(self._context.get_monotonic_time)
+        try:
+            async with self._lock:
+                exchange = await self._assign_blocks(request)
+                duals = await self.blocks.get_duals(request.groups)
+                timer.end_phase("load")
+                payloads = await exchange.pull_model(request)
+                timer.end_phase("pull")
+                if request.is_evaluation:
+                    return await run_blocking(
+                        self._evaluate_blocks, request, exchange, payloads, duals
+                    )
+                return await self._stage_update(request, exchange, payloads, duals, timer)
+        except ShardUnavailableError as error:
+            return TransferFailure(str(error), error.address)
+        except UnavailableError as error:
+            return TransferFailure(str(error), None)
+
+    async def _assign_blocks(self, request: RunAttempt) -> ShardExchange:
+        block_ids = sorted(block_id for group in request.groups for block_id in group.block_ids)
+        if self._exchange is None or block_ids != self.blocks.local_problem.block_ids:
+            self._exchange = None
+            await self.blocks.assign_blocks(block_ids)
+            self._exchange = ShardExchange(self._context, self.blocks.local_problem)
+        return self._exchange
+
+    def _evaluate_blocks(
+        self, request: RunAttempt, exchange: ShardExchange, payloads: dict[int, bytes], duals: Duals
+    ) -> Ready:
+        exchange.apply_model(request, payloads)
+        block_ids = request.selected_block_ids or ()
+        sums = self.blocks.local_problem.evaluate_blocks(request.parameters, duals, block_ids)
+        states = list_states(request.groups)
+        return Ready(
+            request.attempt_id, request.base, states, None, None, block_ids, sums.tobytes()
+        )
+
+    async def _stage_update(
+        self,
+        request: RunAttempt,
+        exchange: ShardExchange,
+        payloads: dict[int, bytes],
+        duals: Duals,
+        timer: PhaseTimer,
+    ) -> Ready:
+        model_byte_count = sum(map(len, payloads.values()))
+
+        def compute_update() -> tuple[StepResult, bytes, DualGroup | None]:
+            exchange.apply_model(request, payloads)
+            timer.end_phase("decode")
+            result = self._run_step(request, duals, timer)
+            timer.end_phase("pass")
+            content, group = self._encode_duals(request, duals, result.duals)
+            timer.end_phase("encode")
+            return result, content, group
+
+        result, content, staged_group = await run_blocking(compute_update)
+
+        async def write_duals() -> None:
+            if staged_group is not None and result.duals is not None:
+                self.blocks.stage_duals(request.groups, staged_group, result.duals)
+                await self._blobs.put_blob(content, request.stamp, request.timeout)
+
+        await gather_results([write_duals(), exchange.push_updates(request, result.updates)])
+        timer.end_phase("push")
+        return Ready(
+            attempt_id=request.attempt_id,
+            base=request.base,
+            starting_states=list_states(request.groups),
+            staged_group=staged_group,
+            report=result.report,
+            evaluated_block_ids=tuple(result.evaluated_block_ids),
+            block_sums=result.block_sums.tobytes(),
+            processed_nonzero_count=result.processed_nonzero_count,
+            phase_seconds=timer.phase_seconds,
+            shard_seconds=tuple(exchange.shard_seconds),
+            traffic={
+                "model_bytes": model_byte_count,
+                "update_bytes": sum(map(len, result.updates)),
+                "dual_bytes": len(content),
+                "touched_features": self.blocks.local_problem.touched_feature_count,
+            },
+            sent_byte_count=self._context.network.sent_byte_count,
+        )
+
+    def _run_step(self, request: RunAttempt, duals: Duals, timer: PhaseTimer) -> StepResult:
+        def should_stop() -> bool:
+            is_superseded = self._attempt_id != request.attempt_id
+            return is_superseded or timer.get_elapsed_seconds() > request.budget_seconds
+
+        seed = xxhash.xxh32_intdigest(f"{self._context.node_id}/{request.attempt_id}".encode())
+        return self.blocks.local_problem.run_step(
+            request.parameters, duals, request.selected_block_ids, seed, should_stop
+        )
+
+    def _encode_duals(
+        self, request: RunAttempt, duals: Duals, new_duals: Duals | None
+    ) -> tuple[bytes, DualGroup | None]:
+        """Return the blob that stores new_duals, and the group that would commit it."""
+        if new_duals is None:
+            return b"", None
+        blocks = self.blocks.get_assigned_blocks()
+        group = request.groups[0]
+        if len(request.groups) == 1 and 0 < len(group.chain) < MAX_CHAIN_LENGTH:
+            content, location = encode_duals(blocks, np.subtract(new_duals, duals), group.state)
+            chain = (*group.chain, location)
+        else:
+            content, location = encode_duals(blocks, new_duals, None)
+            chain = (location,)
+        block_ids = tuple(self.blocks.local_problem.block_ids)
+        return content, DualGroup(self._context.node_id, chain, block_ids)

@@ -1,0 +1,69 @@
+"""The worker: holds one job's blocks and runs the leader's newest attempt on them."""
+
+import asyncio
+
+from dualgap.concurrency import gather_results, start_shared_task
+from dualgap.errors import UnavailableError
+from dualgap.node.context import NodeContext
+from dualgap.node.leader_link import LeaderLink
+from dualgap.protocol.heartbeats import AttemptId, NodeLoad
+from dualgap.protocol.messages import LoadBlocks, Ready, RunAttempt, TransferFailure
+from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.disk import Disk
+from dualgap.worker.job import WorkerJob
+
+
+class Worker:
+    def __init__(self, context: NodeContext, cache_disk: Disk) -> None:
+        self._context = context
+        self._disk = cache_disk
+        self._link = LeaderLink(context, "worker", self._get_load)
+        self._block_cache = BlockCache(cache_disk, self._link.blobs)
+        self._job: WorkerJob | None = None
+        self._load_id: AttemptId = (0, 0)
+        self._attempt_id: AttemptId = (0, 0)
+        self._attempt: asyncio.Task[Ready | TransferFailure] | None = None
+        context.router.add_handler(LoadBlocks, self._load_blocks)
+        context.router.add_handler(RunAttempt, self._run_attempt)
+
+    async def run(self) -> None:
+        await gather_results([self._link.run(), self._release_idle_jobs()])
+
+    async def _release_idle_jobs(self) -> None:
+        while True:
+            await self._link.wait_until_idle()
+            self._job = None
+
+    def _get_load(self) -> NodeLoad:
+        is_running = self._attempt is not None and not self._attempt.done()
+        return NodeLoad(
+            self._disk.get_free_byte_count(),
+            running_attempt=self._attempt_id if is_running else None,
+        )
+
+    async def _load_blocks(self, request: LoadBlocks) -> None:
+        self._link.record_work()
+        if self._job is None or self._job.plan != request.plan:
+            if request.attempt_id < self._load_id:
+                raise UnavailableError(f"load {request.attempt_id} belongs to an earlier job")
+            self._job = WorkerJob(self._context, self._link.blobs, self._block_cache, request)
+        self._load_id = max(self._load_id, request.attempt_id)
+        await self._job.blocks.load_blocks(request)
+
+    async def _run_attempt(self, request: RunAttempt) -> Ready | TransferFailure:
+        """Run each attempt at most once, so that all its staged slices belong to one update."""
+        self._link.record_work()
+        job = self._job
+        if request.incarnation != self._context.incarnation or not job or job.plan != request.plan:
+            raise UnavailableError(f"worker {self._context.node_id} has not loaded this job")
+        if request.attempt_id > self._attempt_id:
+            if self._attempt is not None:
+                self._attempt.cancel()
+            self._attempt_id = request.attempt_id
+            self._attempt = start_shared_task(job.run_attempt(request))
+        attempt = self._attempt
+        if request.attempt_id == self._attempt_id and attempt is not None:
+            await asyncio.wait([attempt])
+            if not attempt.cancelled():
+                return attempt.result()
+        raise UnavailableError(f"attempt {request.attempt_id} was superseded by {self._attempt_id}")

@@ -1,0 +1,105 @@
+"""A worker's transfers with the shards: pulling the model and pushing updates."""
+
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+from dualgap.concurrency import gather_results
+from dualgap.errors import UnavailableError
+from dualgap.node.context import NodeContext
+from dualgap.protocol.messages import (
+    FeatureListReference,
+    PullModel,
+    PushUpdate,
+    RunAttempt,
+    ShardReference,
+)
+from dualgap.solver.local_problem import LocalProblem
+from dualgap.storage.digests import compute_digest
+from dualgap.transport.calls import Request
+
+Reply = TypeVar("Reply")
+
+
+class ShardUnavailableError(UnavailableError):
+    def __init__(self, address: str, message: str) -> None:
+        super().__init__(message)
+        self.address = address
+
+
+class ShardExchange:
+    """Valid for one assignment of blocks, which fixes the worker's feature lists."""
+
+    def __init__(self, context: NodeContext, local_problem: LocalProblem) -> None:
+        self._context = context
+        self._local_problem = local_problem
+        self._feature_digests = [compute_digest(content) for content in local_problem.feature_lists]
+        self._feature_list_holders: dict[int, str] = {}
+        self._applied_shards: dict[int, ShardReference] = {}
+        self.shard_seconds: list[float] = []
+
+    async def pull_model(self, request: RunAttempt) -> dict[int, bytes]:
+        """Return the payload of each shard whose base state has not been applied yet."""
+        self.shard_seconds = [0.0] * len(request.shards)
+
+        async def pull_shard(shard: ShardReference) -> tuple[int, bytes]:
+            previous = self._applied_shards.get(shard.shard_index)
+            reply = await self._call_shard(
+                request,
+                shard.shard_index,
+                lambda features: PullModel(features, request.attempt_id, shard, previous),
+            )
+            return shard.shard_index, reply.payload
+
+        pulls = (
+            pull_shard(shard)
+            for _, shard in request.shards
+            if request.parameters.reads_model
+            and self._applied_shards.get(shard.shard_index) != shard
+        )
+        return dict(await gather_results(pulls))
+
+    def apply_model(self, request: RunAttempt, payloads: dict[int, bytes]) -> None:
+        while payloads:
+            shard_index, payload = payloads.popitem()
+            self._applied_shards.pop(shard_index, None)
+            self._local_problem.apply_model(shard_index, payload)
+            self._applied_shards[shard_index] = request.shards[shard_index][1]
+
+    async def push_updates(self, request: RunAttempt, updates: Sequence[bytes]) -> None:
+        async def push_update(shard: ShardReference) -> None:
+            payload = updates[shard.shard_index]
+            is_staged = await self._call_shard(
+                request,
+                shard.shard_index,
+                lambda features: PushUpdate(
+                    features, request.attempt_id, shard, request.parameters, payload
+                ),
+            )
+            if not is_staged:
+                raise UnavailableError(f"attempt {request.attempt_id} is closed")
+
+        await gather_results(push_update(shard) for _, shard in request.shards)
+
+    async def _call_shard(
+        self,
+        request: RunAttempt,
+        shard_index: int,
+        create_call: Callable[[FeatureListReference], Request[Reply | None]],
+    ) -> Reply:
+        """Call the shard's server, with the feature list unless the server already has it."""
+        context = self._context
+        address = request.shards[shard_index][0]
+        start_time = context.get_monotonic_time()
+        reply = None
+        while reply is None:
+            has_list = self._feature_list_holders.pop(shard_index, None) == address
+            content = None if has_list else self._local_problem.feature_lists[shard_index]
+            digest = self._feature_digests[shard_index]
+            call = create_call(FeatureListReference(context.node_id, digest, content))
+            try:
+                reply = await context.network.call(address, call, request.timeout)
+            except UnavailableError as error:
+                raise ShardUnavailableError(address, str(error)) from error
+        self._feature_list_holders[shard_index] = address
+        self.shard_seconds[shard_index] += context.get_monotonic_time() - start_time
+        return reply
