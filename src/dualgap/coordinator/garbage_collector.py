@@ -73,7 +73,7 @@ class GarbageCollector:
             await asyncio.sleep(min(MAX_SCAN_SECONDS, SCAN_SECONDS + 10 * scan_seconds))
 
     async def _scan_blobs(self) -> None:
-        """Commit the horizon first: later commits then reference only this scan's or newer blobs."""
+        """Commit the horizon first: later commits reference only this scan's or newer blobs."""
         writer, now = self._term.writer, get_loop_time()
         self._recent_stamps.append((now, writer.last_stamp))
         while self._recent_stamps[0][0] < now - GRACE_SECONDS:

@@ -11,6 +11,7 @@ from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.errors import DualgapError, NotCertifiedError, UnavailableError
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Block, Manifest, Plan, select_groups
+from dualgap.protocol.messages import LoadBlocks
 from dualgap.protocol.pacing import Pacing
 from dualgap.protocol.scheduler import BlockScheduler
 
@@ -137,7 +138,7 @@ class WorkerPool:
                 self._needs_rebalance = True
 
     def _is_membership_settled(self) -> bool:
-        """Delay an assignment while workers are returning, so that the first do not get all rows."""
+        """Delay an assignment while workers are returning, so the first do not get all rows."""
         membership, worker_count = self._term.membership, len(self.workers)
         if worker_count >= self._expected_worker_count > 0:
             return True

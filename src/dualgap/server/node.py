@@ -30,7 +30,7 @@ class Server:
         self._context = context
         self._disk = blob_disk
         self._link = LeaderLink(context, "server", self._get_load)
-        self._blob_service = BlobService(blob_disk, context.router)
+        self._blob_service = BlobService(blob_disk, context.router, context.network)
         self._mark_service = MarkService(
             context.node_id, mark_disk, context.router, context.metadata, self._link.blobs
         )
