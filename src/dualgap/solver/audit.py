@@ -1,0 +1,163 @@
+"""Recompute a model version and its bounds from rows and committed duals."""
+
+import threading
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from dualgap.data.rows import Rows, compute_margins
+from dualgap.errors import InvalidInputError
+from dualgap.solver.arrays import Floats, Integers, Matrix
+from dualgap.solver.certificate import (
+    Bounds,
+    choose_dual_repair,
+    choose_intercept_repair,
+    compute_bounds,
+)
+from dualgap.solver.controller import ControllerState
+from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums
+from dualgap.solver.fixed_point import LIMB_COUNT
+from dualgap.solver.parameters import ShardStep
+from dualgap.solver.problem import Problem
+from dualgap.solver.shard import ModelState, ShardState, ShardStatistics, assemble_weights
+from dualgap.solver.sweep import (
+    CHANNEL_COUNT,
+    add_channel,
+    compute_dual_range,
+    compute_statistics,
+    convert_labels,
+    generate_coefficients,
+)
+
+
+@dataclass(frozen=True)
+class AuditResult:
+    """bounds are true only if mismatches is empty."""
+
+    mismatches: list[str]
+    bounds: Bounds
+
+
+class Auditor:
+    """Takes every block of a job once, in any order and from any thread."""
+
+    def __init__(
+        self, problem: Problem, controller: ControllerState, shards: Sequence[ShardState]
+    ) -> None:
+        self._problem = problem
+        self._shards = [shard for shard in shards if isinstance(shard, ModelState)]
+        if len(self._shards) != problem.shard_count:
+            raise InvalidInputError("the audited state is not a model version")
+        self._model = assemble_weights(problem, [shard.get_weights() for shard in shards])
+        self._repair = choose_dual_repair(problem, [shard.summary for shard in shards])
+        # Indexed by feature, with the intercept last: rolling by one gives column order.
+        column_count = problem.shard_size * problem.shard_count
+        self._binary_sums = np.zeros((CHANNEL_COUNT, column_count), np.int64)
+        self._valued_sums = np.zeros((CHANNEL_COUNT, column_count, 2), np.int64)
+        self._intercept_index = column_count - 1 if problem.objective.fit_intercept else -1
+        self._channel_locks = [threading.Lock() for _ in range(CHANNEL_COUNT)]
+        self._total_lock = threading.Lock()
+        self._sums = np.zeros(SUM_COUNT)
+        self._row_count = 0
+        self._mismatches: list[str] = []
+
+    def add_block(self, rows: Rows, duals: Integers) -> None:
+        problem = self._problem
+        # Copies are writable, so the kernels have the same specialization as on workers.
+        labels, weights = convert_labels(problem, rows.labels.copy()), rows.weights.copy()
+        if (cause := self._find_invalid_input(rows, labels, duals)) is not None:
+            self._mismatches.append(cause)
+            return
+        duals = duals.copy()
+        matrix = Matrix(
+            rows.binary_offsets.astype(np.uint64),
+            rows.binary_indices.astype(np.uint32),
+            rows.valued_offsets.astype(np.uint64),
+            rows.valued_indices.astype(np.uint32),
+            rows.values.copy(),
+            self._intercept_index,
+        )
+        for channel, coefficients in enumerate(
+            generate_coefficients(problem, duals, labels, weights)
+        ):
+            sums = self._binary_sums[channel], self._valued_sums[channel]
+            with self._channel_locks[channel]:
+                add_channel(problem, channel, matrix, coefficients, *sums)
+        margins = compute_margins(rows, *self._model)
+        starts, stops = np.array([[0], [rows.row_count]])
+        (block_sums,) = compute_block_sums(
+            problem, self._repair, matrix, labels, weights, duals, margins, starts, stops
+        )
+        with self._total_lock:
+            self._sums += block_sums
+            self._row_count += rows.row_count
+
+    def _find_invalid_input(self, rows: Rows, labels: Floats, duals: Integers) -> str | None:
+        if len(duals) != rows.row_count:
+            return f"a block has {rows.row_count} rows but {len(duals)} duals"
+        max_index = max(rows.binary_indices.max(initial=-1), rows.valued_indices.max(initial=-1))
+        if max_index >= self._problem.feature_count:
+            return f"a block has feature index {max_index}, outside the model"
+        lower, upper = compute_dual_range(self._problem, labels, rows.weights)
+        if infeasible_count := np.count_nonzero((duals < lower) | (duals > upper)):
+            return f"a block has {infeasible_count} duals outside their feasible range"
+        return None
+
+    def finish_audit(self) -> AuditResult:
+        problem = self._problem
+        mismatches = sorted(self._mismatches)
+        if self._row_count != problem.row_count:
+            mismatches.append(f"{self._row_count} rows were audited; expected {problem.row_count}")
+        for stored in self._shards:
+            mismatches += [
+                f"shard {stored.shard_index}: {name} recomputed from rows and duals differs"
+                for name in self._compare_shard(stored)
+            ]
+        summaries = [shard.summary for shard in self._shards]
+        return AuditResult(mismatches, compute_bounds(problem, summaries, self._sums))
+
+    def _compare_shard(self, stored: ModelState) -> list[str]:
+        """Return the names of the values that differ."""
+        problem, shard_index = self._problem, stored.shard_index
+        features = np.arange(problem.shard_size) * problem.shard_count + shard_index - 1
+        limbs = np.empty((CHANNEL_COUNT, LIMB_COUNT, problem.shard_size), np.int64)
+        limbs[:, 0] = self._binary_sums[:, features]
+        limbs[:, 1:] = self._valued_sums[:, features].transpose(0, 2, 1)
+        intercept_sums = self._binary_sums[:3, -1] * problem.dual_unit
+        expected = ModelState(
+            problem,
+            shard_index,
+            stored.step_index,
+            limbs[:1],
+            ShardStatistics(compute_statistics(problem, limbs)),
+            stored.anchor,
+            stored.metric,
+            choose_intercept_repair(problem, *intercept_sums.tolist()),
+        )
+        comparisons = {
+            "v": np.array_equal(expected.limbs, stored.limbs),
+            "statistics": _have_equal_bits(expected.statistics.columns, stored.statistics.columns),
+            "weights": _have_equal_bits([expected.weights], [stored.weights]),
+            "summary": expected.summary == stored.summary,
+        }
+        return [name for name, is_equal in comparisons.items() if not is_equal]
+
+
+def verify_step(previous: ShardState, current: ShardState, step: ShardStep) -> bool:
+    """Return whether step, applied to previous with the v of current, gives current."""
+    if not (isinstance(previous, ModelState) and isinstance(current, ModelState)):
+        return False
+    if step.metric != current.metric:
+        return False
+    expected = previous.create_successor(current.limbs, step)
+    return expected.summary == current.summary and _have_equal_bits(
+        [*expected.anchor, expected.weights], [*current.anchor, current.weights]
+    )
+
+
+def _have_equal_bits(left: Sequence[Floats], right: Sequence[Floats]) -> bool:
+    return all(
+        np.array_equal(first.view(np.int64), second.view(np.int64))
+        for first, second in zip(left, right, strict=True)
+    )

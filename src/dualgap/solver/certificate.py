@@ -1,0 +1,163 @@
+"""True bounds on the objective, from sums over blocks and summaries of shards.
+
+    P(w) = sum_i loss_i(x_i.w) + g(w)        D(alpha) = sum_i -loss_i*(-alpha_i) - g*(v)
+
+D(alpha) <= P* for every feasible alpha. Stored duals become feasible in two linear steps:
+
+1. An intercept requires sum_i alpha_i = 0. The duals move along a direction whose column sums
+   the sweep has computed, so each shard knows v' of the repaired duals.
+2. With l2 = 0, g* is finite only if max|v'_j| <= l1, so all duals are scaled down until it is.
+
+The feasible point is defined in exact arithmetic. Every computed term differs from its exact value
+by at most the error that is added to the primal bound or subtracted from the dual bound.
+"""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from dualgap.solver.arrays import Floats
+from dualgap.solver.evaluation import (
+    DUAL_MAGNITUDE,
+    DUAL_SUM,
+    LOSS_SUM,
+    MARGIN_SENSITIVITY,
+    REPAIRED_RESIDUAL,
+)
+from dualgap.solver.evaluation import SUM_COUNT as SUM_COUNT
+from dualgap.solver.fixed_point import EPSILON
+from dualgap.solver.parameters import DualRepair, ShardSummary
+from dualgap.solver.penalty import compute_conjugate, compute_penalty, sum_products
+from dualgap.solver.problem import Problem
+from dualgap.solver.sweep import ColumnStatistics
+
+# A bound, in multiples of EPSILON, on the error of one classification row's loss or dual term that
+# is not relative to the term. The entropy's slope reaches log(1 / EPSILON) = 36 near its ends.
+_ROW_ERROR = 256
+
+
+class Bounds(msgspec.Struct, frozen=True):
+    """primal >= P(w) and 0 <= dual <= P*, in mean-loss units."""
+
+    primal: float
+    dual: float
+
+
+def choose_intercept_repair(
+    problem: Problem, dual_sum: float, positive_sum: float, negative_sum: float
+) -> DualRepair:
+    """Return the repair that makes the duals sum to 0. The arguments are the intercept's sums."""
+    if dual_sum == 0:
+        return DualRepair()
+    if problem.class_labels is None:
+        return DualRepair(1.0, -dual_sum / positive_sum, 0.0)
+    # A convex combination with the feasible point that has the lighter class at its limit and
+    # the heavier class at 0.
+    if dual_sum > 0:
+        share = dual_sum / (dual_sum + negative_sum)
+        return DualRepair(1 - share, 0.0, -share)
+    share = dual_sum / (dual_sum - positive_sum)
+    return DualRepair(1 - share, share, 0.0)
+
+
+def summarize_shard(
+    problem: Problem,
+    shard_index: int,
+    repair: DualRepair,
+    statistics: ColumnStatistics,
+    shared: Floats,
+    weights: Floats,
+) -> ShardSummary:
+    # The sweep underestimates S_j by less than one rounding per row.
+    square_error = problem.row_count * (1 + problem.square_scales.resolution) / problem.limit_scale
+    norms = np.sqrt(statistics.square_sums + square_error)
+    repaired = (
+        repair.scale * shared
+        + repair.positive_shift * statistics.positive_sums
+        + repair.negative_shift * statistics.negative_sums
+    )
+    # v and the class sums each have a fixed-point error per row, and floating-point errors relative
+    # to sum_i limit_i * |x_ij|, which the Cauchy-Schwarz inequality bounds.
+    fixed_error = 2 * problem.row_count * problem.product_scales.resolution * problem.dual_unit
+    norm_error = 16 * EPSILON * problem.dual_unit * problem.limit_scale
+    errors = fixed_error + norm_error * math.sqrt(problem.weight_sum) * norms
+    first = int(shard_index == 0)
+    magnitudes = (np.abs(repaired) + errors)[first:]
+    return ShardSummary(
+        is_model=True,
+        repair=repair,
+        penalty=compute_penalty(weights[first:], problem.l1, problem.l2),
+        conjugate=compute_conjugate(magnitudes, problem.l1, problem.l2) if problem.l2 else 0.0,
+        max_magnitude=float(magnitudes.max(initial=0.0)),
+        product=sum_products(shared, weights),
+        repaired_product=sum_products(repaired[first:], weights[first:]),
+        margin_norm=sum_products(np.abs(weights), norms),
+        nonzero_count=int(np.count_nonzero(weights[first:])),
+    )
+
+
+def choose_dual_repair(problem: Problem, summaries: Sequence[ShardSummary]) -> DualRepair:
+    """Return both repair steps combined."""
+    scale, _ = _choose_dual_scale(problem, summaries)
+    return DualRepair(*(scale * field for field in summaries[0].repair))
+
+
+def _choose_dual_scale(problem: Problem, summaries: Sequence[ShardSummary]) -> tuple[float, float]:
+    """Return the scale of the second repair step, and an upper bound on g* after it."""
+    conjugate = math.fsum(summary.conjugate for summary in summaries)
+    max_magnitude = max(summary.max_magnitude for summary in summaries) * (1 + 4 * EPSILON)
+    if max_magnitude <= problem.l1:
+        return 1.0, 0.0
+    scale = problem.l1 / max_magnitude
+    product = math.fsum(summary.repaired_product for summary in summaries)
+    constant_loss_sum = problem.constant_loss * problem.weight_sum
+    scaling_cost = (1 - scale) * abs(product) + (1 - scale) ** 2 * constant_loss_sum
+    if problem.l2 == 0 or (scale > 0 and scaling_cost < conjugate):
+        return scale, 0.0
+    return 1.0, conjugate
+
+
+def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Floats) -> Bounds:
+    """Return true bounds. sums must cover every block exactly once."""
+    _, conjugate = _choose_dual_scale(problem, summaries)
+    penalty = math.fsum(summary.penalty for summary in summaries)
+    # A sum of n terms, in any order, has an error below n * EPSILON * sum|term|.
+    relative_error = EPSILON * (problem.row_count + problem.feature_count + 64)
+    row_error = 0.0 if problem.class_labels is None else _ROW_ERROR * EPSILON * problem.weight_sum
+    margin_error = EPSILON * math.fsum(summary.margin_norm for summary in summaries)
+    max_margin_error = margin_error * (problem.feature_count + 2)
+    loss_error = margin_error * math.sqrt(sums[MARGIN_SENSITIVITY]) + max_margin_error**2
+    primal = (sums[LOSS_SUM] + penalty + loss_error) * (1 + relative_error) + row_error
+    dual_error = relative_error * (sums[DUAL_MAGNITUDE] + conjugate) + row_error
+    dual = float(sums[DUAL_SUM] - conjugate - dual_error) / problem.weight_sum
+    return Bounds(float(primal) / problem.weight_sum, dual if 0 < dual < math.inf else 0.0)
+
+
+def estimate_gap(
+    problem: Problem, summaries: Sequence[ShardSummary], sums: Floats, evaluated_row_count: int
+) -> float:
+    """Estimate P(w) - D from some blocks, without the floor of 0 on D.
+
+    Only the rows' residuals are extrapolated. They are nonnegative and sum to less than the gap,
+    so the sampling error is relative to the gap, not to the objective.
+    """
+    scale, conjugate = _choose_dual_scale(problem, summaries)
+    feature_residual = conjugate + math.fsum(
+        summary.penalty - scale * summary.repaired_product for summary in summaries
+    )
+    row_residual = float(sums[REPAIRED_RESIDUAL]) * problem.row_count / evaluated_row_count
+    return (row_residual + feature_residual) / problem.weight_sum
+
+
+def estimate_bounds(
+    problem: Problem, summaries: Sequence[ShardSummary], sums: Floats, evaluated_row_count: int
+) -> Bounds:
+    """Estimate the bounds from some blocks. Their difference is far more accurate than either."""
+    if evaluated_row_count == 0:
+        return Bounds(problem.constant_loss, 0.0)
+    loss_sum = float(sums[LOSS_SUM]) * problem.row_count / evaluated_row_count
+    primal = (loss_sum + math.fsum(summary.penalty for summary in summaries)) / problem.weight_sum
+    gap = estimate_gap(problem, summaries, sums, evaluated_row_count)
+    return Bounds(primal, max(0.0, primal - gap))

@@ -1,0 +1,323 @@
+"""A worker's subproblem: its blocks, its slice of the model, and its part of each step."""
+
+import dataclasses
+import itertools
+from collections.abc import Callable, Collection, Iterator
+
+import numpy as np
+
+from dualgap.data.rows import Rows, collect_rows, compute_margins, slice_rows
+from dualgap.errors import InvalidInputError
+from dualgap.solver.arrays import RECORD_TYPE, Buffer, Floats, Integers, Records
+from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums
+from dualgap.solver.feature_lists import encode_feature_list
+from dualgap.solver.local_matrix import LocalMatrix, restore_features
+from dualgap.solver.local_pass import PassSettings, run_pass
+from dualgap.solver.losses import LOSS_CODES
+from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_model_payload
+from dualgap.solver.parameters import StepParameters, WorkerReport
+from dualgap.solver.penalty import shrink_values
+from dualgap.solver.problem import Problem
+from dualgap.solver.sweep import UNSET_DUAL as UNSET_DUAL
+from dualgap.solver.sweep import (
+    add_channel,
+    convert_labels,
+    create_starting_duals,
+    generate_coefficients,
+)
+from dualgap.solver.updates import extract_section
+
+_NONZEROS_PER_POLL = 1_000_000
+# Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
+# of a block are correlated, and the local model would follow one block at a time.
+_MAX_RUN_LENGTH = 16
+_MIN_RUN_COUNT = 8192
+
+
+@dataclasses.dataclass
+class StepResult:
+    """duals is None if unchanged. block_sums has one row for each of evaluated_block_ids."""
+
+    duals: Integers | None
+    updates: list[bytes]
+    report: WorkerReport
+    evaluated_block_ids: list[int]
+    block_sums: Floats
+    processed_nonzero_count: int
+
+
+class LocalProblem:
+    """Duals are concatenated in the order of block_ids, which ascends.
+
+    Only apply_model, for distinct shards, may run in several threads at once.
+    """
+
+    def __init__(self, problem: Problem) -> None:
+        self._problem = problem
+        self._load_rows([], [], collect_rows([], 0, 0, 0))
+
+    def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
+        """Rebuild the matrix and forget the model. added is emptied, to release its memory."""
+        retained = {
+            block_id: slice_rows(self._local.rows, start, stop)
+            for block_id, (start, stop) in zip(
+                self.block_ids, itertools.pairwise(self.row_offsets.tolist()), strict=True
+            )
+            if block_id not in removed and block_id not in added
+        }
+        self._records = _allocate_records(0)
+        self._model_indices = [NO_BASE] * self._problem.shard_count
+        record_features = self._local.compute_record_features()
+        # An empty problem holds no memory, and is a consistent state if the rebuild fails.
+        self._load_rows([], [], collect_rows([], 0, 0, 0))
+        block_ids = sorted([*retained, *added])
+        sizes = [
+            _measure_rows(added[block_id] if block_id in added else retained[block_id])
+            for block_id in block_ids
+        ]
+
+        def pop_blocks() -> Iterator[Rows]:
+            for block_id in block_ids:
+                if block_id in retained:
+                    yield restore_features(retained.pop(block_id), record_features)
+                else:
+                    rows = added.pop(block_id)
+                    labels = convert_labels(self._problem, rows.labels)
+                    yield dataclasses.replace(rows, labels=labels)
+
+        totals = [sum(size[part] for size in sizes) for part in range(3)]
+        self._load_rows(block_ids, [size[0] for size in sizes], collect_rows(pop_blocks(), *totals))
+
+    def _load_rows(self, block_ids: list[int], row_counts: list[int], rows: Rows) -> None:
+        self._local = LocalMatrix(self._problem, rows)
+        self.block_ids = block_ids
+        self.row_offsets: Integers = np.cumsum([0, *row_counts], dtype=np.int64)
+        self.feature_lists = [encode_feature_list(words) for words in self._local.words]
+        self.touched_feature_count = len(self._local.record_indices)
+        self._records = _allocate_records(self.touched_feature_count)
+        self._valued_sums = np.zeros((self._local.valued_offsets[-1], 2), np.int64)
+        self._scale_codes = np.zeros(self.touched_feature_count, np.uint16)
+        self._model_indices = [NO_BASE] * self._problem.shard_count
+        self._run_length = min(_MAX_RUN_LENGTH, max(1, rows.row_count // _MIN_RUN_COUNT))
+        self._resumed_order: Integers | None = None
+
+    def apply_model(self, shard_index: int, payload: Buffer) -> None:
+        """Apply the result of ShardState.encode_model."""
+        local = self._local
+        ranks = slice(*local.shard_offsets[shard_index : shard_index + 2])
+        header, scale_codes, content = decode_model_payload(payload, ranks.stop - ranks.start)
+        if scale_codes is not None:
+            self._scale_codes[ranks] = scale_codes
+        elif header.base_index != self._model_indices[shard_index]:
+            raise InvalidInputError(
+                f"the model of shard {shard_index} is a difference from step {header.base_index}, "
+                f"but the applied model is of step {self._model_indices[shard_index]}"
+            )
+        self._model_indices[shard_index] = NO_BASE
+        byte_count = apply_differences(
+            content,
+            header.metric,
+            scale_codes is not None,
+            shard_index == 0 and local.matrix.intercept_index >= 0,
+            self._problem.method == "anchored",
+            self._scale_codes[ranks],
+            local.scale_codes[ranks],
+            local.record_indices[ranks],
+            self._records,
+        )
+        if byte_count != len(content):
+            raise InvalidInputError(f"the model of shard {shard_index} is for another feature list")
+        self._model_indices[shard_index] = header.step_index
+
+    def run_step(
+        self,
+        parameters: StepParameters,
+        duals: Integers,
+        selected: Collection[int] | None,
+        seed: int,
+        should_stop: Callable[[], bool],
+    ) -> StepResult:
+        """Run a sweep over the selected blocks, or one pass of the solver.
+
+        Neither duals nor the applied model changes, so an aborted attempt can be repeated.
+        """
+        self._validate_step(parameters, duals)
+        if parameters.is_sweep:
+            return self._run_sweep(parameters, duals, selected)
+        return self._run_solver(parameters, duals, seed, should_stop)
+
+    def evaluate_blocks(
+        self, parameters: StepParameters, duals: Integers, selected: Collection[int]
+    ) -> Floats:
+        """Return the sums of the selected blocks at the applied model, by ascending id."""
+        self._validate_step(parameters, duals)
+        margins = self._compute_margins()
+        return self._sum_blocks(parameters, duals, margins, self._find_blocks(selected))
+
+    def _validate_step(self, parameters: StepParameters, duals: Integers) -> None:
+        if len(duals) != self.row_offsets[-1]:
+            raise InvalidInputError(f"got {len(duals)} duals for {self.row_offsets[-1]} rows")
+        indices = self._model_indices
+        if parameters.reads_model and not NO_BASE < min(indices) == max(indices):
+            raise InvalidInputError(f"the shards' applied models are of steps {indices}")
+
+    def _find_blocks(self, selected: Collection[int] | None) -> Integers:
+        if selected is None:
+            return np.arange(len(self.block_ids))
+        indices = {block_id: index for index, block_id in enumerate(self.block_ids)}
+        return np.array(sorted(indices[block_id] for block_id in selected), np.int64)
+
+    def _compute_margins(self) -> Floats:
+        weights = shrink_values(self._records["point"], self._records["threshold"])
+        intercept_index = self._local.matrix.intercept_index
+        intercept = weights[intercept_index] if intercept_index >= 0 else 0.0
+        return compute_margins(self._local.rows, weights, intercept)
+
+    def _sum_blocks(
+        self, parameters: StepParameters, duals: Integers, margins: Floats, block_indices: Integers
+    ) -> Floats:
+        return compute_block_sums(
+            self._problem,
+            parameters.repair,
+            self._local.matrix,
+            self._local.rows.labels,
+            self._local.rows.weights,
+            np.require(duals, np.int64, ["C", "W"]),
+            margins,
+            self.row_offsets[block_indices],
+            self.row_offsets[block_indices + 1],
+        )
+
+    def _run_sweep(
+        self, parameters: StepParameters, duals: Integers, selected: Collection[int] | None
+    ) -> StepResult:
+        problem, rows = self._problem, self._local.rows
+        is_block_selected = np.zeros(len(self.block_ids), bool)
+        is_block_selected[self._find_blocks(selected)] = True
+        is_selected = np.repeat(is_block_selected, np.diff(self.row_offsets))
+        starting_duals = create_starting_duals(
+            problem,
+            parameters.quantum,
+            duals,
+            self._compute_margins()
+            if parameters.reads_model
+            else np.full(rows.row_count, problem.constant_margin),
+            rows.labels,
+            rows.weights,
+        )
+        sections = []
+        for channel, coefficients in enumerate(
+            generate_coefficients(problem, starting_duals, rows.labels, rows.weights)
+        ):
+            sums = self._records["change"], self._valued_sums
+            add_channel(problem, channel, self._local.matrix, coefficients * is_selected, *sums)
+            sections.append(self._extract_sections())
+        return StepResult(
+            duals=np.where(is_selected, starting_duals, duals) if is_selected.any() else None,
+            updates=[b"".join(shard_sections) for shard_sections in zip(*sections, strict=True)],
+            report=WorkerReport(rows.row_count, int(np.count_nonzero(is_selected)), 0.0),
+            evaluated_block_ids=[],
+            block_sums=np.zeros((0, SUM_COUNT)),
+            processed_nonzero_count=int(self._count_block_nonzeros()[is_block_selected].sum()),
+        )
+
+    def _count_block_nonzeros(self) -> Integers:
+        rows, offsets = self._local.rows, self.row_offsets
+        return np.diff(rows.binary_offsets[offsets] + rows.valued_offsets[offsets])
+
+    def _run_solver(
+        self,
+        parameters: StepParameters,
+        duals: Integers,
+        seed: int,
+        should_stop: Callable[[], bool],
+    ) -> StepResult:
+        new_duals, margins = duals.astype(np.int64), np.empty(len(duals))
+        try:
+            report, nonzero_count = self._visit_rows(
+                parameters, new_duals, margins, seed, should_stop
+            )
+        finally:
+            updates = self._extract_sections()  # This also resets the records for the next step.
+        # Rows of all blocks are interleaved, so only a complete pass evaluates any block.
+        evaluated_count = len(self.block_ids) * (report.processed_row_count == len(duals))
+        return StepResult(
+            duals=new_duals,
+            updates=updates,
+            report=report,
+            evaluated_block_ids=self.block_ids[:evaluated_count],
+            block_sums=self._sum_blocks(parameters, duals, margins, np.arange(evaluated_count)),
+            processed_nonzero_count=nonzero_count,
+        )
+
+    def _visit_rows(
+        self,
+        parameters: StepParameters,
+        duals: Integers,
+        margins: Floats,
+        seed: int,
+        should_stop: Callable[[], bool],
+    ) -> tuple[WorkerReport, int]:
+        """Visit each row at most once. Return the report and the number of nonzeros visited."""
+        problem, rows = self._problem, self._local.rows
+        settings = PassSettings(
+            LOSS_CODES[problem.objective.loss],
+            self._run_length,
+            problem.l1 > 0,
+            float(parameters.quantum),
+            parameters.safety_factor,
+            problem.dual_unit,
+            problem.limit_scale,
+            problem.product_scales,
+        )
+        order, self._resumed_order = self._resumed_order, None
+        if order is None:
+            order = np.arange(0, rows.row_count, self._run_length)
+            np.random.default_rng(seed % 2**64).shuffle(order)
+        runs_per_poll = 1 + _NONZEROS_PER_POLL * len(order) // max(1, rows.nonzero_count)
+        totals = np.zeros(3)
+        for start in range(0, len(order), runs_per_poll):
+            if start and should_stop():
+                self._resumed_order = np.roll(order, -start)
+                break
+            totals += run_pass(
+                settings,
+                order[start : start + runs_per_poll],
+                self._local.matrix,
+                rows.labels,
+                rows.weights,
+                duals,
+                self._records,
+                self._valued_sums,
+                margins,
+            )
+        row_count, nonzero_count, rounding_residual = totals.tolist()
+        return WorkerReport(rows.row_count, int(row_count), rounding_residual), int(nonzero_count)
+
+    def _extract_sections(self) -> list[bytes]:
+        local = self._local
+        return [
+            extract_section(
+                self._records,
+                local.record_indices[start:stop],
+                self._valued_sums[valued_start:valued_stop],
+                local.valued_positions[valued_start:valued_stop],
+            ).tobytes()
+            for (start, stop), (valued_start, valued_stop) in zip(
+                itertools.pairwise(local.shard_offsets),
+                itertools.pairwise(local.valued_offsets),
+                strict=True,
+            )
+        ]
+
+
+def _measure_rows(rows: Rows) -> tuple[int, int, int]:
+    return rows.row_count, len(rows.binary_indices), len(rows.valued_indices)
+
+
+def _allocate_records(count: int) -> Records:
+    """Return zeroed records, aligned so that none straddles two cache lines."""
+    size = RECORD_TYPE.itemsize
+    memory = np.zeros((count + 1) * size, np.uint8)
+    start = -memory.ctypes.data % size
+    return memory[start : start + count * size].view(RECORD_TYPE)

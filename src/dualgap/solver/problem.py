@@ -1,0 +1,184 @@
+"""The constants of a job: objective, dimensions and fixed-point scales.
+
+The solver works in sum-loss units. Column 0 is the intercept and column j + 1 is feature j.
+Column c belongs to shard c % shard_count, at position c // shard_count, so that the frequent
+features of any index range spread over all shards.
+"""
+
+import math
+from typing import Literal, get_args
+
+import msgspec
+
+from dualgap.data.objective import Objective
+from dualgap.data.summary import RowSummary
+from dualgap.errors import InvalidInputError
+from dualgap.solver.fixed_point import (
+    ProductScales,
+    choose_limit_scale,
+    choose_product_scales,
+    floor_to_power_of_two,
+)
+
+Method = Literal["anchored", "cocoa+"]
+METHODS: tuple[Method, ...] = get_args(Method)
+
+# Squared-loss duals are clipped at this multiple of the label range, which rules out overflow.
+# Any clipped dual is still feasible, so the limit cannot make a certificate false.
+_MAX_RESIDUAL_RATIO = 2048.0
+# The share of the target gap that the rounding of products in v may use.
+_ROUNDING_SHARE = 1e-4
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """Row i has the dual alpha_i = d_i * dual_unit, with integer |d_i| <= weight_i * limit_scale.
+
+    constant_margin, constant_loss and curvature describe the best model without features: its
+    intercept, its mean loss, and the mean second derivative of the loss.
+    previous_dual_unit is the dual_unit of the warm-start job, or None for a cold start.
+    """
+
+    objective: Objective
+    method: Method
+    target_gap: float
+    feature_count: int
+    shard_count: int
+    row_count: int
+    nonzero_count: int
+    weight_sum: float
+    class_labels: tuple[float, float] | None
+    constant_margin: float
+    constant_loss: float
+    curvature: float
+    dual_unit: float
+    limit_scale: float
+    product_scales: ProductScales
+    square_scales: ProductScales
+    previous_dual_unit: float | None
+
+    @property
+    def l1(self) -> float:
+        """The L1 penalty in sum-loss units."""
+        return self.objective.l1 * self.weight_sum
+
+    @property
+    def l2(self) -> float:
+        """The L2 penalty in sum-loss units."""
+        return self.objective.l2 * self.weight_sum
+
+    @property
+    def shard_size(self) -> int:
+        """The number of positions in each shard. Positions past the last column stay zero."""
+        return self.feature_count // self.shard_count + 1
+
+
+def create_problem(
+    objective: Objective,
+    method: Method,
+    target_gap: float,
+    summary: RowSummary,
+    feature_count: int,
+    shard_count: int,
+    previous: Problem | None,
+) -> Problem:
+    """Validate a job's settings. previous is the problem of the warm-start job."""
+    if method not in METHODS:
+        raise InvalidInputError(f"method {method!r} is not one of {', '.join(METHODS)}")
+    if not 0 < target_gap < math.inf:
+        raise InvalidInputError(f"gap {target_gap} is not a positive finite number")
+    if not summary.weight_sum > 0:
+        raise InvalidInputError("the input has no rows with a positive weight")
+    if feature_count < summary.feature_count:
+        raise InvalidInputError(
+            f"the rows have {summary.feature_count} features, but feature_count is {feature_count}"
+        )
+    if previous is not None:
+        _validate_warm_start(previous, objective, feature_count, shard_count)
+    class_labels = None if objective.loss == "squared" else _get_class_labels(objective, summary)
+    constant_margin, constant_loss, curvature = _fit_constant_model(objective, summary)
+    limit_scale = choose_limit_scale(summary.weight_sum, summary.max_weight)
+    max_dual = 1.0
+    if objective.loss == "squared":
+        deviation = max(summary.max_label - constant_margin, constant_margin - summary.min_label)
+        max_dual = floor_to_power_of_two(_MAX_RESIDUAL_RATIO * max(deviation, 1e-100))
+    dual_unit = max_dual / limit_scale
+    tolerance = _choose_column_tolerance(objective, target_gap, constant_loss, feature_count)
+    # Products with integer values stay exact, which keeps their updates short.
+    tolerance = min(tolerance * summary.weight_sum / dual_unit, 2.0 * summary.row_count)
+    max_value = summary.max_absolute_value
+    return Problem(
+        objective=objective,
+        method=method,
+        target_gap=float(target_gap),
+        feature_count=feature_count,
+        shard_count=shard_count,
+        row_count=summary.row_count,
+        nonzero_count=summary.nonzero_count,
+        weight_sum=float(summary.weight_sum),
+        class_labels=class_labels,
+        constant_margin=constant_margin,
+        constant_loss=constant_loss,
+        curvature=curvature,
+        dual_unit=dual_unit,
+        limit_scale=limit_scale,
+        product_scales=choose_product_scales(max_value, summary.row_count, tolerance),
+        square_scales=choose_product_scales(max_value * max_value, summary.row_count, 0.0),
+        previous_dual_unit=None if previous is None else previous.dual_unit,
+    )
+
+
+def _validate_warm_start(
+    previous: Problem, objective: Objective, feature_count: int, shard_count: int
+) -> None:
+    if previous.objective.loss != objective.loss:
+        raise InvalidInputError(
+            f"a warm start needs the previous loss {previous.objective.loss!r}, "
+            f"but loss is {objective.loss!r}"
+        )
+    if previous.shard_count != shard_count or previous.feature_count > feature_count:
+        raise InvalidInputError(
+            f"a warm start needs shard_count={previous.shard_count} and feature_count >= "
+            f"{previous.feature_count}, but they are {shard_count} and {feature_count}"
+        )
+
+
+def _get_class_labels(objective: Objective, summary: RowSummary) -> tuple[float, float]:
+    labels = [label for label, _ in summary.label_weights]
+    if len(labels) == 2:
+        return labels[0], labels[1]
+    listing = ", ".join(f"{label:g}" for label in labels)
+    cause = (
+        f"every row has label {listing} (only one class)"
+        if len(labels) == 1
+        else f"the rows have at least 3 ({listing}); use --loss squared for real-valued labels"
+    )
+    raise InvalidInputError(f"loss {objective.loss!r} needs exactly 2 distinct labels, but {cause}")
+
+
+def _fit_constant_model(objective: Objective, summary: RowSummary) -> tuple[float, float, float]:
+    """Return the margin, the mean loss (kept positive, as a scale) and the mean curvature."""
+    if objective.loss == "squared":
+        mean = summary.label_sum / summary.weight_sum if objective.fit_intercept else 0.0
+        mean_square = summary.label_square_sum / summary.weight_sum
+        return mean, max(mean_square - mean * mean, 1e-15 * mean_square, 1e-100) / 2, 1.0
+    (_, negative_weight), (_, positive_weight) = summary.label_weights
+    rate = min(negative_weight, positive_weight) / summary.weight_sum
+    if objective.loss == "hinge":
+        return 0.0, 2 * rate if objective.fit_intercept else 1.0, 0.3
+    if not objective.fit_intercept:
+        return 0.0, math.log(2), rate * (1 - rate)
+    entropy = -rate * math.log(rate) - (1 - rate) * math.log1p(-rate)
+    return math.log(positive_weight / negative_weight), entropy, rate * (1 - rate)
+
+
+def _choose_column_tolerance(
+    objective: Objective, target_gap: float, constant_loss: float, feature_count: int
+) -> float:
+    """Return the acceptable error of v_j / weight_sum: an error e costs the bound e * |w|_1."""
+    max_l1_norm = min(
+        constant_loss / objective.l1 if objective.l1 else math.inf,
+        math.sqrt(2 * constant_loss * (feature_count + 1) / objective.l2)
+        if objective.l2
+        else math.inf,
+    )
+    return _ROUNDING_SHARE * min(target_gap, 1e-4 * constant_loss) / max_l1_norm

@@ -1,0 +1,277 @@
+"""The committed state of one feature shard, and its transition in a step."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from functools import cached_property
+from weakref import WeakKeyDictionary
+
+import msgspec
+import numpy as np
+
+from dualgap.errors import FormatVersionError
+from dualgap.solver.anchor import Anchor, move_anchor
+from dualgap.solver.arrays import Buffer, Codes, Floats, Integers
+from dualgap.solver.certificate import summarize_shard
+from dualgap.solver.codecs import decode_floats, decode_integers, encode_floats, encode_integers
+from dualgap.solver.feature_lists import FeatureList as FeatureList
+from dualgap.solver.feature_lists import decode_feature_list as decode_feature_list
+from dualgap.solver.fixed_point import LIMB_COUNT
+from dualgap.solver.model_function import compute_model, compute_solution, encode_scales
+from dualgap.solver.model_transfer import (
+    NO_BASE,
+    ModelHeader,
+    compute_differences,
+    encode_model_payload,
+)
+from dualgap.solver.parameters import (
+    DualRepair,
+    Metric,
+    ShardReduction,
+    ShardStep,
+    ShardSummary,
+    StepParameters,
+)
+from dualgap.solver.problem import Problem
+from dualgap.solver.sweep import (
+    CHANNEL_COUNT,
+    SHARED_CHANNEL,
+    ColumnStatistics,
+    compute_statistics,
+    convert_column_sums,
+)
+from dualgap.solver.updates import UpdateSum as UpdateSum
+
+_FORMAT_VERSION = 1
+
+
+class _StoredVersion(msgspec.Struct, frozen=True):
+    format_version: int
+
+
+class _StoredState(_StoredVersion, frozen=True):
+    """The part of a state that changes in every step. metric is None during the sweep."""
+
+    step_index: int
+    metric: Metric | None
+    summary: ShardSummary
+    limbs: list[bytes]
+    vectors: list[bytes]
+
+
+class ShardStatistics:
+    """Column statistics with the values derived from them. All models of a job share one."""
+
+    def __init__(self, columns: ColumnStatistics) -> None:
+        self.columns = columns
+        self.scale_codes = encode_scales(columns.square_sums, rounds_up=True)
+        self._max_square_sum = float(columns.square_sums.max())
+        self._total_square_sum = float(columns.square_sums.sum())
+
+    @cached_property
+    def encoded(self) -> bytes:
+        return encode_floats(np.concatenate(self.columns))
+
+    def create_reduction(self, shard_index: int, first_shared: float) -> ShardReduction:
+        """first_shared is the new v at position 0."""
+        columns = self.columns
+        sums = first_shared, float(columns.positive_sums[0]), float(columns.negative_sums[0])
+        return ShardReduction(
+            max_square_sum=self._max_square_sum,
+            total_square_sum=self._total_square_sum,
+            intercept_sums=sums if shard_index == 0 else (0.0, 0.0, 0.0),
+        )
+
+
+class ShardState(ABC):
+    """An immutable state. limbs has shape (channel, limb, position).
+
+    Workers derive the weights from points, metric and scale_codes.
+    """
+
+    summary: ShardSummary
+    metric: Metric
+    scale_codes: Codes
+    points: Floats
+    weights: Floats
+
+    def __init__(self, problem: Problem, shard_index: int, step_index: int, limbs: Integers):
+        self.problem = problem
+        self.shard_index = shard_index
+        self.step_index = step_index
+        self.limbs = limbs
+        # Keyed by the base, or by self for a full payload. Threads that race store equal values.
+        self._differences: WeakKeyDictionary[ShardState, Integers] = WeakKeyDictionary()
+
+    def get_weights(self) -> Floats:
+        """Return the weight at each position. The caller must not modify the array."""
+        return self.weights
+
+    def encode_model(self, features: FeatureList, previous: "ShardState | None") -> bytes:
+        """Encode the model for a worker that last applied previous with the same features."""
+        if previous is not None and previous.summary.is_model != self.summary.is_model:
+            previous = None  # The worker has no scale codes yet.
+        if previous is self:
+            differences = np.zeros(len(self.points), np.int64)
+        elif (cached := self._differences.get(previous or self)) is not None:
+            differences = cached
+        else:
+            base_points = np.zeros(len(self.points)) if previous is None else previous.points
+            differences = self._differences[previous or self] = compute_differences(
+                self.metric, self.scale_codes, self.shard_index == 0, self.points, base_points
+            )
+        base_index = NO_BASE if previous is None else previous.step_index
+        header = ModelHeader(base_index, self.step_index, self.metric)
+        return encode_model_payload(header, features, differences, self.scale_codes)
+
+    def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:
+        first_limbs = self.limbs[SHARED_CHANNEL, :, :1] + total.limbs[SHARED_CHANNEL, :, :1]
+        first_shared = float(convert_column_sums(self.problem, first_limbs)[0])
+        return self._get_next_statistics(total).create_reduction(self.shard_index, first_shared)
+
+    @abstractmethod
+    def apply_step(self, total: UpdateSum, step: ShardStep) -> "ShardState":
+        """Return the next state. Neither this state nor total changes."""
+
+    @abstractmethod
+    def encode_parts(self) -> list[bytes]:
+        """Return the parts that decode_shard_state needs. An unchanged part has the same bytes."""
+
+    @abstractmethod
+    def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics: ...
+
+    def _encode_state(self, metric: Metric | None, vectors: Sequence[Floats]) -> bytes:
+        stored = _StoredState(
+            format_version=_FORMAT_VERSION,
+            step_index=self.step_index,
+            metric=metric,
+            summary=self.summary,
+            limbs=[encode_integers(limb) for channel in self.limbs for limb in channel],
+            vectors=[encode_floats(vector) for vector in vectors],
+        )
+        return msgspec.msgpack.encode(stored)
+
+
+class SweepState(ShardState):
+    """The column sums of the blocks swept so far, and the weights that the job starts from."""
+
+    def __init__(
+        self, problem: Problem, shard_index: int, step_index: int, limbs: Integers, weights: Floats
+    ) -> None:
+        super().__init__(problem, shard_index, step_index, limbs)
+        self.summary = ShardSummary(is_model=False)
+        self.metric = Metric()
+        self.scale_codes = np.zeros(problem.shard_size, np.uint16)
+        self.points = self.weights = weights
+
+    def apply_step(self, total: UpdateSum, step: ShardStep) -> ShardState:
+        identity = self.problem, self.shard_index, self.step_index + 1
+        if step.metric is None:
+            return SweepState(*identity, self.limbs + total.limbs, self.weights)
+        return ModelState(
+            *identity,
+            self.limbs[:1] + total.limbs[:1],
+            self._get_next_statistics(total),
+            Anchor(self.weights, self.weights),
+            step.metric,
+            step.repair,
+        )
+
+    def encode_parts(self) -> list[bytes]:
+        return [self._encode_state(None, [self.weights])]
+
+    def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics:
+        return ShardStatistics(compute_statistics(self.problem, self.limbs + total.limbs))
+
+
+class ModelState(ShardState):
+    """A model version. The weights are never stored: they are derived from v and the anchor."""
+
+    def __init__(
+        self,
+        problem: Problem,
+        shard_index: int,
+        step_index: int,
+        limbs: Integers,
+        statistics: ShardStatistics,
+        anchor: Anchor,
+        metric: Metric,
+        repair: DualRepair,
+        stored_summary: ShardSummary | None = None,
+    ) -> None:
+        super().__init__(problem, shard_index, step_index, limbs)
+        self.statistics = statistics
+        self.anchor = anchor
+        self.metric = metric
+        self.scale_codes = statistics.scale_codes
+        shared = convert_column_sums(problem, limbs[SHARED_CHANNEL])
+        self.points, self.weights = compute_model(
+            metric, self.scale_codes, shard_index == 0, shared, anchor.center
+        )
+        self.summary = stored_summary or summarize_shard(
+            problem, shard_index, repair, statistics.columns, shared, self.weights
+        )
+
+    def apply_step(self, total: UpdateSum, step: ShardStep) -> ShardState:
+        return self.create_successor(self.limbs + total.limbs, step)
+
+    def create_successor(self, limbs: Integers, step: ShardStep) -> "ModelState":
+        """Return the state after step, given its v."""
+        assert step.metric is not None
+        shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
+        solution = compute_solution(
+            self.metric, self.scale_codes, self.shard_index == 0, shared, self.anchor.center
+        )
+        return ModelState(
+            self.problem,
+            self.shard_index,
+            self.step_index + 1,
+            limbs,
+            self.statistics,
+            move_anchor(self.anchor, solution, step),
+            step.metric,
+            step.repair,
+        )
+
+    def encode_parts(self) -> list[bytes]:
+        return [self._encode_state(self.metric, self.anchor), self.statistics.encoded]
+
+    def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics:
+        return self.statistics
+
+
+def create_shard_state(
+    problem: Problem, shard_index: int, previous: ShardState | None
+) -> ShardState:
+    """Return the state before the first step. previous is the warm-start job's final state."""
+    weights = np.zeros(problem.shard_size)
+    if previous is not None:
+        weights[: len(previous.weights)] = previous.weights
+    if shard_index == 0 and (previous is None or not problem.objective.fit_intercept):
+        weights[0] = problem.constant_margin
+    limbs = np.zeros((CHANNEL_COUNT, LIMB_COUNT, problem.shard_size), np.int64)
+    return SweepState(problem, shard_index, 0, limbs, weights)
+
+
+def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffer]) -> ShardState:
+    format_version = msgspec.msgpack.decode(parts[0], type=_StoredVersion).format_version
+    if format_version != _FORMAT_VERSION:
+        raise FormatVersionError(
+            f"shard {shard_index} has format version {format_version}; expected {_FORMAT_VERSION}"
+        )
+    stored = msgspec.msgpack.decode(parts[0], type=_StoredState)
+    size = problem.shard_size
+    limbs = np.stack([decode_integers(limb).reshape(size) for limb in stored.limbs])
+    vectors = [decode_floats(vector).reshape(size) for vector in stored.vectors]
+    common = problem, shard_index, stored.step_index, limbs.reshape(-1, LIMB_COUNT, size)
+    if stored.metric is None:
+        return SweepState(*common, vectors[0])
+    statistics = ShardStatistics(ColumnStatistics(*decode_floats(parts[1]).reshape(-1, size)))
+    return ModelState(
+        *common, statistics, Anchor(*vectors), stored.metric, stored.summary.repair, stored.summary
+    )
+
+
+def assemble_weights(problem: Problem, shard_weights: Sequence[Floats]) -> tuple[Floats, float]:
+    """Return the feature weights and the intercept."""
+    columns = np.stack(shard_weights, axis=1).ravel()
+    return columns[1 : problem.feature_count + 1], float(columns[0])

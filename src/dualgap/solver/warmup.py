@@ -1,0 +1,56 @@
+"""Load the machine code of every kernel that nodes use, by training on two rows."""
+
+import numpy as np
+
+from dualgap.data.blocks import decode_block, encode_block
+from dualgap.data.objective import Objective
+from dualgap.data.rows import Rows
+from dualgap.data.summary import summarize_rows
+from dualgap.solver.certificate import SUM_COUNT
+from dualgap.solver.controller import create_controller, decide_step, plan_step
+from dualgap.solver.local_problem import UNSET_DUAL, LocalProblem
+from dualgap.solver.problem import create_problem
+from dualgap.solver.shard import (
+    UpdateSum,
+    create_shard_state,
+    decode_feature_list,
+    decode_shard_state,
+)
+
+
+def load_kernels() -> None:
+    """Compile or load the kernels, so that processes forked afterwards share them.
+
+    The loss and the penalties are run-time arguments, so one problem covers them all.
+    """
+    rows = Rows(
+        binary_offsets=np.array([0, 1, 2], np.int64),
+        binary_indices=np.array([0, 1], np.int32),
+        valued_offsets=np.array([0, 1, 2], np.int64),
+        valued_indices=np.array([2, 2], np.int32),
+        values=np.array([0.5, 0.3]),
+        labels=np.array([0.0, 1.0]),
+        weights=np.ones(2),
+    )
+    objective = Objective("logistic", l1=0.0, l2=1.0, fit_intercept=True)
+    problem = create_problem(objective, "anchored", 1e-4, summarize_rows(rows), 3, 1, None)
+    local = LocalProblem(problem)
+    local.change_blocks({0: decode_block(encode_block(rows))}, ())
+    features = decode_feature_list(problem, 0, local.feature_lists[0])
+    controller, shard = create_controller(problem, None), create_shard_state(problem, 0, None)
+    duals = np.full(rows.row_count, UNSET_DUAL, np.int64)
+    for _ in ("sweep", "solve"):
+        summaries = [shard.summary]
+        parameters = plan_step(problem, controller, summaries, 1)
+        result = local.run_step(parameters, duals, None, 0, lambda: False)
+        total = UpdateSum(problem, 0, parameters)
+        total.add_update(features, result.updates[0], 1)
+        reductions = [shard.reduce_updates(parameters, total)]
+        controller, step = decide_step(
+            problem, controller, parameters, summaries, [], reductions, np.zeros(SUM_COUNT), 0, True
+        )
+        previous = shard
+        shard = decode_shard_state(problem, 0, shard.apply_step(total, step).encode_parts())
+        local.apply_model(0, shard.encode_model(features, previous))
+        duals = duals if result.duals is None else result.duals
+    local.evaluate_blocks(parameters, duals, [0])
