@@ -1,0 +1,125 @@
+"""The options and the entry point that the four role commands share."""
+
+import argparse
+import os
+import socket
+from pathlib import Path
+
+from dualgap.cluster.settings import (
+    SINGLE_THREADED_ENVIRONMENT,
+    NodeRole,
+    NodeSettings,
+    format_sqlite_endpoint,
+    get_core_count,
+)
+from dualgap.errors import InvalidInputError
+from dualgap.transport.addresses import (
+    format_address,
+    is_loopback_host,
+    parse_address,
+    parse_ip_address,
+)
+
+DEFAULT_PORTS = {"coordinator": 7400, "server": 7401, "worker": 7402, "metadata": 7403}
+
+
+def add_node_arguments(parser: argparse.ArgumentParser, role: NodeRole) -> None:
+    parser.set_defaults(role=role, import_directory=None, peer_ports=None)
+    parser.add_argument(
+        "--data-directory",
+        type=Path,
+        required=True,
+        metavar="DIR",
+        help="this node's own directory, created if necessary",
+    )
+    parser.add_argument(
+        "--listen",
+        default=f"127.0.0.1:{DEFAULT_PORTS[role]}",
+        metavar="HOST:PORT",
+        help="any host but loopback needs --tls-directory or --insecure (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--advertise",
+        metavar="HOST:PORT",
+        help="the address that others connect to (default: --listen, or for 0.0.0.0 the host name)",
+    )
+    parser.add_argument(
+        "--metadata-endpoints",
+        metavar="URL,...",
+        help="the URLs of all metadata nodes, or sqlite:///PATH for a cluster on one machine",
+    )
+    parser.add_argument(
+        "--zone", default="", metavar="NAME", help="failure domain; replicas go to distinct zones"
+    )
+    parser.add_argument(
+        "--node-id", metavar="ID", help="unique in the cluster (default: ROLE-HOST-PORT)"
+    )
+    security = parser.add_mutually_exclusive_group()
+    security.add_argument(
+        "--tls-directory", type=Path, metavar="DIR", help="the node credential from `dualgap certs`"
+    )
+    security.add_argument(
+        "--insecure",
+        action="store_true",
+        help="listen without TLS: everyone who can connect has full access",
+    )
+
+
+def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
+    host, port = parse_address(arguments.listen)
+    if not (is_loopback_host(host) or arguments.tls_directory or arguments.insecure):
+        raise InvalidInputError(
+            f"--listen {arguments.listen} is not a loopback address, so it needs --tls-directory "
+            "(see `dualgap certs`) or --insecure"
+        )
+    default_host = socket.gethostname() if _is_wildcard_host(host) else host
+    advertise = arguments.advertise or format_address(default_host, port)
+    advertised_host, advertised_port = parse_address(advertise)
+    if _is_wildcard_host(advertised_host) or 0 in (port, advertised_port):
+        raise InvalidInputError(
+            f"other nodes cannot connect to --listen {arguments.listen} --advertise {advertise}"
+        )
+    if arguments.import_directory and not arguments.import_directory.is_dir():
+        raise InvalidInputError(
+            f"--import-directory {arguments.import_directory} is not a directory"
+        )
+    return NodeSettings(
+        role=arguments.role,
+        data_directory=arguments.data_directory.resolve(),
+        listen=arguments.listen,
+        advertise=advertise,
+        metadata_endpoints=_resolve_endpoints(arguments, advertise),
+        core_count=get_core_count(),
+        node_id=arguments.node_id,
+        zone=arguments.zone,
+        tls_directory=arguments.tls_directory and arguments.tls_directory.resolve(),
+        import_directory=arguments.import_directory and arguments.import_directory.resolve(),
+        peer_ports=arguments.peer_ports,
+    )
+
+
+def _is_wildcard_host(host: str) -> bool:
+    ip_address = parse_ip_address(host)
+    return ip_address is not None and ip_address.is_unspecified
+
+
+def _resolve_endpoints(arguments: argparse.Namespace, advertise: str) -> tuple[str, ...]:
+    if arguments.metadata_endpoints:
+        return tuple(url.strip().rstrip("/") for url in arguments.metadata_endpoints.split(","))
+    if arguments.role == "metadata":
+        return (f"{'https' if arguments.tls_directory else 'http'}://{advertise}",)
+    if arguments.role == "coordinator":
+        return (format_sqlite_endpoint(arguments.data_directory),)
+    raise InvalidInputError(
+        f"a {arguments.role} needs --metadata-endpoints: the value of metadata_endpoints in the "
+        "first log line of a coordinator"
+    )
+
+
+def run_role_command(arguments: argparse.Namespace) -> int:
+    settings = create_node_settings(arguments)
+    os.environ.update(SINGLE_THREADED_ENVIRONMENT)
+    from dualgap.cluster.node_process import run_node  # NumPy reads the environment on import.
+
+    run_node(settings)
+    return 0

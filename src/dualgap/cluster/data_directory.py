@@ -1,0 +1,59 @@
+"""A data directory belongs to one node, and to one process at a time."""
+
+import fcntl
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+from dualgap.cluster.settings import NodeRole, NodeSettings
+from dualgap.cluster.versioned_files import (
+    VersionedRecord,
+    read_versioned_file,
+    write_versioned_file,
+)
+from dualgap.errors import ConflictError, InvalidInputError
+
+NODE_FILE = "node.json"
+LOCK_FILE = "lock"
+_NODE_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
+
+
+class _NodeRecord(VersionedRecord):
+    role: NodeRole
+    node_id: str
+
+
+def open_lock_file(directory: Path) -> BinaryIO:
+    """Create directory if necessary, readable only by this user, and open its lock file."""
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        return (directory / LOCK_FILE).open("ab")
+    except OSError as error:
+        raise InvalidInputError(f"cannot write to {directory}: {error.strerror}") from error
+
+
+@contextmanager
+def open_data_directory(settings: NodeSettings) -> Iterator[str]:
+    """Lock and validate settings.data_directory, and yield the node id."""
+    directory = settings.data_directory
+    if settings.node_id is not None and not re.fullmatch(_NODE_ID_PATTERN, settings.node_id):
+        raise InvalidInputError(f"--node-id {settings.node_id!r} does not match {_NODE_ID_PATTERN}")
+    with open_lock_file(directory) as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConflictError(f"another process is using data directory {directory}") from None
+        record = read_versioned_file(directory / NODE_FILE, _NodeRecord)
+        if record is None:
+            # A node that returns with an empty disk at the same address gets the same id.
+            default_id = re.sub(r"[^A-Za-z0-9.]+", "-", f"{settings.role}-{settings.advertise}")
+            record = _NodeRecord(settings.role, settings.node_id or default_id)
+            write_versioned_file(directory / NODE_FILE, record)
+        elif record.role != settings.role or settings.node_id not in (None, record.node_id):
+            raise ConflictError(
+                f"data directory {directory} belongs to the node with role={record.role} "
+                f"node_id={record.node_id}"
+            )
+        yield record.node_id

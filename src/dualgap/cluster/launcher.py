@@ -1,0 +1,167 @@
+"""The parent process of a local cluster's nodes: `python -m dualgap.cluster.launcher DIRECTORY`.
+
+It imports and compiles once and then forks, so that nodes share its memory. It is a new process
+because the caller may have threads, which make a fork unsafe.
+
+Standard input lists the ids of the nodes to start. The launcher and each node close standard
+output when they are ready, and write a line to it if they fail. The launcher then reaps the nodes
+and keeps their ports reserved, and exits after the last one.
+"""
+
+import contextlib
+import faulthandler
+import gc
+import math
+import os
+import shutil
+import sys
+import threading
+import time
+import traceback
+from pathlib import Path
+from typing import NoReturn
+
+from dualgap.cluster.layout import (
+    LAYOUT_FILE,
+    LOG_DIRECTORY,
+    Layout,
+    NodeEntry,
+    lock_layout,
+    read_layout,
+)
+from dualgap.cluster.node_process import load_role, raise_open_file_limit, run_node
+from dualgap.cluster.ports import PortReservations
+from dualgap.cluster.processes import (
+    identify_process,
+    is_process_running,
+    kill_on_parent_exit,
+    kill_process_groups,
+)
+from dualgap.cluster.settings import NodeSettings, format_sqlite_endpoint, get_core_count
+from dualgap.cluster.versioned_files import write_versioned_file
+from dualgap.errors import ConflictError, DualgapError
+
+OWNER_POLL_SECONDS = 0.2
+_OUTPUT_DESCRIPTOR, _ERROR_DESCRIPTOR = 1, 2
+
+
+def _report_ready() -> None:
+    os.dup2(_ERROR_DESCRIPTOR, _OUTPUT_DESCRIPTOR)
+
+
+def _exit_with_failure(name: str, error: BaseException) -> NoReturn:
+    try:
+        traceback.print_exc()
+        cause = str(error) if isinstance(error, DualgapError) else repr(error)
+        print(f"{name} failed: {cause}", flush=True)
+    finally:
+        os._exit(1)
+
+
+def _assign_ports(nodes: list[NodeEntry], reservations: PortReservations) -> None:
+    unassigned_nodes = [
+        node
+        for node in nodes
+        if not (node.ports and all(map(reservations.reserve_previous_port, node.ports)))
+    ]
+    for node in unassigned_nodes:
+        if node.role == "metadata" and node.ports:
+            # The other members have stored these ports.
+            raise ConflictError(f"{node.node_id} needs ports {node.ports}, and one is in use")
+        port_count = 2 if node.role == "metadata" else 1
+        node.ports = [reservations.reserve_unused_port() for _ in range(port_count)]
+
+
+def _create_settings(directory: Path, layout: Layout, nodes: list[NodeEntry]) -> list[NodeSettings]:
+    members = layout.list_nodes("metadata")
+    endpoints = tuple(map(layout.format_url, members)) or (format_sqlite_endpoint(directory),)
+    core_counts = {
+        role: math.ceil(get_core_count() / len(layout.list_nodes(role)))
+        for role in {node.role for node in nodes}
+    }
+    return [
+        NodeSettings(
+            role=node.role,
+            data_directory=directory / node.node_id,
+            listen=node.address,
+            advertise=node.address,
+            metadata_endpoints=endpoints,
+            core_count=core_counts[node.role],
+            node_id=node.node_id,
+            tls_directory=Path(layout.tls_directory) if layout.tls_directory else None,
+            import_directory=Path(layout.import_directory) if layout.import_directory else None,
+            peer_ports=tuple(member.ports[1] for member in members),
+        )
+        for node in nodes
+    ]
+
+
+def _fork_node(settings: NodeSettings, log_path: Path, is_detached: bool) -> int:
+    """Start a node in its own process group, which an etcd child shares, and return its pid."""
+    launcher_pid = os.getpid()
+    if pid := os.fork():
+        os.setpgid(pid, pid)  # Both processes set the group, because either may run first.
+        return pid
+    try:
+        os.setpgid(0, 0)
+        if not is_detached:
+            kill_on_parent_exit(launcher_pid)
+        os.closerange(_ERROR_DESCRIPTOR + 1, os.sysconf("SC_OPEN_MAX"))
+        run_node(settings, log_path, _report_ready)
+    except BaseException as error:
+        _exit_with_failure(f"node {settings.node_id}", error)
+    os._exit(0)
+
+
+def _reap_nodes() -> None:
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            os.wait()
+
+
+def run_launcher(directory: Path, node_ids: set[str]) -> None:
+    """Start those of node_ids that are not running, and return when they have exited."""
+    faulthandler.enable()
+    raise_open_file_limit()
+    for node in read_layout(directory).nodes:
+        if node.node_id in node_ids:
+            load_role(node.role)
+    reservations = PortReservations()
+    with lock_layout(directory):
+        layout = read_layout(directory)
+        nodes = [
+            node
+            for node in layout.nodes
+            if node.node_id in node_ids and not is_process_running(node.process)
+        ]
+        _assign_ports(nodes, reservations)
+        all_settings = _create_settings(directory, layout, nodes)
+        gc.freeze()
+        try:
+            for node, settings in zip(nodes, all_settings, strict=True):
+                log_path = directory / LOG_DIRECTORY / f"{node.node_id}.log"
+                pid = _fork_node(settings, log_path, is_detached=layout.owner is None)
+                node.process = identify_process(pid)
+        finally:
+            write_versioned_file(directory / LAYOUT_FILE, layout)
+    _report_ready()
+    _supervise_nodes(directory, layout, nodes)
+
+
+def _supervise_nodes(directory: Path, layout: Layout, nodes: list[NodeEntry]) -> None:
+    reaper = threading.Thread(target=_reap_nodes)
+    reaper.start()
+    while reaper.is_alive():
+        reaper.join(OWNER_POLL_SECONDS if layout.owner else None)
+        if layout.owner and not is_process_running(layout.owner):
+            kill_process_groups(node.process for node in nodes)
+            if layout.is_temporary:
+                shutil.rmtree(directory, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    try:
+        run_launcher(Path(sys.argv[1]), set(sys.stdin.read().split()))
+    except Exception as launch_error:
+        _exit_with_failure("the launcher", launch_error)
+    os._exit(0)  # Finalizing the interpreter would only keep the ports reserved for longer.

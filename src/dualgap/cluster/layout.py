@@ -1,0 +1,128 @@
+"""The nodes of a local cluster, as stored in its directory."""
+
+import fcntl
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+
+from dualgap.cluster.data_directory import open_lock_file
+from dualgap.cluster.ports import LOOPBACK_HOST
+from dualgap.cluster.processes import ProcessIdentity
+from dualgap.cluster.settings import NodeRole, get_core_count
+from dualgap.cluster.versioned_files import VersionedRecord, read_versioned_file
+from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
+
+LAYOUT_FILE = "cluster.json"
+LOG_DIRECTORY = "logs"
+METADATA_KINDS = ("sqlite", "etcd")
+MAX_NODES_PER_ROLE = 2000
+REPLICA_COUNT = 3
+
+
+class NodeEntry(msgspec.Struct):
+    """The launcher sets ports and process. An etcd member's second port is its Raft port."""
+
+    node_id: str
+    role: NodeRole
+    ports: list[int] = []
+    process: ProcessIdentity | None = None
+
+    @property
+    def address(self) -> str:
+        return f"{LOOPBACK_HOST}:{self.ports[0]}"
+
+
+class Layout(VersionedRecord):
+    """When owner exits, the nodes are killed, and the directory is deleted if is_temporary."""
+
+    metadata: str
+    nodes: list[NodeEntry]
+    tls_directory: str | None = None
+    import_directory: str | None = None
+    owner: ProcessIdentity | None = None
+    is_temporary: bool = False
+
+    def list_nodes(self, role: NodeRole) -> list[NodeEntry]:
+        return [node for node in self.nodes if node.role == role]
+
+    def format_url(self, node: NodeEntry) -> str:
+        return f"{'https' if self.tls_directory else 'http'}://{node.address}"
+
+
+def read_layout(directory: Path) -> Layout:
+    layout = read_versioned_file(directory / LAYOUT_FILE, Layout)
+    if layout is None:
+        raise NotFoundError(f"{directory} is not a cluster directory: it has no {LAYOUT_FILE}")
+    return layout
+
+
+@contextmanager
+def lock_layout(directory: Path) -> Iterator[None]:
+    """Serialize every operation that changes the layout, or starts or kills its processes."""
+    with open_lock_file(directory) as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        try:
+            yield
+        finally:
+            # Closing is not enough while a forked process has a copy of the descriptor.
+            fcntl.flock(lock_file, fcntl.LOCK_UN)
+
+
+def plan_layout(
+    previous: Layout | None, metadata: str | None, requested_counts: dict[NodeRole, int | None]
+) -> Layout:
+    """Return a new layout, or previous with another worker count. None selects the default."""
+    counts = {role: count for role, count in requested_counts.items() if count is not None}
+    for role, count in counts.items():
+        if not 1 <= count <= MAX_NODES_PER_ROLE:
+            raise InvalidInputError(f"--{role}s must be 1 to {MAX_NODES_PER_ROLE}, got {count}")
+    if previous is None:
+        previous = Layout(metadata or "sqlite", [])
+        counts = _add_default_counts(previous.metadata, counts)
+    else:
+        counts = _add_stored_counts(previous, metadata, counts)
+    existing_nodes = {node.node_id: node for node in previous.nodes}
+    nodes = [
+        existing_nodes.get(f"{role}-{index}") or NodeEntry(f"{role}-{index}", role)
+        for role in get_args(NodeRole)
+        for index in range(counts[role])
+    ]
+    return msgspec.structs.replace(previous, nodes=nodes)
+
+
+def _add_default_counts(metadata: str, counts: dict[NodeRole, int]) -> dict[NodeRole, int]:
+    if metadata not in METADATA_KINDS:
+        raise InvalidInputError(f"--metadata must be sqlite or etcd, got {metadata!r}")
+    replica_count = REPLICA_COUNT if metadata == "etcd" else 1
+    if counts.get("server", replica_count) < replica_count:
+        raise InvalidInputError(
+            f"--metadata etcd needs at least {replica_count} servers, got {counts['server']}"
+        )
+    core_count = get_core_count()
+    worker_count = counts.get("worker", core_count)
+    # A round costs two calls per pair of worker and server, so servers without a core of their own
+    # only add work.
+    server_count = min(math.ceil(worker_count / 8), core_count // 4)
+    return {
+        "metadata": REPLICA_COUNT if metadata == "etcd" else 0,
+        "coordinator": replica_count,
+        "server": max(server_count, replica_count),
+        "worker": worker_count,
+        **counts,
+    }
+
+
+def _add_stored_counts(
+    layout: Layout, metadata: str | None, counts: dict[NodeRole, int]
+) -> dict[NodeRole, int]:
+    if metadata not in (None, layout.metadata):
+        raise ConflictError(f"the cluster was created with --metadata {layout.metadata}")
+    stored_counts = {role: len(layout.list_nodes(role)) for role in get_args(NodeRole)}
+    for role, count in counts.items():
+        if role != "worker" and count != stored_counts[role]:
+            raise ConflictError(f"the cluster was created with --{role}s {stored_counts[role]}")
+    return stored_counts | counts

@@ -1,0 +1,297 @@
+"""A cluster whose nodes are separate processes on this machine."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from dualgap.cluster.layout import (
+    LAYOUT_FILE,
+    LOG_DIRECTORY,
+    Layout,
+    lock_layout,
+    plan_layout,
+    read_layout,
+)
+from dualgap.cluster.processes import (
+    ProcessIdentity,
+    identify_process,
+    is_process_running,
+    kill_process_groups,
+)
+from dualgap.cluster.settings import SINGLE_THREADED_ENVIRONMENT, NodeRole
+from dualgap.cluster.status_query import query_status
+from dualgap.cluster.versioned_files import read_versioned_file, write_versioned_file
+from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from dualgap.protocol.api import ClusterStatus
+from dualgap.transport.tls import load_tls
+
+# The first launch after installation compiles the kernels.
+LAUNCH_TIMEOUT_SECONDS = 600.0
+READY_TIMEOUT_SECONDS = 180.0
+READY_POLL_SECONDS = 0.02
+LAUNCHER_LOG_FILE = "launcher.log"
+
+
+@dataclass(frozen=True)
+class LocalNode:
+    """pid is that of the latest process, which leads a process group. It stays set after an exit."""
+
+    node_id: str
+    role: NodeRole
+    address: str
+    url: str
+    data_directory: Path
+    log_path: Path
+    process: ProcessIdentity
+
+    @property
+    def pid(self) -> int:
+        return self.process.pid
+
+    @property
+    def is_running(self) -> bool:
+        return is_process_running(self.process)
+
+
+class LocalCluster:
+    """All state is in the directory, so any thread or process may open and control the cluster."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.resolve()
+        self._log_directory = self.directory / LOG_DIRECTORY
+
+    @classmethod
+    def open(cls, directory: Path) -> Self:
+        """Return the cluster in directory, whether or not it is running."""
+        read_layout(directory)
+        return cls(directory)
+
+    @classmethod
+    def start(
+        cls,
+        directory: Path | None,
+        worker_count: int | None,
+        server_count: int | None = None,
+        coordinator_count: int | None = None,
+        metadata: str | None = None,
+        *,
+        tls_directory: Path | None = None,
+        import_directory: Path | None = None,
+        is_detached: bool = False,
+    ) -> Self:
+        """Create or resume a cluster, and return when the leader reports every node as live.
+
+        An argument that is None keeps its stored value or takes its default; the default metadata
+        is "sqlite". With directory=None the data is deleted when the cluster stops. Unless
+        is_detached, the cluster stops when this process exits, even if it is killed.
+        """
+        if metadata == "etcd" and shutil.which("etcd") is None:
+            raise InvalidInputError("--metadata etcd needs the etcd program on PATH")
+        if tls_directory is not None:
+            load_tls(tls_directory)
+        if import_directory is not None and not import_directory.is_dir():
+            raise InvalidInputError(f"--import-directory {import_directory} is not a directory")
+
+        def create_layout(previous: Layout | None) -> Layout:
+            layout = plan_layout(
+                previous,
+                metadata,
+                {"worker": worker_count, "server": server_count, "coordinator": coordinator_count},
+            )
+            if tls_directory is not None:
+                layout.tls_directory = str(tls_directory.resolve())
+            if import_directory is not None:
+                layout.import_directory = str(import_directory.resolve())
+            layout.owner = None if is_detached else identify_process(os.getpid())
+            layout.is_temporary = directory is None
+            return layout
+
+        create_layout(None)  # Refuses invalid arguments before a directory is created.
+        cluster = cls(directory or Path(tempfile.mkdtemp(prefix="dualgap-")))
+        with lock_layout(cluster.directory):
+            previous = read_versioned_file(cluster.directory / LAYOUT_FILE, Layout)
+            layout = create_layout(previous)
+            was_running = previous is not None and _retire_layout(previous, layout)
+            write_versioned_file(cluster.directory / LAYOUT_FILE, layout)
+        try:
+            cluster._launch_nodes(node.node_id for node in layout.nodes)
+            cluster.wait_until_ready()
+        except BaseException:
+            if not was_running:
+                cluster.stop()
+            raise
+        return cluster
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.stop()
+
+    @property
+    def nodes(self) -> list[LocalNode]:
+        layout = read_layout(self.directory)
+        return [
+            LocalNode(
+                node_id=node.node_id,
+                role=node.role,
+                address=node.address,
+                url=layout.format_url(node),
+                data_directory=self.directory / node.node_id,
+                log_path=self._log_directory / f"{node.node_id}.log",
+                process=node.process,
+            )
+            for node in layout.nodes
+            if node.process is not None
+        ]
+
+    @property
+    def urls(self) -> list[str]:
+        """The URL of every coordinator, running ones first."""
+        layout = read_layout(self.directory)
+        coordinators = [node for node in layout.list_nodes("coordinator") if node.ports]
+        if not coordinators:
+            raise UnavailableError(f"the cluster in {self.directory} has never started")
+        coordinators.sort(key=lambda node: not is_process_running(node.process))
+        return [layout.format_url(node) for node in coordinators]
+
+    @property
+    def url(self) -> str:
+        return self.urls[0]
+
+    def get_status(self) -> ClusterStatus:
+        """Return the leader's view. Raises UnavailableError while there is no leader."""
+        layout = read_layout(self.directory)
+        addresses = [
+            node.address
+            for node in layout.list_nodes("coordinator")
+            if is_process_running(node.process)
+        ]
+        tls = load_tls(Path(layout.tls_directory)) if layout.tls_directory else None
+        return query_status(addresses, tls)
+
+    def wait_until_ready(self, timeout: float = READY_TIMEOUT_SECONDS) -> None:
+        """Return when the leader reports every node as live."""
+        deadline = time.monotonic() + timeout
+        pending_nodes = nodes = read_layout(self.directory).nodes
+        while True:
+            try:
+                live_ids = {node.node_id for node in self.get_status().nodes if node.is_live}
+                pending_nodes = [
+                    node
+                    for node in nodes
+                    if node.role != "metadata" and node.node_id not in live_ids
+                ]
+                if not pending_nodes:
+                    return
+                cause = f"{len(pending_nodes)} nodes are not live, first {pending_nodes[0].node_id}"
+            except UnavailableError as error:
+                cause = str(error)
+            for node in pending_nodes:
+                if not is_process_running(node.process):
+                    raise self._create_start_error(f"node {node.node_id} has exited")
+            if time.monotonic() > deadline:
+                raise self._create_start_error(f"not ready after timeout={timeout:g} s: {cause}")
+            time.sleep(READY_POLL_SECONDS)
+
+    def kill_nodes(self, node_ids: Iterable[str]) -> None:
+        """Send SIGKILL to the nodes, and return when they have exited."""
+        with lock_layout(self.directory):
+            processes = {node.node_id: node.process for node in read_layout(self.directory).nodes}
+            try:
+                selected_processes = [processes[node_id] for node_id in node_ids]
+            except KeyError as error:
+                raise NotFoundError(f"the cluster has no node with id {error}") from None
+            kill_process_groups(selected_processes)
+
+    def restart_nodes(self, node_ids: Iterable[str]) -> None:
+        """Kill the nodes if they run, and start them with the same ids, ports and directories.
+
+        Returns when they accept connections, which needs no quorum; see wait_until_ready.
+        """
+        node_ids = list(node_ids)
+        self.kill_nodes(node_ids)
+        self._launch_nodes(node_ids)
+
+    def stop(self) -> None:
+        """Kill every node. Nothing needs flushing: acknowledged data is already durable."""
+        if not (self.directory / LAYOUT_FILE).exists():
+            return
+        with lock_layout(self.directory):
+            layout = read_layout(self.directory)
+            kill_process_groups(node.process for node in layout.nodes)
+        if layout.is_temporary:
+            shutil.rmtree(self.directory)
+
+    def _launch_nodes(self, node_ids: Iterable[str]) -> None:
+        self._log_directory.mkdir(exist_ok=True)
+        launcher = _spawn_launcher(
+            self.directory, node_ids, self._log_directory / LAUNCHER_LOG_FILE
+        )
+        report: Future[str] = Future()
+        threading.Thread(target=_monitor_launcher, args=(launcher, report), daemon=True).start()
+        try:
+            failures = report.result(LAUNCH_TIMEOUT_SECONDS)
+        except TimeoutError:
+            failures = f"the nodes did not start within {LAUNCH_TIMEOUT_SECONDS:.0f} s"
+        finally:
+            if not report.done():
+                # Outside its lock, the launcher has no child that the layout does not list.
+                with lock_layout(self.directory):
+                    launcher.kill()
+        if failures:
+            raise UnavailableError(failures.splitlines()[0])
+
+    def _create_start_error(self, cause: str) -> UnavailableError:
+        """Quote the last line of standard error, because temporary logs are about to be deleted."""
+        lines = (self._log_directory / LAUNCHER_LOG_FILE).read_text(errors="replace").splitlines()
+        return UnavailableError("; ".join([cause, *lines[-1:], f"logs: {self._log_directory}"]))
+
+
+def _retire_layout(previous: Layout, layout: Layout) -> bool:
+    """Kill the nodes that layout no longer has. Return whether previous had a running node."""
+    if not any(is_process_running(node.process) for node in previous.nodes):
+        return False
+    for name in ("tls_directory", "import_directory", "owner"):
+        if getattr(previous, name) != getattr(layout, name):
+            raise ConflictError(
+                f"the cluster is running with {name}={getattr(previous, name)}; stop it first"
+            )
+    retained_ids = {node.node_id for node in layout.nodes}
+    kill_process_groups(node.process for node in previous.nodes if node.node_id not in retained_ids)
+    return True
+
+
+def _spawn_launcher(
+    directory: Path, node_ids: Iterable[str], log_path: Path
+) -> subprocess.Popen[bytes]:
+    import_paths = [os.environ.get("PYTHONPATH"), *map(os.path.abspath, sys.path)]
+    environment = {**os.environ, **SINGLE_THREADED_ENVIRONMENT}
+    environment["PYTHONPATH"] = os.pathsep.join(filter(None, import_paths))
+    with tempfile.TemporaryFile(dir=directory) as input_file, log_path.open("ab") as log_file:
+        input_file.write(" ".join(node_ids).encode())
+        input_file.seek(0)
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", "dualgap.cluster.launcher", directory],
+            stdin=input_file,
+            stdout=subprocess.PIPE,
+            stderr=log_file,
+            env=environment,
+            start_new_session=True,
+        )
+
+
+def _monitor_launcher(launcher: subprocess.Popen[bytes], report: Future[str]) -> None:
+    """Set report to the launcher's standard output, then reap the launcher when it exits."""
+    with launcher:
+        assert launcher.stdout is not None
+        report.set_result(launcher.stdout.read().decode(errors="replace"))

@@ -1,0 +1,104 @@
+"""The life cycle of a node process: data directory, logging, event loop and signals."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import resource
+import signal
+from collections.abc import Awaitable, Callable
+from functools import cache
+from pathlib import Path
+
+import uvloop
+
+from dualgap.cluster.data_directory import open_data_directory
+from dualgap.cluster.etcd_supervisor import EtcdSettings, supervise_etcd
+from dualgap.cluster.logs import configure_logging
+from dualgap.cluster.settings import NodeRole, NodeSettings
+
+logger = logging.getLogger(__name__)
+
+SHUTDOWN_TIMEOUT_SECONDS = 10
+RoleFunction = Callable[[NodeSettings, str, Callable[[], None]], Awaitable[None]]
+
+
+def raise_open_file_limit() -> None:
+    """A server holds a connection from every worker, and the usual soft limit is 1,024."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    soft_limit = 10_240 if hard_limit == resource.RLIM_INFINITY else hard_limit
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+
+
+def load_role(role: NodeRole) -> RoleFunction:
+    """Import and compile what role needs. Starts no thread, so the caller may fork afterwards."""
+    return _serve_metadata if role == "metadata" else _load_training_roles()
+
+
+@cache
+def _load_training_roles() -> RoleFunction:
+    # Frozen objects are never traversed by the collector, which would copy their pages in every
+    # forked process and lengthen each collection.
+    gc.disable()
+    from dualgap.cluster.wiring import serve_role
+    from dualgap.solver.warmup import load_kernels
+
+    load_kernels()
+    gc.freeze()
+    gc.enable()
+    return serve_role
+
+
+async def _serve_metadata(
+    settings: NodeSettings, node_id: str, report_ready: Callable[[], None]
+) -> None:
+    # A member may need its peers before it can listen, and they may be stopped.
+    report_ready()
+    await supervise_etcd(
+        EtcdSettings(
+            data_directory=settings.data_directory,
+            listen=settings.listen,
+            advertise=settings.advertise,
+            endpoints=settings.metadata_endpoints,
+            peer_ports=settings.peer_ports,
+            tls_directory=settings.tls_directory,
+        )
+    )
+
+
+def run_node(
+    settings: NodeSettings,
+    log_path: Path | None = None,
+    report_ready: Callable[[], None] = lambda: None,
+) -> None:
+    """Run one node on the main thread until SIGTERM or SIGINT."""
+    raise_open_file_limit()
+    with open_data_directory(settings) as node_id:
+        configure_logging(node_id, log_path)
+        serve_role = load_role(settings.role)
+
+        def log_start() -> None:
+            logger.info(
+                "node_started role=%s address=%s metadata_endpoints=%s",
+                settings.role,
+                settings.advertise,
+                ",".join(settings.metadata_endpoints),
+            )
+            report_ready()
+
+        uvloop.run(_await_until_signalled(serve_role(settings, node_id, log_start)))
+        logger.info("node_stopped")
+
+
+async def _await_until_signalled(awaitable: Awaitable[None]) -> None:
+    task = asyncio.ensure_future(awaitable)
+
+    def stop_node() -> None:
+        # SIGALRM terminates a node whose thread is still in a long computation.
+        signal.alarm(SHUTDOWN_TIMEOUT_SECONDS)
+        task.cancel()
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_node)
+    with contextlib.suppress(asyncio.CancelledError):
+        await task

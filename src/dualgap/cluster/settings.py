@@ -1,0 +1,47 @@
+"""What a node process is started with."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+NodeRole = Literal["metadata", "coordinator", "server", "worker"]
+
+# BLAS starts one thread per core when NumPy is imported, unless these are set before. Those threads
+# would not survive a fork, and a machine may run 1,000 nodes.
+SINGLE_THREADED_ENVIRONMENT = dict.fromkeys(
+    ("OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "OMP_NUM_THREADS"), "1"
+)
+
+
+def get_core_count() -> int:
+    """Return the number of cores that this process may use."""
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
+
+
+def format_sqlite_endpoint(directory: Path) -> str:
+    """Return the metadata endpoint of the embedded store in directory."""
+    return f"sqlite://{directory.resolve() / 'metadata.sqlite3'}"
+
+
+@dataclass(frozen=True)
+class NodeSettings:
+    """listen and advertise are HOST:PORT, and core_count is the node's share of the machine.
+
+    Without node_id the node uses the id in its data directory, or one derived from advertise.
+    peer_ports are the Raft ports of the etcd members, in the order of metadata_endpoints.
+    """
+
+    role: NodeRole
+    data_directory: Path
+    listen: str
+    advertise: str
+    metadata_endpoints: tuple[str, ...]
+    core_count: int
+    node_id: str | None = None
+    zone: str = ""
+    tls_directory: Path | None = None
+    import_directory: Path | None = None
+    peer_ports: tuple[int, ...] | None = None

@@ -1,0 +1,50 @@
+"""The small JSON files that identify a data directory or a local cluster."""
+
+import os
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from dualgap.errors import FormatVersionError, InvalidInputError
+
+DIRECTORY_FORMAT_VERSION = 1
+
+
+class VersionedRecord(msgspec.Struct, kw_only=True):
+    format_version: int = DIRECTORY_FORMAT_VERSION
+
+
+Record = TypeVar("Record", bound=VersionedRecord)
+
+
+def read_versioned_file(path: Path, record_type: type[Record]) -> Record | None:
+    """Return the record in path, or None if path does not exist."""
+    if not path.exists():
+        return None
+    try:
+        content = path.read_bytes()
+        version = msgspec.json.decode(content, type=VersionedRecord).format_version
+        if version != DIRECTORY_FORMAT_VERSION:
+            raise FormatVersionError(
+                f"{path} has format version {version}, "
+                f"this release reads {DIRECTORY_FORMAT_VERSION}"
+            )
+        return msgspec.json.decode(content, type=record_type)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"cannot read {path}: {error}") from error
+
+
+def write_versioned_file(path: Path, record: VersionedRecord) -> None:
+    """Replace path atomically and durably. The caller holds the lock of its directory."""
+    temporary_path = path.with_suffix(".tmp")
+    with temporary_path.open("wb") as file:
+        file.write(msgspec.json.format(msgspec.json.encode(record)))
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+    descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,77 @@
+"""Connects a coordinator, server or worker to real sockets, disks and a metadata store."""
+
+import asyncio
+import secrets
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack
+
+from aiohttp import web
+
+from dualgap.cluster.settings import NodeSettings
+from dualgap.coordinator import http as coordinator_http
+from dualgap.coordinator.node import Coordinator
+from dualgap.node.context import NodeContext
+from dualgap.server import http as server_http
+from dualgap.server.node import Server
+from dualgap.storage.disk import FileDisk
+from dualgap.storage.metadata_factory import open_metadata_store
+from dualgap.transport.calls import Router
+from dualgap.transport.http import create_application, run_application
+from dualgap.transport.listener import bind_socket, open_listener
+from dualgap.transport.tcp import TcpNetwork
+from dualgap.transport.tls import load_tls
+from dualgap.worker.node import Worker
+
+# Threads in addition to one per core, so that calls that wait for a disk do not delay computation.
+IO_THREAD_COUNTS = {"coordinator": 2, "server": 6, "worker": 2}
+
+
+async def serve_role(
+    settings: NodeSettings, node_id: str, report_ready: Callable[[], None]
+) -> None:
+    """Run the node until it is cancelled. report_ready is called once it accepts connections."""
+    thread_count = settings.core_count + IO_THREAD_COUNTS[settings.role]
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(thread_count))
+    tls = load_tls(settings.tls_directory) if settings.tls_directory else None
+    async with AsyncExitStack() as stack:
+        listening_socket = stack.enter_context(bind_socket(settings.listen))
+        metadata = open_metadata_store(settings.metadata_endpoints, tls.client if tls else None)
+        stack.push_async_callback(metadata.close)
+        network, router = TcpNetwork(tls), Router()
+        stack.push_async_callback(network.close)
+        network.add_local_router(settings.advertise, router)
+        context = NodeContext(
+            node_id=node_id,
+            address=settings.advertise,
+            zone=settings.zone,
+            incarnation=secrets.token_hex(8),
+            network=network,
+            router=router,
+            metadata=metadata,
+            scheme="https" if tls else "http",
+            import_directory=settings.import_directory,
+        )
+        node, application = _create_node(settings, context)
+        create_http_protocol = None
+        if application is not None:
+            create_http_protocol = await stack.enter_async_context(run_application(application))
+        async with open_listener(listening_socket, network, router, create_http_protocol):
+            report_ready()
+            await node.run()
+
+
+def _create_node(
+    settings: NodeSettings, context: NodeContext
+) -> tuple[Coordinator | Server | Worker, web.Application | None]:
+    directory = settings.data_directory
+    if settings.role == "worker":
+        return Worker(context, FileDisk(directory / "cache")), None
+    application = create_application(context.address)
+    if settings.role == "server":
+        server = Server(context, FileDisk(directory / "blobs"), FileDisk(directory / "marks"))
+        server_http.add_routes(application, server)
+        return server, application
+    coordinator = Coordinator(context)
+    coordinator_http.add_routes(application, coordinator)
+    return coordinator, application
