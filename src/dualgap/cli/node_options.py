@@ -88,7 +88,7 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         data_directory=arguments.data_directory.resolve(),
         listen=arguments.listen,
         advertise=advertise,
-        metadata_endpoints=_resolve_endpoints(arguments, advertise),
+        metadata_endpoints=_resolve_endpoints(arguments),
         core_count=get_core_count(),
         node_id=arguments.node_id,
         zone=arguments.zone,
@@ -103,16 +103,14 @@ def _is_wildcard_host(host: str) -> bool:
     return ip_address is not None and ip_address.is_unspecified
 
 
-def _resolve_endpoints(arguments: argparse.Namespace, advertise: str) -> tuple[str, ...]:
+def _resolve_endpoints(arguments: argparse.Namespace) -> tuple[str, ...]:
     if arguments.metadata_endpoints:
         return tuple(url.strip().rstrip("/") for url in arguments.metadata_endpoints.split(","))
-    if arguments.role == "metadata":
-        return (f"{'https' if arguments.tls_directory else 'http'}://{advertise}",)
     if arguments.role == "coordinator":
         return (format_sqlite_endpoint(arguments.data_directory),)
     raise InvalidInputError(
-        f"a {arguments.role} needs --metadata-endpoints: the value of metadata_endpoints in the "
-        "first log line of a coordinator"
+        "--metadata-endpoints is required: the URLs of the 3 metadata nodes, or the sqlite:///PATH "
+        "that a coordinator logs when it starts"
     )
 
 

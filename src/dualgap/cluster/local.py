@@ -43,7 +43,7 @@ LAUNCHER_LOG_FILE = "launcher.log"
 
 @dataclass(frozen=True)
 class LocalNode:
-    """pid is that of the latest process, which leads a process group. It stays set after an exit."""
+    """pid is that of the latest process, which leads a process group. It remains after an exit."""
 
     node_id: str
     role: NodeRole

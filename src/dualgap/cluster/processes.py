@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import signal
+import sys
 import time
 from collections.abc import Iterable
 
@@ -14,6 +15,7 @@ from dualgap.errors import UnavailableError
 
 EXIT_TIMEOUT_SECONDS = 60.0
 EXIT_POLL_SECONDS = 0.002
+_LIBC = ctypes.CDLL(None)
 _PR_SET_PDEATHSIG = 1
 
 
@@ -61,6 +63,7 @@ def kill_process_groups(leaders: Iterable[ProcessIdentity | None]) -> None:
 
 def kill_on_parent_exit(parent_pid: int) -> None:
     """Have Linux send SIGKILL to this process when the thread that forked it exits."""
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    if sys.platform == "linux":
+        _LIBC.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
     if os.getppid() != parent_pid:
         signal.raise_signal(signal.SIGKILL)
