@@ -10,6 +10,10 @@ from dualgap.errors import UnavailableError
 
 Message = dict[str, Any]
 
+# Without TLS, supervised members accept only this Host header. No browser can resolve the name,
+# so no web page can send a request to them.
+GATEWAY_HOST = "dualgap.invalid"
+
 
 class EtcdGateway:
     """In replies, 64-bit integers are strings and fields with a zero value are omitted."""
@@ -24,7 +28,7 @@ class EtcdGateway:
         """Post body to endpoint/v3/method. Every failure raises UnavailableError."""
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0)
-            self._session = aiohttp.ClientSession(connector=connector)
+            self._session = aiohttp.ClientSession(connector=connector, headers={"Host": GATEWAY_HOST})
         try:
             async with self._session.post(
                 f"{endpoint}/v3/{method}",

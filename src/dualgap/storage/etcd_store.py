@@ -33,6 +33,20 @@ def _decode_transaction_read(reply: Message, key: str) -> bytes | None:
     return _decode_range(reply["responses"][0]["response_range"]).get(key)
 
 
+def create_read_transaction(key: str) -> Message:
+    """Return a transaction that reads key through the Raft log.
+
+    A member that was paused can serve a stale range request or read-only transaction. The delete
+    never runs, since no version is negative, but etcd treats the transaction as a write.
+    """
+    target = {"key": _encode_key(key)}
+    return {
+        "compare": [{**target, "target": "VERSION", "result": "LESS", "version": 0}],
+        "success": [{"request_delete_range": target}],
+        "failure": [{"request_range": target}],
+    }
+
+
 class EtcdStore:
     """Sends to the member that answered last, and to the next one after each HEDGE_DELAY.
 
@@ -47,15 +61,7 @@ class EtcdStore:
         self._preferred_index = 0
 
     async def read_value(self, key: str) -> bytes | None:
-        # A member that was paused can serve a stale range request or read-only transaction.
-        # The delete never runs, as no version is negative, but it forces the read through the log.
-        target = {"key": _encode_key(key)}
-        transaction = {
-            "compare": [{**target, "target": "VERSION", "result": "LESS", "version": 0}],
-            "success": [{"request_delete_range": target}],
-            "failure": [{"request_range": target}],
-        }
-        reply, _ = await self._call_cluster("kv/txn", transaction)
+        reply, _ = await self._call_cluster("kv/txn", create_read_transaction(key))
         return _decode_transaction_read(reply, key)
 
     async def swap_value(self, key: str, expected: bytes | None, value: bytes) -> bytes | None:

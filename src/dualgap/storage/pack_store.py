@@ -234,6 +234,7 @@ class PackStore:
     def _discard_corrupt_entry(self, digest: Digest, entry: PackEntry) -> None:
         if self.entries.get(digest) == entry:
             logger.warning("corrupt_blob_removed digest=%s file=%s", digest, entry.file_name)
+            self._packs[entry.file_name].is_damaged = True
             self.remove_blob(digest)
 
     def _read_entry(self, entry: PackEntry, offset: int, length: int) -> bytes | None:

@@ -1,0 +1,150 @@
+"""The settings, command line and process of one etcd member."""
+
+import contextlib
+import ctypes
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from dualgap.errors import InvalidInputError
+from dualgap.storage.etcd_gateway import GATEWAY_HOST
+from dualgap.transport.tls import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
+
+MEMBER_COUNT = 3
+PR_SET_PDEATHSIG = 1
+
+
+@dataclass(frozen=True)
+class EtcdSettings:
+    """endpoints are the client URLs of all members, and advertise is this member's HOST:PORT.
+
+    peer_ports are the members' Raft ports, by default each client port plus 1.
+    """
+
+    data_directory: Path
+    listen: str
+    advertise: str
+    endpoints: tuple[str, ...]
+    peer_ports: tuple[int, ...] | None = None
+    tls_directory: Path | None = None
+
+    def __post_init__(self) -> None:
+        pattern = re.compile(rf"{self.scheme}://[^/]+:\d+")
+        valid_endpoints = set(filter(pattern.fullmatch, self.endpoints))
+        is_complete = len(valid_endpoints) == len(self.endpoints) == MEMBER_COUNT
+        if not is_complete or self.endpoint not in self.endpoints:
+            raise InvalidInputError(
+                f"--metadata-endpoints must be {MEMBER_COUNT} distinct {self.scheme}://HOST:PORT "
+                f"that include this member, {self.endpoint}; got {','.join(self.endpoints)!r}"
+            )
+        if self.peer_ports is not None and len(self.peer_ports) != MEMBER_COUNT:
+            raise InvalidInputError(f"--peer-ports needs {MEMBER_COUNT} ports, got {self.peer_ports}")
+        if len({*self.endpoints, *self.peer_urls}) != 2 * MEMBER_COUNT:
+            raise InvalidInputError(
+                f"peer URLs {','.join(self.peer_urls)} overlap each other or a client URL: "
+                "set --peer-ports"
+            )
+
+    @property
+    def scheme(self) -> str:
+        return "http" if self.tls_directory is None else "https"
+
+    @property
+    def endpoint(self) -> str:
+        return f"{self.scheme}://{self.advertise}"
+
+    @property
+    def peer_urls(self) -> list[str]:
+        parts = [endpoint.rpartition(":") for endpoint in self.endpoints]
+        ports = self.peer_ports or [int(port) + 1 for _, _, port in parts]
+        return [f"{prefix}:{port}" for (prefix, _, _), port in zip(parts, ports, strict=True)]
+
+    @property
+    def peer_url(self) -> str:
+        return self.peer_urls[self.endpoints.index(self.endpoint)]
+
+    @property
+    def etcd_directory(self) -> Path:
+        return self.data_directory / "etcd"
+
+    def resolve_listen_address(self) -> tuple[str, int]:
+        """Return listen as an IP address and a port, because etcd does not bind to host names."""
+        address = urlsplit(f"//{self.listen}")
+        results = socket.getaddrinfo(address.hostname, address.port, type=socket.SOCK_STREAM)
+        host, port, *_ = min(results)[4]  # IPv4 sorts first.
+        return str(host), int(port)
+
+
+def find_etcd_executable() -> str:
+    if (path := shutil.which("etcd")) is None:
+        raise InvalidInputError("etcd is not on PATH: install etcd 3.4 (Debian: etcd-server)")
+    return path
+
+
+def _build_command(settings: EtcdSettings, existing_peer_urls: Sequence[str]) -> list[str]:
+    host, port = settings.resolve_listen_address()
+    listen_url = f"{settings.scheme}://{f'[{host}]' if ':' in host else host}"
+    peer_urls = existing_peer_urls or settings.peer_urls
+    options: dict[str, object] = {
+        "name": urlsplit(settings.peer_url).netloc,
+        "data-dir": settings.etcd_directory,
+        "listen-client-urls": f"{listen_url}:{port}",
+        "listen-peer-urls": f"{listen_url}:{urlsplit(settings.peer_url).port}",
+        "advertise-client-urls": settings.endpoint,
+        "initial-advertise-peer-urls": settings.peer_url,
+        "initial-cluster": ",".join(f"{urlsplit(url).netloc}={url}" for url in peer_urls),
+        "initial-cluster-state": "existing" if existing_peer_urls else "new",
+        "pre-vote": "true",
+        "auto-compaction-mode": "revision",
+        "auto-compaction-retention": 1000,
+        "snapshot-count": 10000,
+        # etcd's check refuses membership changes for 5 s after any peer reconnects. The
+        # supervisor instead commits a transaction on the other members while its own is stopped.
+        "strict-reconfig-check": "false",
+        "host-whitelist": GATEWAY_HOST,
+        "logger": "zap",
+        "log-level": "error",
+    }
+    if settings.tls_directory is not None:
+        options["experimental-peer-skip-client-san-verification"] = "true"
+        for prefix in "", "peer-":
+            options[f"{prefix}client-cert-auth"] = "true"
+            options[f"{prefix}trusted-ca-file"] = settings.tls_directory / AUTHORITY_FILE
+            options[f"{prefix}cert-file"] = settings.tls_directory / CERTIFICATE_FILE
+            options[f"{prefix}key-file"] = settings.tls_directory / KEY_FILE
+    return [find_etcd_executable(), *(f"--{name}={value}" for name, value in options.items())]
+
+
+@contextlib.contextmanager
+def run_etcd(
+    settings: EtcdSettings, existing_peer_urls: Sequence[str]
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Run etcd until the context exits or, on Linux, until the calling thread is killed.
+
+    existing_peer_urls are the members of the cluster to join, or empty for any other start.
+    """
+    parent_pid = os.getpid()
+    libc = ctypes.CDLL(None)
+
+    def bind_to_parent() -> None:
+        libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != parent_pid:
+            os._exit(1)
+
+    with subprocess.Popen(
+        _build_command(settings, existing_peer_urls),
+        stdin=subprocess.DEVNULL,
+        preexec_fn=bind_to_parent if sys.platform == "linux" else None,
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()  # etcd has synced everything that it acknowledged.

@@ -1,0 +1,238 @@
+"""In-memory disks, network and metadata store with injectable faults, on a virtual clock."""
+
+import asyncio
+import copy
+import errno
+import functools
+import random
+import selectors
+from collections import Counter
+
+import msgspec
+
+from dualgap.errors import UnavailableError
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.blob_messages import ListBlobs
+from dualgap.storage.blob_service import BlobService
+from dualgap.storage.marks import MarkService
+from dualgap.storage.placement import ServerInfo, ServerSet
+from dualgap.storage.root_register import RootRegister
+from dualgap.storage.tasks import TaskSet
+from dualgap.transport.calls import Access, Router, get_reply_decoder
+
+
+class VirtualSelector(selectors.DefaultSelector):
+    now = 0.0
+
+    def select(self, timeout=None):
+        assert timeout is not None, "deadlock: no task is runnable and no timer is pending"
+        self.now += timeout
+        return []
+
+
+class VirtualLoop(asyncio.SelectorEventLoop):
+    """Advances time instead of sleeping, and runs each blocking call after a random delay."""
+
+    def __init__(self):
+        self.selector = VirtualSelector()
+        self.random = random.Random(0)
+        super().__init__(self.selector)
+
+    def time(self):
+        return self.selector.now
+
+    def run_in_executor(self, executor, function, *arguments):
+        async def run_function():
+            await asyncio.sleep(self.random.uniform(0, 0.002))
+            return function(*arguments)
+
+        return self.create_task(run_function())
+
+
+def use_virtual_time(test):
+    @functools.wraps(test)
+    def run_test(*arguments, **keywords):
+        with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+            runner.run(asyncio.wait_for(test(*arguments, **keywords), 3600))
+
+    return run_test
+
+
+async def measure_duration(awaitable):
+    loop = asyncio.get_running_loop()
+    start_time = loop.time()
+    await awaitable
+    return loop.time() - start_time
+
+
+class MemoryDisk:
+    def __init__(self):
+        self.files = {}
+        self.durable_files = {}
+        self.capacity = 1 << 40
+        self.sync_count = 0
+
+    def list_files(self):
+        return {name: len(content) for name, content in self.files.items()}
+
+    def read_file(self, name, offset, length):
+        if name not in self.files:
+            raise FileNotFoundError(errno.ENOENT, name)
+        return self.files[name][offset : offset + length]
+
+    def write_file(self, name, offset, parts):
+        old = self.files.get(name, b"").ljust(offset, b"\0")
+        content = b"".join(parts)
+        written = content[: len(old) - offset + max(0, self.get_free_byte_count())]
+        self.files[name] = old[:offset] + written + old[offset + len(written) :]
+        if len(written) < len(content):
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    def sync_file(self, name):
+        self.sync_count += 1
+        self.durable_files[name] = self.files[name]
+
+    def delete_file(self, name):
+        self.files.pop(name, None)
+        self.durable_files.pop(name, None)
+
+    def get_used_byte_count(self):
+        return sum(self.list_files().values())
+
+    def get_free_byte_count(self):
+        return self.capacity - self.get_used_byte_count()
+
+    def copy_durable_state(self):
+        disk = copy.deepcopy(self)
+        disk.files = dict(disk.durable_files)
+        return disk
+
+    def corrupt_bytes(self, pattern):
+        assert any(pattern in content for content in self.files.values())
+        for files in self.files, self.durable_files:
+            for name, content in files.items():
+                files[name] = content.replace(pattern, bytes([pattern[0] ^ 1]) + pattern[1:])
+
+
+class MemoryStore:
+    """With holds_swaps, swaps time out and are appended to held_swaps for later delivery."""
+
+    def __init__(self, replica_count):
+        self.replica_count = replica_count
+        self.values = {}
+        self.is_available = True
+        self.holds_swaps = False
+        self.held_swaps = []
+        self.latency = 0.001
+        self.read_count = 0
+
+    async def delay_message(self):
+        await asyncio.sleep(self.latency if self.is_available else 2.0)
+        if not self.is_available:
+            raise UnavailableError("the store has no quorum")
+
+    async def read_value(self, key):
+        await self.delay_message()
+        self.read_count += 1
+        value = self.values.get(key)
+        await self.delay_message()
+        return value
+
+    async def swap_value(self, key, expected, value):
+        if self.holds_swaps:
+            self.held_swaps.append((key, expected, value))
+            await asyncio.sleep(2.0)
+            raise UnavailableError("the swap timed out")
+        await self.delay_message()
+        result = self.apply_swap(key, expected, value)
+        await self.delay_message()
+        return result
+
+    def apply_swap(self, key, expected, value):
+        if self.values.get(key) == expected:
+            self.values[key] = value
+        return self.values.get(key)
+
+
+class MemoryCluster:
+    """Servers whose addresses are s0, s1, ..., and the Network that connects them."""
+
+    def __init__(self, server_count, replica_count=3, seed=0):
+        self.metadata = MemoryStore(replica_count)
+        self.random = random.Random(seed)
+        self.latency = 0.001
+        self.paused = set()
+        self.call_counts = Counter()
+        self.reply_sizes = []
+        self.servers, self.routers, self.disks, self.tasks = {}, {}, {}, {}
+        self.clients = []
+        self.deliveries = TaskSet()
+        for index in range(server_count):
+            self.start_server(f"s{index}", MemoryDisk())
+
+    def start_server(self, address, disk=None, node_id=None):
+        """Start or restart a server, by default with its disk as after a power loss."""
+        self.stop_server(address)
+        node_id = node_id or (self.servers[address].node_id if address in self.servers else address)
+        disk = self.disks[address] = disk or self.disks[address].copy_durable_state()
+        router = self.routers[address] = Router()
+        tasks = self.tasks[address] = TaskSet()
+        marks = MarkService(node_id, disk, router, self.metadata, self.create_client())
+        tasks.start_task(BlobService(disk, router, self).run())
+        tasks.start_task(marks.run())
+        self.servers[address] = ServerInfo(node_id, address, "")
+        self.update_server(address)
+
+    def stop_server(self, address):
+        if self.routers.pop(address, None):
+            self.tasks[address].cancel_tasks()
+
+    def update_server(self, address, **changes):
+        self.servers[address] = msgspec.structs.replace(self.servers[address], **changes)
+        for client in self.clients:
+            client.server_set = self.get_server_set()
+
+    def get_server_set(self):
+        return ServerSet(tuple(self.servers.values()), self.metadata.replica_count)
+
+    def create_client(self):
+        client = BlobClient(self)
+        client.server_set = self.get_server_set()
+        self.clients.append(client)
+        return client
+
+    def create_register(self):
+        return RootRegister(self.metadata, self.create_client())
+
+    async def list_stamps(self, digest):
+        """Return the stamp of digest on each running server that has it."""
+        await asyncio.sleep(0.05)  # The third replica is written in the background.
+        return {
+            address: stamp
+            for address in sorted(self.routers.keys() - self.paused)
+            for stored_digest, stamp, _ in await self.call(address, ListBlobs(), 1.0)
+            if stored_digest == digest
+        }
+
+    async def call(self, address, request, timeout):
+        self.call_counts[type(request).__name__] += 1
+        delivery = self.deliveries.start_task(self.deliver_request(address, request))
+        await asyncio.wait([delivery], timeout=timeout)
+        if not delivery.done():
+            raise UnavailableError(f"{address} timed out")
+        return delivery.result()
+
+    async def deliver_request(self, address, request):
+        await asyncio.sleep(self.latency * self.random.uniform(0.5, 1.5))
+        while address in self.paused:
+            await asyncio.sleep(0.1)
+        if (router := self.routers.get(address)) is None:
+            raise UnavailableError(f"{address} refused the connection")
+        body = msgspec.msgpack.encode(request)
+        reply = await router.dispatch_request(type(request).__name__, body, Access.NODE)
+        if self.routers.get(address) is not router:
+            raise UnavailableError(f"{address} closed the connection")
+        body = msgspec.msgpack.encode(reply)
+        self.reply_sizes.append(len(body))
+        await asyncio.sleep(self.latency * self.random.uniform(0.5, 1.5))
+        return get_reply_decoder(type(request)).decode(body)

@@ -1,0 +1,58 @@
+import random
+
+from dualgap.storage.blob_client import BlobRange
+from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.digests import compute_digest
+from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
+
+
+async def put_blocks(client, block_count, block_size, seed=0):
+    generator = random.Random(seed)
+    blocks = [generator.randbytes(block_size) for _ in range(block_count)]
+    segment = await client.put_blob(b"".join(blocks), 1, 5.0)
+    return blocks, [
+        BlobRange(segment, index * block_size, block_size, compute_digest(block))
+        for index, block in enumerate(blocks)
+    ]
+
+
+@use_virtual_time
+async def test_cache_survives_a_restart_and_refetches_only_corrupt_blocks():
+    cluster, disk = MemoryCluster(1, 1), MemoryDisk()
+    client = cluster.create_client()
+    blocks, ranges = await put_blocks(client, 500, 100)
+    cache = BlockCache(disk, client)
+    assert await cache.get_ranges(ranges, 5.0) == blocks
+    await cache.flush_writes()
+    assert (len(disk.files), disk.sync_count) == (1, 0)
+    disk.corrupt_bytes(blocks[7])
+    cluster.reply_sizes.clear()
+    assert await BlockCache(disk, client).get_ranges(ranges, 5.0) == blocks
+    assert 100 < sum(cluster.reply_sizes) < 200
+
+
+@use_virtual_time
+async def test_full_disk_only_causes_misses():
+    client, disk = MemoryCluster(1, 1).create_client(), MemoryDisk()
+    disk.capacity = 0
+    blocks, ranges = await put_blocks(client, 5, 100)
+    cache = BlockCache(disk, client)
+    for _ in range(2):
+        assert await cache.get_ranges(ranges, 5.0) == blocks
+        await cache.flush_writes()
+
+
+@use_virtual_time
+async def test_least_recently_used_blocks_are_evicted():
+    cluster, disk = MemoryCluster(1, 1), MemoryDisk()
+    client = cluster.create_client()
+    cache = BlockCache(disk, client)
+    cache.capacity = 5 << 20
+    frequent_blocks, frequent_ranges = await put_blocks(client, 4, 1 << 18)
+    for seed in range(1, 13):
+        blocks, ranges = await put_blocks(client, 4, 1 << 18, seed)
+        assert await cache.get_ranges(frequent_ranges, 5.0) == frequent_blocks
+        assert await cache.get_ranges(ranges, 5.0) == blocks
+        await cache.flush_writes()
+    assert cluster.call_counts["ReadExtents"] == 13
+    assert disk.get_used_byte_count() < 6 << 20

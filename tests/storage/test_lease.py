@@ -1,0 +1,62 @@
+import asyncio
+
+from dualgap.storage.lease import LeaderLease
+from tests.storage.fakes import MemoryStore, measure_duration, use_virtual_time
+
+
+async def create_leases():
+    store = MemoryStore(3)
+    leader, follower = LeaderLease(store, "a"), LeaderLease(store, "b")
+    assert await measure_duration(leader.acquire_lease()) < 0.1
+    return store, leader, follower
+
+
+@use_virtual_time
+async def test_restarted_holder_acquires_at_once():
+    store, _, _ = await create_leases()
+    assert await measure_duration(LeaderLease(store, "a").acquire_lease()) < 0.1
+
+
+@use_virtual_time
+async def test_paused_leader_is_replaced_and_observes_its_successor():
+    _, leader, follower = await create_leases()
+    assert 1.0 < await measure_duration(follower.acquire_lease()) < 2.0
+    assert await measure_duration(leader.hold_lease()) < 0.5
+    await leader.release_lease()
+    assert leader.leader_address == "b"
+
+
+@use_virtual_time
+async def test_slow_or_briefly_unavailable_store_causes_no_failover():
+    store, leader, follower = await create_leases()
+    tasks = [asyncio.create_task(call) for call in (leader.hold_lease(), follower.acquire_lease())]
+    store.latency = 0.9
+    await asyncio.sleep(30)
+    store.latency = 0.001
+    await asyncio.sleep(3)
+    store.is_available = False
+    await asyncio.sleep(3)
+    store.is_available = True
+    await asyncio.sleep(10)
+    assert not any(task.done() for task in tasks)
+    assert follower.leader_address == "a"
+
+
+@use_virtual_time
+async def test_leader_without_a_store_loses_the_lease():
+    store, leader, _ = await create_leases()
+    store.is_available = False
+    assert await measure_duration(leader.hold_lease()) < 8
+    assert leader.leader_address is None
+
+
+@use_virtual_time
+async def test_released_lease_passes_to_another_coordinator():
+    _, leader, follower = await create_leases()
+    acquisition = asyncio.create_task(follower.acquire_lease())
+    await asyncio.sleep(0.01)
+    await leader.release_lease()
+    reacquisition = asyncio.create_task(leader.acquire_lease())
+    assert await measure_duration(acquisition) < 0.3
+    await asyncio.sleep(1)
+    assert not reacquisition.done()

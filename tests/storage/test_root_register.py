@@ -1,0 +1,285 @@
+import asyncio
+import contextlib
+import random
+
+import pytest
+
+from dualgap.errors import ConflictError, UnavailableError
+from dualgap.storage.marks import LOST_PEER_TIMEOUT, MarkFile
+from dualgap.storage.root_record import INITIAL_POINTER, INITIAL_RECORD
+from dualgap.storage.root_register import RootPointer, read_root_record
+from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
+
+
+async def advance_pointer(register, commit_count=1):
+    pointer = await register.recover_pointer()
+    for _ in range(commit_count):
+        previous, pointer = pointer, RootPointer(pointer.sequence + 1, f"d{pointer.sequence + 1}")
+        await register.swap_pointer(previous, pointer)
+    return pointer
+
+
+async def run_maintenance(register, duration=6):
+    for _ in range(duration):
+        await register.maintain_holders()
+        await asyncio.sleep(1)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@use_virtual_time
+async def test_swap_fences_a_deposed_leader(replica_count):
+    cluster = MemoryCluster(3, replica_count)
+    deposed, leader = cluster.create_register(), cluster.create_register()
+    assert await deposed.recover_pointer() == INITIAL_POINTER
+    pointer = await advance_pointer(leader)
+    with pytest.raises(ConflictError):
+        await deposed.swap_pointer(INITIAL_POINTER, RootPointer(1, "other"))
+    assert await deposed.read_pointer() == pointer
+
+
+@use_virtual_time
+async def test_new_cluster_requires_three_servers():
+    register = MemoryCluster(2).create_register()
+    with pytest.raises(UnavailableError, match="requires 3 servers"):
+        await register.recover_pointer()
+
+
+@use_virtual_time
+async def test_concurrent_reads_share_one_quorum_read():
+    cluster = MemoryCluster(3)
+    register = cluster.create_register()
+    pointer = await advance_pointer(register)
+    cluster.metadata.read_count = 0
+    assert await asyncio.gather(*(register.read_pointer() for _ in range(100))) == [pointer] * 100
+    assert cluster.metadata.read_count == 1
+
+
+@use_virtual_time
+async def test_two_holders_are_necessary_and_sufficient():
+    cluster = MemoryCluster(3)
+    register = cluster.create_register()
+    await advance_pointer(register)
+    cluster.paused.add("s0")
+    assert await measure_duration(advance_pointer(register)) < 0.05
+    pointer = await register.read_pointer()
+    cluster.paused.add("s1")
+    with pytest.raises(UnavailableError):
+        await register.read_pointer()
+    with pytest.raises(UnavailableError):
+        await register.swap_pointer(pointer, RootPointer(3, "d3"))
+
+
+@use_virtual_time
+async def test_holders_with_full_disks_still_store_marks():
+    cluster = MemoryCluster(3)
+    register = cluster.create_register()
+    await advance_pointer(register, 4)
+    for disk in cluster.disks.values():
+        disk.capacity = 0
+    assert (await advance_pointer(register, 4)).sequence == 8
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+@use_virtual_time
+async def test_timed_out_swap_is_resolved_by_a_retry(is_applied):
+    cluster = MemoryCluster(3)
+    store, register = cluster.metadata, cluster.create_register()
+    pointer = await advance_pointer(register)
+    store.holds_swaps = True
+    swap = asyncio.create_task(register.swap_pointer(pointer, RootPointer(2, "d2")))
+    await asyncio.sleep(1)
+    if is_applied:
+        store.apply_swap(*store.held_swaps[0])
+    store.holds_swaps = False
+    await swap
+    assert await register.read_pointer() == RootPointer(2, "d2")
+
+
+@pytest.mark.parametrize("commit_count", [1, 3])
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+@use_virtual_time
+async def test_late_swap_has_no_effect_after_a_new_leader_committed(is_rolled_back, commit_count):
+    cluster = MemoryCluster(3)
+    store, register = cluster.metadata, cluster.create_register()
+    pointer = await advance_pointer(register)
+    old_values = dict(store.values)
+    store.holds_swaps = True
+    with pytest.raises(UnavailableError):
+        await register.swap_pointer(pointer, RootPointer(2, "aborted"))
+    store.holds_swaps = False
+    pointer = await advance_pointer(cluster.create_register(), commit_count)
+    if is_rolled_back:
+        store.values = old_values
+    store.apply_swap(*store.held_swaps[0])
+    with pytest.raises(UnavailableError) if is_rolled_back else contextlib.nullcontext():
+        assert await register.read_pointer() == pointer
+    assert await register.recover_pointer() == pointer
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+@pytest.mark.parametrize("recovery", ["new_leader", "maintenance", "swap"])
+@use_virtual_time
+async def test_rolled_back_store_refuses_reads_until_it_is_restored(recovery, is_erased):
+    cluster = MemoryCluster(5)
+    leader, reader = cluster.create_register(), cluster.create_register()
+    await advance_pointer(leader)
+    old_values = {} if is_erased else dict(cluster.metadata.values)
+    pointer = await advance_pointer(leader, 3)
+    cluster.metadata.values = old_values
+    with pytest.raises(UnavailableError):
+        await reader.read_pointer()
+    if recovery == "new_leader":
+        assert await cluster.create_register().recover_pointer() == pointer
+    elif recovery == "maintenance":
+        await leader.maintain_holders()
+    else:
+        await leader.swap_pointer(pointer, pointer := RootPointer(5, "d5"))
+    assert await reader.read_pointer() == pointer
+
+
+@pytest.mark.parametrize("is_store_erased", [False, True])
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+@use_virtual_time
+async def test_holder_with_a_stale_disk_reads_both_peers_first(is_disk_empty, is_store_erased):
+    cluster = MemoryCluster(5)
+    register = cluster.create_register()
+    await advance_pointer(register)
+    old_values = {} if is_store_erased else dict(cluster.metadata.values)
+    old_disk = MemoryDisk() if is_disk_empty else cluster.disks["s0"].copy_durable_state()
+    cluster.stop_server("s2")
+    pointer = await advance_pointer(register)
+    cluster.start_server("s2")
+    cluster.paused.add("s1")
+    cluster.start_server("s0", old_disk)
+    cluster.metadata.values = old_values
+    for operation in register.read_pointer, register.recover_pointer:
+        with pytest.raises(UnavailableError):
+            await operation()
+    cluster.paused.clear()
+    assert await register.recover_pointer() == pointer
+
+
+@use_virtual_time
+async def test_cluster_recovers_from_a_power_loss_that_destroys_one_holder():
+    cluster = MemoryCluster(3)
+    pointer = await advance_pointer(cluster.create_register(), 3)
+    for address in cluster.servers:
+        cluster.start_server(address)
+    cluster.stop_server("s0")
+    with pytest.raises(UnavailableError):
+        await cluster.create_register().recover_pointer()
+    await asyncio.sleep(LOST_PEER_TIMEOUT)
+    assert await cluster.create_register().recover_pointer() == pointer
+
+
+@pytest.mark.parametrize("replacement", ["same_address", "new_address", "drain"])
+@use_virtual_time
+async def test_mark_survives_the_replacement_of_every_holder(replacement):
+    cluster = MemoryCluster(3)
+    register = cluster.create_register()
+    await advance_pointer(register)
+    old_values = dict(cluster.metadata.values)
+    for address in "s0", "s1", "s2":
+        new_address = address if replacement == "same_address" else f"new-{address}"
+        cluster.start_server(new_address, MemoryDisk(), node_id=f"new-{address}")
+        if replacement == "drain":
+            cluster.update_server(address, is_draining=True)
+        elif replacement == "new_address":
+            cluster.stop_server(address)
+            cluster.update_server(address, is_live=False)
+        await run_maintenance(register)
+        pointer = await advance_pointer(register)
+    holders = (await read_root_record(cluster.metadata)).holders
+    assert sorted(holder.node_id for holder in holders) == ["new-s0", "new-s1", "new-s2"]
+    cluster.metadata.values = old_values
+    with pytest.raises(UnavailableError):
+        await register.read_pointer()
+    assert await cluster.create_register().recover_pointer() == pointer
+
+
+def test_torn_mark_write_keeps_the_previous_mark():
+    disk = MemoryDisk()
+    first = INITIAL_RECORD.derive_record(RootPointer(1, "first"), ())
+    MarkFile(disk).save_mark(first)
+    for _ in range(2):
+        file = MarkFile(disk)
+        assert file.load_mark() == first
+        file.save_mark(first.derive_record(RootPointer(2, "second"), ()))
+        disk.corrupt_bytes(b"second")
+    assert MarkFile(disk).load_mark() == first
+
+
+class RegisterHistory:
+    """Checks that all observed pointers lie on one chain, in real-time order.
+
+    A pointer's digest is its parent's digest plus one unique component.
+    """
+
+    def __init__(self):
+        self.newest_digest = ""
+        self.swap_count = 0
+
+    def record_pointer(self, digest_at_start, pointer):
+        digest = pointer.digest or ""
+        assert digest.startswith(digest_at_start), "the pointer went backward"
+        if not self.newest_digest.startswith(digest):
+            assert digest.startswith(self.newest_digest), "the history forked"
+            self.newest_digest = digest
+
+    async def run_reader(self, register):
+        while True:
+            with contextlib.suppress(UnavailableError):
+                self.record_pointer(self.newest_digest, await register.read_pointer())
+            await asyncio.sleep(0.1)
+
+    async def run_leader(self, register):
+        while True:
+            with contextlib.suppress(UnavailableError, ConflictError):
+                self.record_pointer(self.newest_digest, pointer := await register.recover_pointer())
+                for _ in range(3):
+                    self.swap_count += 1
+                    digest = f"{pointer.digest or ''}{self.swap_count},"
+                    previous, pointer = pointer, RootPointer(pointer.sequence + 1, digest)
+                    digest_at_start = self.newest_digest
+                    await register.swap_pointer(previous, pointer)
+                    self.record_pointer(digest_at_start, pointer)
+                await register.maintain_holders()
+            await asyncio.sleep(0.5)
+
+
+@pytest.mark.parametrize("seed", range(10))
+@use_virtual_time
+async def test_register_is_linearizable_under_random_faults(seed):
+    generator = random.Random(seed)
+    cluster = MemoryCluster(generator.choice([3, 4, 6]), seed=seed)
+    cluster.latency = 0.02
+    store, history = cluster.metadata, RegisterHistory()
+    clients = [history.run_leader, history.run_reader] * 2
+    tasks = [asyncio.create_task(run(cluster.create_register())) for run in clients]
+    old_values = [{}]
+    old_disks = {address: [MemoryDisk()] for address in cluster.servers}
+    for _ in range(10):
+        await asyncio.sleep(generator.uniform(0, 2))
+        old_values.append(dict(store.values))
+        for address, disk in cluster.disks.items():
+            old_disks[address].append(disk.copy_durable_state())
+        paused, restarted, drained = generator.choices(list(cluster.servers), k=3)
+        cluster.paused.add(paused)
+        cluster.update_server(paused, is_live=False)
+        cluster.update_server(drained, is_draining=True)
+        store.holds_swaps = generator.random() < 0.3
+        await asyncio.sleep(generator.uniform(0, 4))
+        store.holds_swaps = False
+        cluster.start_server(restarted, generator.choice(old_disks[restarted]).copy_durable_state())
+        store.values = dict(generator.choice([store.values, old_values[-1], *old_values]))
+        for swap in store.held_swaps:
+            store.apply_swap(*swap)
+        await asyncio.sleep(generator.uniform(0, 4))
+        cluster.paused.clear()
+        cluster.update_server(paused, is_live=True)
+        cluster.update_server(drained, is_draining=False)
+        digest_after_faults = history.newest_digest
+        async with asyncio.timeout(10):
+            while history.newest_digest.count(",") < digest_after_faults.count(",") + 3:
+                for task in (await asyncio.wait(tasks, timeout=0.1))[0]:
+                    task.result()
