@@ -46,7 +46,9 @@ class EtcdSettings:
                 f"that include this member, {self.endpoint}; got {','.join(self.endpoints)!r}"
             )
         if self.peer_ports is not None and len(self.peer_ports) != MEMBER_COUNT:
-            raise InvalidInputError(f"--peer-ports needs {MEMBER_COUNT} ports, got {self.peer_ports}")
+            raise InvalidInputError(
+                f"--peer-ports needs {MEMBER_COUNT} ports, got {self.peer_ports}"
+            )
         if len({*self.endpoints, *self.peer_urls}) != 2 * MEMBER_COUNT:
             raise InvalidInputError(
                 f"peer URLs {','.join(self.peer_urls)} overlap each other or a client URL: "

@@ -28,7 +28,9 @@ class EtcdGateway:
         """Post body to endpoint/v3/method. Every failure raises UnavailableError."""
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0)
-            self._session = aiohttp.ClientSession(connector=connector, headers={"Host": GATEWAY_HOST})
+            self._session = aiohttp.ClientSession(
+                connector=connector, headers={"Host": GATEWAY_HOST}
+            )
         try:
             async with self._session.post(
                 f"{endpoint}/v3/{method}",

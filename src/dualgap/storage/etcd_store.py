@@ -5,6 +5,7 @@ import ssl
 from base64 import b64decode, b64encode
 from collections.abc import Sequence
 
+from dualgap.concurrency import get_loop_time
 from dualgap.errors import UnavailableError
 from dualgap.storage.etcd_gateway import EtcdGateway, Message
 from dualgap.storage.metadata import OPERATION_TIMEOUT
@@ -102,15 +103,14 @@ class EtcdStore:
         Members are retried cyclically, because etcd silently drops a proposal that a follower
         forwarded to a failed leader.
         """
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + OPERATION_TIMEOUT
+        deadline = get_loop_time() + OPERATION_TIMEOUT
         first_index = self._preferred_index
         indices: dict[asyncio.Task[Message], int] = {}
         failure_count = 0
         cause = "no member replied"
         with TaskSet() as tasks:
             calls: CompletionQueue[Message] = CompletionQueue(tasks)
-            while (timeout := deadline - loop.time()) > 0:
+            while (timeout := deadline - get_loop_time()) > 0:
                 index = (first_index + len(indices)) % len(self._endpoints)
                 call = self._gateway.call_member(self._endpoints[index], method, body, timeout)
                 indices[calls.start_task(call)] = index

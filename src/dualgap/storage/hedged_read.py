@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 from collections.abc import Iterator, Sequence
 
-from dualgap.concurrency import gather_results
+from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.errors import NotFoundError, UnavailableError
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
+    UNKNOWN_LENGTH,
     BlobRange,
     FindBlobs,
     ReadExtents,
@@ -21,6 +22,7 @@ from dualgap.storage.tasks import CompletionQueue, TaskSet
 
 MAX_CONCURRENT_BATCHES = 8
 MAX_BATCH_RANGE_COUNT = 1024
+MIN_BYTES_PER_SECOND = 16 << 20
 LOCATE_TIMEOUT = 5.0
 TIMER_RESOLUTION = 0.001
 # Querying every server is expensive, so a read that is only slow waits this many hedge delays.
@@ -109,16 +111,20 @@ class HedgedRead:
     async def _read_batch(
         self, address: str, batch: list[BlobRange], excluded: tuple[str, ...], is_hedge: bool
     ) -> None:
-        loop = asyncio.get_running_loop()
-        progress_time = loop.time()
+        progress_time = get_loop_time()
         excluded = (*excluded, address)
+        known_size = sum(item.length for item in batch if item.length != UNKNOWN_LENGTH)
+        transfer_duration = min(known_size, MAX_REPLY_SIZE) / MIN_BYTES_PER_SECOND
+
+        def get_hedge_timeout() -> float:
+            return progress_time + transfer_duration + self._timer.delay - get_loop_time()
 
         async def send_request(request: ReadExtents) -> list[memoryview | None]:
             nonlocal progress_time
             reply = await self._health.call_server(address, request, self._timeout)
             if any(reply):
-                self._timer.record_latency(loop.time() - progress_time)
-            progress_time = loop.time()
+                self._timer.record_latency(get_loop_time() - progress_time)
+            progress_time = get_loop_time()
             return reply
 
         async def read_primary() -> None:
@@ -130,8 +136,8 @@ class HedgedRead:
         with TaskSet() as tasks:
             reads: CompletionQueue[None] = CompletionQueue(tasks)
             primary = reads.start_task(read_primary())
-            while (delay := progress_time + self._timer.delay - loop.time()) > TIMER_RESOLUTION:
-                if await reads.poll_task(delay):
+            while (timeout := get_hedge_timeout()) > TIMER_RESOLUTION:
+                if await reads.poll_task(timeout):
                     primary.result()
                     await self._read_from_replicas(batch, excluded, is_hedge)
                     return

@@ -6,6 +6,7 @@ import logging
 
 import msgspec
 
+from dualgap.concurrency import get_loop_time
 from dualgap.errors import UnavailableError
 from dualgap.storage.metadata import MetadataStore
 from dualgap.storage.records import decode_record, encode_record
@@ -62,17 +63,16 @@ class LeaderLease:
 
     async def hold_lease(self) -> None:
         """Renew until another coordinator holds the lease, or renewals fail for RENEWAL_TIMEOUT."""
-        loop = asyncio.get_running_loop()
-        renewal_time = loop.time()
+        renewal_time = get_loop_time()
         while self.leader_address == self._address:
             await asyncio.sleep(RENEWAL_INTERVAL)
             try:
                 if self.leader_address == self._address:
                     await self._write_lease(is_released=False)
-                renewal_time = loop.time()
+                renewal_time = get_loop_time()
             except UnavailableError as error:
                 logger.warning("lease_renewal_failed error=%s", error)
-                if loop.time() - renewal_time > RENEWAL_TIMEOUT:
+                if get_loop_time() - renewal_time > RENEWAL_TIMEOUT:
                     self._lease = None
 
     async def release_lease(self) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import get_loop_time, run_blocking
 from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import compute_digest
@@ -85,18 +85,17 @@ class MarkService:
         self._mark = await run_blocking(self._file.load_mark)
         self._loaded.set()
         await self._requested.wait()
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + LOST_PEER_TIMEOUT
+        deadline = get_loop_time() + LOST_PEER_TIMEOUT
         while not self._caught_up.is_set():
             try:
-                record = await self._read_peers(may_skip_peer=loop.time() > deadline)
+                record = await self._read_peers(may_skip_peer=get_loop_time() > deadline)
                 await self._writes.submit_item(record)
                 self._caught_up.set()
             except UnavailableError as error:
                 logger.debug("mark_catch_up_failed error=%s", error)
                 await asyncio.sleep(CATCH_UP_RETRY_INTERVAL)
         logger.info("mark_caught_up sequence=%d", self._mark.pointer.sequence)
-        await loop.create_future()
+        await asyncio.Future()
 
     async def _read_peers(self, may_skip_peer: bool) -> RootRecord:
         """Return the newest mark, following changes of the holders to the current ones."""

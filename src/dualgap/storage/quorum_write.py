@@ -2,6 +2,7 @@
 
 import asyncio
 
+from dualgap.concurrency import get_loop_time
 from dualgap.errors import DiskFullError, UnavailableError
 from dualgap.storage.blob_messages import PutBlob
 from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
@@ -27,8 +28,7 @@ class QuorumWrite:
         self._timer = timer
         self._server_set = server_set
         self._request = request
-        self._loop = asyncio.get_running_loop()
-        self._deadline = self._loop.time() + timeout
+        self._deadline = get_loop_time() + timeout
         self._size_factor = 1 + len(request.content) / HEDGE_UNIT_SIZE
         self._unused = rank_servers(server_set.servers, request.digest)
         self._calls: CompletionQueue[None] = CompletionQueue(health.background_tasks)
@@ -57,7 +57,7 @@ class QuorumWrite:
                 self._start_call(is_required=True)
             else:
                 self._acknowledged.append(server)
-                self._timer.record_latency((self._loop.time() - start_time) / self._size_factor)
+                self._timer.record_latency((get_loop_time() - start_time) / self._size_factor)
         for task, (server, start_time) in self._pending.items():
             self._watch_call(task, server.address, start_time)
 
@@ -67,13 +67,13 @@ class QuorumWrite:
 
     def _watch_call(self, task: asyncio.Task[None], address: str, start_time: float) -> None:
         """Suspect address if task is late, so that contents do not accumulate for a slow server."""
-        delay = max(0.0, start_time + self._hedge_delay - self._loop.time())
+        delay = max(0.0, start_time + self._hedge_delay - get_loop_time())
         handle = self._loop.call_later(delay, self._health.suspect_server, address)
         task.add_done_callback(lambda _: handle.cancel())
 
     def _start_call(self, is_required: bool) -> None:
         """Send to the best unused server; if is_required, even to one that appears unusable."""
-        timeout = self._deadline - self._loop.time()
+        timeout = self._deadline - get_loop_time()
         responsive = [server for server in self._unused if self._health.is_responsive(server)]
         candidates = [server for server in responsive if server.accepts_blobs]
         if is_required:
@@ -85,7 +85,7 @@ class QuorumWrite:
         # A replaced server can be listed under two node ids, and must not count as two replicas.
         self._unused = [server for server in self._unused if server.address != target.address]
         call = self._health.call_server(target.address, self._request, timeout)
-        self._pending[self._calls.start_task(call)] = target, self._loop.time()
+        self._pending[self._calls.start_task(call)] = target, get_loop_time()
 
     def _create_error(self, errors: list[UnavailableError]) -> UnavailableError:
         disk_errors = [error for error in errors if isinstance(error, DiskFullError)]

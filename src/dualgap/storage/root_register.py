@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 
+from dualgap.concurrency import get_loop_time
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.holder_selection import HolderSelector, select_initial_holders
@@ -34,14 +35,13 @@ async def _retry_operation(
     operation: Callable[[], Awaitable[RootRecord]],
 ) -> tuple[RootRecord, bool]:
     """Return the result of operation, and whether an earlier attempt had an unknown outcome."""
-    loop = asyncio.get_running_loop()
-    deadline = loop.time() + RETRY_TIMEOUT
+    deadline = get_loop_time() + RETRY_TIMEOUT
     is_retry = False
     while True:
         try:
             return await operation(), is_retry
         except UnavailableError:
-            if loop.time() >= deadline:
+            if get_loop_time() >= deadline:
                 raise
         is_retry = True
         await asyncio.sleep(RETRY_INTERVAL)
@@ -103,7 +103,7 @@ class RootRegister:
                 latest = self._marked_record
                 # Recovery is unnecessary if a concurrent commit explains the difference.
                 base = await self._recover_record() if latest is None or latest is base else latest
-        now = asyncio.get_running_loop().time()
+        now = get_loop_time()
         holders = self._selector.select_holders(base.holders, self._blobs.server_set.servers, now)
         if holders == base.holders and not base.outgoing_holders:
             return

@@ -1,7 +1,6 @@
 """What one client has observed about servers: typical latency, and which are unresponsive."""
 
-import asyncio
-
+from dualgap.concurrency import get_loop_time
 from dualgap.errors import DiskFullError, UnavailableError
 from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.placement import ServerInfo
@@ -54,7 +53,7 @@ class ServerHealth:
         return reply
 
     def suspect_server(self, address: str) -> None:
-        now = asyncio.get_running_loop().time()
+        now = get_loop_time()
         self._next_probe_times.setdefault(address, now + PROBE_INTERVAL)
 
     def is_responsive(self, server: ServerInfo) -> bool:
@@ -64,7 +63,7 @@ class ServerHealth:
         """Send an empty request, in the background, to each suspected server that is due."""
         if not self._next_probe_times:
             return
-        now = asyncio.get_running_loop().time()
+        now = get_loop_time()
         for server in servers:
             if self._next_probe_times.get(server.address, now) < now:
                 self._next_probe_times[server.address] = now + PROBE_INTERVAL

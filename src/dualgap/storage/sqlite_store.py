@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import get_loop_time, run_blocking
 from dualgap.errors import UnavailableError
 from dualgap.storage.metadata import OPERATION_TIMEOUT
 
@@ -41,8 +41,7 @@ class _Session:
         self._lock = asyncio.Lock()
 
     async def run_operation(self, operation: Callable[[sqlite3.Connection], Result]) -> Result:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + OPERATION_TIMEOUT
+        deadline = get_loop_time() + OPERATION_TIMEOUT
         while True:
             try:
                 async with self._lock:
@@ -51,7 +50,7 @@ class _Session:
                 # SQLite bypasses its busy handler where waiting could deadlock, as when two
                 # processes enable WAL mode at once, so the retry loop is here.
                 primary_code = error.sqlite_errorcode & 0xFF
-                if primary_code not in RETRYABLE_CODES or loop.time() >= deadline:
+                if primary_code not in RETRYABLE_CODES or get_loop_time() >= deadline:
                     raise UnavailableError(f"SQLite database {self._path}: {error}") from error
             await asyncio.sleep(RETRY_INTERVAL)
 
