@@ -68,7 +68,7 @@ class QuorumWrite:
     def _watch_call(self, task: asyncio.Task[None], address: str, start_time: float) -> None:
         """Suspect address if task is late, so that contents do not accumulate for a slow server."""
         delay = max(0.0, start_time + self._hedge_delay - get_loop_time())
-        handle = self._loop.call_later(delay, self._health.suspect_server, address)
+        handle = asyncio.get_running_loop().call_later(delay, self._health.suspect_server, address)
         task.add_done_callback(lambda _: handle.cancel())
 
     def _start_call(self, is_required: bool) -> None:
