@@ -1,1 +1,32 @@
 """Distributed training of sparse linear models, certified by a duality gap."""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from dualgap.client.client import Client as Client
+    from dualgap.client.jobs import create_job_options as create_job_options
+    from dualgap.client.reader import ModelReader as ModelReader
+    from dualgap.cluster.local import LocalCluster as LocalCluster
+    from dualgap.data.model_file import load_model as load_model
+    from dualgap.data.specification import ReadOptions as ReadOptions
+
+# Names are imported on first use: every node imports this package, and scikit-learn is optional.
+_EXPORTING_MODULES = {
+    "Client": "client.client",
+    "create_job_options": "client.jobs",
+    "ModelReader": "client.reader",
+    "LocalCluster": "cluster.local",
+    "load_model": "data.model_file",
+    "ReadOptions": "data.specification",
+}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _EXPORTING_MODULES:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module(f"{__name__}.{_EXPORTING_MODULES[name]}"), name)
+
+
+def __dir__() -> list[str]:
+    return sorted(_EXPORTING_MODULES)

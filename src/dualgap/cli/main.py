@@ -21,6 +21,7 @@ COMMANDS = {
     "dataset": "list, show or delete datasets",
     "job": "list, show or cancel jobs",
     "version": "list a model's versions",
+    "model": "list or delete models",
     "node": "drain a node",
     "cluster": "start, inspect or stop a cluster on this machine",
     "coordinator": "run a coordinator",

@@ -11,6 +11,7 @@ from dualgap.protocol.messages import LoadBlocks, Ready, RunAttempt, TransferFai
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.disk import Disk
 from dualgap.worker.job import WorkerJob
+from dualgap.worker.operations import add_operation_handlers
 
 
 class Worker:
@@ -25,6 +26,7 @@ class Worker:
         self._attempt: asyncio.Task[Ready | TransferFailure] | None = None
         context.router.add_handler(LoadBlocks, self._load_blocks)
         context.router.add_handler(RunAttempt, self._run_attempt)
+        add_operation_handlers(context, self._link.blobs, self._block_cache)
 
     async def run(self) -> None:
         await gather_results([self._link.run(), self._release_idle_jobs()])

@@ -1,0 +1,117 @@
+"""List, show or delete datasets."""
+
+import argparse
+from collections.abc import Sequence
+from pathlib import PurePath
+
+from dualgap.cli.client_options import add_actions, create_client
+from dualgap.cli.output import print_json, print_record, print_records, print_table
+from dualgap.client.client import Client
+from dualgap.errors import InvalidInputError, NotFoundError
+from dualgap.protocol.records import Dataset, Partition
+
+ACTIONS = {
+    "list": "list the datasets",
+    "show": "list a dataset's partitions in import order",
+    "delete": "delete a dataset or some of its partitions; jobs and versions keep their rows",
+}
+DATASET_COLUMNS = ("name", "partition_count", "row_count", "nonzero_count", "feature_count")
+PARTITION_COLUMNS = ("name", "row_count", "nonzero_count", "negative_sampling_rate", "identity")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    actions = add_actions(parser, ACTIONS)
+    for action in ("show", "delete"):
+        actions[action].add_argument("name", metavar="NAME")
+    selection = actions["delete"].add_mutually_exclusive_group()
+    selection.add_argument(
+        "--partition",
+        action="append",
+        metavar="NAME",
+        help="delete only the partition with this name, file name or identity; repeatable",
+    )
+    selection.add_argument(
+        "--keep-last",
+        type=int,
+        metavar="N",
+        help="delete all but the N most recently imported partitions",
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    with create_client(arguments) as client:
+        if arguments.action == "list":
+            datasets = [describe_dataset(*item) for item in client.list_datasets().items()]
+            print_records("datasets", datasets, DATASET_COLUMNS, arguments.json)
+        elif arguments.action == "show":
+            _print_dataset(arguments.name, client.get_dataset(arguments.name), arguments.json)
+        else:
+            _delete_dataset(client, arguments)
+    return 0
+
+
+def describe_dataset(name: str, dataset: Dataset) -> dict[str, object]:
+    partitions = dataset.partitions
+    return {
+        "name": name,
+        "partition_count": len(partitions),
+        "row_count": sum(partition.summary.row_count for partition in partitions),
+        "nonzero_count": sum(partition.summary.nonzero_count for partition in partitions),
+        "feature_count": max((partition.feature_count for partition in partitions), default=0),
+    }
+
+
+def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
+    fields = describe_dataset(name, dataset)
+    partitions = [
+        {
+            "name": partition.name,
+            "identity": partition.identity,
+            "row_count": partition.summary.row_count,
+            "nonzero_count": partition.summary.nonzero_count,
+            "weight_sum": partition.summary.weight_sum,
+            "negative_sampling_rate": partition.negative_sampling_rate,
+        }
+        for partition in dataset.partitions
+    ]
+    if is_json:
+        print_json(fields | {"specification": dataset.specification, "partitions": partitions})
+        return
+    print_record(fields, is_json=False)
+    print()
+    print_table(partitions, PARTITION_COLUMNS)
+
+
+def _delete_dataset(client: Client, arguments: argparse.Namespace) -> None:
+    partitions = client.get_dataset(arguments.name).partitions
+    identities = None
+    if arguments.keep_last is not None:
+        if arguments.keep_last < 1:
+            raise InvalidInputError(f"--keep-last {arguments.keep_last} must be at least 1")
+        identities = [partition.identity for partition in partitions[: -arguments.keep_last]]
+    elif arguments.partition is not None:
+        identities = sorted({_find_identity(partitions, name) for name in arguments.partition})
+    client.delete_dataset(arguments.name, identities)
+    deleted_count = len(partitions if identities is None else identities)
+    fields = {
+        "name": arguments.name,
+        "deleted_partition_count": deleted_count,
+        "partition_count": len(partitions) - deleted_count,
+    }
+    print_record(fields, arguments.json)
+
+
+def _find_identity(partitions: Sequence[Partition], name: str) -> str:
+    identities = [
+        partition.identity
+        for partition in partitions
+        if name in (partition.identity, partition.name, PurePath(partition.name).name)
+    ]
+    if not identities:
+        raise NotFoundError(f"--partition {name!r} matches no partition")
+    if len(identities) > 1:
+        raise InvalidInputError(
+            f"--partition {name!r} matches {len(identities)} partitions; "
+            "pass an identity from `dualgap dataset show`"
+        )
+    return identities[0]

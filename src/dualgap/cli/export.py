@@ -1,0 +1,26 @@
+"""Write a model version to a file, atomically."""
+
+import argparse
+from pathlib import Path
+
+from dualgap.cli.client_options import add_client_arguments, add_version_arguments, create_client
+from dualgap.cli.version import print_version
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_version_arguments(parser, default_version="certified")
+    parser.add_argument(
+        "--output",
+        required=True,
+        type=Path,
+        metavar="FILE",
+        help="model.npz, or a .parquet file of the nonzero weights (index, weight)",
+    )
+    add_client_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    with create_client(arguments) as client:
+        version = client.export_model(arguments.model, arguments.output, arguments.version)
+    print_version(version, arguments.json)
+    return 0

@@ -1,0 +1,53 @@
+"""Add files to a dataset in one commit. Files that the dataset already contains are skipped."""
+
+import argparse
+import time
+from pathlib import Path
+
+from dualgap.cli.client_options import add_client_arguments, create_client
+from dualgap.cli.dataset import describe_dataset
+from dualgap.cli.input_options import add_input_arguments
+from dualgap.cli.output import print_record
+from dualgap.cli.read_options import get_read_options
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("files", nargs="+", type=Path, metavar="FILE", help="a partition, or a directory of them")
+    add("--dataset", required=True, metavar="NAME", help="created if it does not exist")
+    add(
+        "--on-workers",
+        action="store_true",
+        help="each worker reads FILE under its own --import-directory",
+    )
+    add(
+        "--expected-partitions",
+        type=int,
+        metavar="N",
+        help="size the blocks for a dataset that will grow to N partitions",
+    )
+    add_client_arguments(parser)
+    add_input_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    with create_client(arguments) as client:
+        start_time = time.monotonic()
+        result = client.import_files(
+            arguments.dataset,
+            arguments.files,
+            get_read_options(arguments),
+            negative_sampling_rate=arguments.negative_sampling_rate,
+            expected_partitions=arguments.expected_partitions,
+            on_workers=arguments.on_workers,
+        )
+        import_seconds = time.monotonic() - start_time
+        fields = describe_dataset(arguments.dataset, client.get_dataset(arguments.dataset))
+    fields |= {
+        "added_partition_count": len(result.added),
+        "added_row_count": sum(partition.summary.row_count for partition in result.added),
+        "skipped_partition_count": len(result.skipped_names),
+        "import_seconds": import_seconds,
+    }
+    print_record(fields, arguments.json)
+    return 0

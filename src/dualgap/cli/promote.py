@@ -1,0 +1,29 @@
+"""Publish a certified version as the next version of a model, to release it or to roll back."""
+
+import argparse
+
+from dualgap.cli.client_options import add_client_arguments, create_client
+from dualgap.cli.version import print_version
+from dualgap.errors import InvalidInputError
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--model", required=True, metavar="NAME", help="the model to publish to")
+    parser.add_argument(
+        "--from",
+        dest="source",
+        required=True,
+        metavar="MODEL:VERSION",
+        help="VERSION is a number or certified",
+    )
+    add_client_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    source_model, _, selector = arguments.source.rpartition(":")
+    if not (source_model and selector):
+        raise InvalidInputError(f"--from {arguments.source!r} is not MODEL:VERSION")
+    with create_client(arguments) as client:
+        version = client.promote_version(arguments.model, source_model, selector)
+    print_version(version, arguments.json)
+    return 0

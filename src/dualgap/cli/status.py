@@ -1,0 +1,55 @@
+"""Show a cluster's nodes, free disk space, replication and active jobs."""
+
+import argparse
+
+from dualgap.cli.client_options import add_client_arguments, create_client
+from dualgap.cli.job import JOB_COLUMNS
+from dualgap.cli.output import print_json, print_record, print_table
+from dualgap.protocol.api import NodeStatus
+from dualgap.protocol.views import describe_job
+
+NODE_COLUMNS = ("id", "role", "state", "address", "zone", "free_disk_bytes", "block_count")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_client_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    with create_client(arguments) as client:
+        status = client.get_status()
+    fields = {
+        "leader": status.leader,
+        "replica_count": status.server_set.replica_count,
+        "stored_bytes": status.stored_byte_count,
+        "under_replicated_blobs": status.under_replicated_blob_count,
+        "missing_blobs": status.missing_blob_count,
+    }
+    nodes = list(map(_describe_node, status.nodes))
+    jobs = list(map(describe_job, status.active_jobs))
+    if arguments.json:
+        print_json({**fields, "nodes": nodes, "jobs": jobs})
+        return 0
+    print_record({**fields, "active_jobs": len(jobs)}, is_json=False)
+    for records, columns in ((nodes, NODE_COLUMNS), (jobs, JOB_COLUMNS)):
+        if records:
+            print()
+            print_table(records, columns)
+    return 0
+
+
+def _describe_node(node: NodeStatus) -> dict[str, object]:
+    state = "down" if not node.is_live else "suspended" if node.is_suspended else "live"
+    return {
+        "id": node.node_id,
+        "role": node.role,
+        "state": f"{state},draining" if node.is_draining else state,
+        "live": node.is_live,
+        "draining": node.is_draining,
+        "address": node.address,
+        "zone": node.zone or None,
+        "free_disk_bytes": None if node.role == "coordinator" else node.free_byte_count,
+        "bytes_sent": node.sent_byte_count,
+        "bytes_received": node.received_byte_count,
+        "block_count": node.block_count if node.role == "worker" else None,
+    }

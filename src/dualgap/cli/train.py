@@ -1,0 +1,169 @@
+"""Train a model until its duality gap is certified.
+
+Exit status: 0 certified, 2 invalid input, 3 not certified, 4 cluster unavailable (safe to retry).
+"""
+
+import argparse
+import os
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+from dualgap.cli.client_options import add_client_arguments, create_client, get_cluster_urls
+from dualgap.cli.input_options import add_input_arguments, reject_file_options
+from dualgap.cli.output import print_record
+from dualgap.cli.progress import display_progress, print_message
+from dualgap.cli.read_options import get_read_options
+from dualgap.client.client import Client
+from dualgap.client.jobs import create_job_options, get_certified_version
+from dualgap.client.temporary_cluster import choose_worker_count, start_temporary_cluster
+from dualgap.data.objective import LOSSES
+from dualgap.errors import InvalidInputError
+from dualgap.protocol.records import Job, JobOptions
+from dualgap.protocol.views import describe_job
+
+DEFAULT_MODEL = "default"
+DEFAULT_OUTPUT = Path("model.npz")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("files", nargs="*", type=Path, metavar="FILE", help="a partition, or a directory of them")
+    add("--dataset", action="append", default=[], metavar="NAME", help="an imported dataset")
+    add("--model", default=DEFAULT_MODEL, metavar="NAME", help="default: %(default)s")
+    add(
+        "--workers",
+        type=int,
+        metavar="K",
+        help="use a temporary local cluster of K workers (default without --cluster: one per "
+        "core, and fewer for small files)",
+    )
+    add(
+        "--output",
+        type=Path,
+        metavar="FILE",
+        help="write the certified model as .npz or .parquet (default without --cluster: model.npz)",
+    )
+
+    add = parser.add_argument_group(
+        "objective", "mean loss + l1 * |w|_1 + (l2 / 2) * |w|^2. X is a number, or one like 10/n."
+    ).add_argument
+    add("--loss", choices=LOSSES, help="default: logistic")
+    add("--l1", metavar="X", help="default: 0")
+    add("--l2", metavar="X", help="default: 1/n, or 0 if --l1 is given")
+    add("--no-intercept", action="store_true", help="omit the unpenalized intercept")
+
+    add = parser.add_argument_group("job").add_argument
+    add("--gap", type=float, metavar="X", help="target duality gap (default: 1e-4)")
+    add("--max-rounds", type=int, metavar="N", help="default: 10000")
+    add("--timeout", type=float, metavar="SECONDS", help="end the job this long after submission")
+    add("--method", choices=("anchored", "cocoa+"), help="default: anchored")
+    add("--warm-start", action="store_true", help="start from the model's certified version")
+    add("--job-id", metavar="ID", help="repeat it with the same options to attach to the job")
+    add(
+        "--expected-partitions",
+        type=int,
+        metavar="N",
+        help="refuse the job unless the input has exactly N partitions",
+    )
+    add_client_arguments(parser)
+    add_input_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    is_temporary = arguments.workers is not None or (
+        arguments.cluster is None and not get_cluster_urls(arguments)
+    )
+    output = arguments.output or (DEFAULT_OUTPUT if is_temporary else None)
+    _validate_arguments(arguments, is_temporary, output)
+    options, read_options = _create_options(arguments), get_read_options(arguments)
+    with _open_client(arguments, is_temporary) as client:
+        start_time = time.monotonic()
+        client.submit_job(
+            options,
+            arguments.files,
+            read_options,
+            negative_sampling_rate=arguments.negative_sampling_rate,
+        )
+        import_seconds = time.monotonic() - start_time if arguments.files else 0.0
+        print_message(f"submitted job {options.job_id}")
+        try:
+            with display_progress() as on_progress:
+                job = client.wait_for_job(options.job_id, on_progress)
+        except KeyboardInterrupt:
+            if not is_temporary:
+                print_message(f"the job continues; `dualgap job cancel {options.job_id}` ends it")
+            raise
+        if job.state != "certified":
+            output = None
+        elif output is not None:
+            client.export_model(options.model, output, get_certified_version(job).version)
+    print_record(describe_result(job, import_seconds, output), arguments.json)
+    get_certified_version(job)  # Raises the reason why the job is not certified.
+    return 0
+
+
+def describe_result(job: Job, import_seconds: float, output: Path | None) -> dict[str, object]:
+    fields = describe_job(job)
+    return {
+        "job": fields["id"],
+        "model": fields["model"],
+        "version": fields["version"],
+        "certified": job.state == "certified",
+        **{name: fields[name] for name in ("reason", "gap", "primal", "dual", "rounds")},
+        "train_seconds": fields["train_seconds"],
+        "import_seconds": import_seconds,
+        "bytes_sent": fields["bytes_sent"],
+        "output": None if output is None else str(output),
+    }
+
+
+def _validate_arguments(
+    arguments: argparse.Namespace, is_temporary: bool, output: Path | None
+) -> None:
+    if arguments.workers is not None and arguments.cluster is not None:
+        raise InvalidInputError("--workers starts a temporary cluster and excludes --cluster")
+    if is_temporary and (arguments.dataset or arguments.warm_start):
+        raise InvalidInputError("--dataset and --warm-start require --cluster")
+    if not arguments.files:
+        if not arguments.dataset:
+            raise InvalidInputError("no input: pass FILE arguments or --dataset")
+        reject_file_options(arguments, allowed_name="feature_count")
+    # The model of a temporary cluster would be lost if the write failed after training.
+    if output and (output.is_dir() or not os.access(f"{output.parent}/.", os.W_OK)):
+        raise InvalidInputError(f"--output {output} is not a file in a writable directory")
+
+
+def _create_options(arguments: argparse.Namespace) -> JobOptions:
+    names = ("loss", "l1", "l2", "gap", "max_rounds", "timeout", "method", "expected_partitions")
+    return create_job_options(
+        arguments.model,
+        arguments.dataset,
+        arguments.job_id,
+        fit_intercept=not arguments.no_intercept,
+        features=arguments.feature_count,
+        warm_start=arguments.warm_start,
+        **{name: value for name in names if (value := getattr(arguments, name)) is not None},
+    )
+
+
+@contextmanager
+def _open_client(arguments: argparse.Namespace, is_temporary: bool) -> Iterator[Client]:
+    if not is_temporary:
+        with create_client(arguments) as client:
+            yield client
+        return
+    worker_count = arguments.workers
+    if worker_count is None:
+        worker_count = choose_worker_count(_count_file_bytes(arguments.files))
+    with (
+        start_temporary_cluster(worker_count) as cluster,
+        Client(cluster.urls, retry_timeout=arguments.retry_timeout) as client,
+    ):
+        yield client
+
+
+def _count_file_bytes(paths: Sequence[Path]) -> int:
+    files = (file for path in paths for file in (path, *path.rglob("*")))
+    return sum(file.stat().st_size for file in files if os.path.isfile(file))

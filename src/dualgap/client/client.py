@@ -1,0 +1,259 @@
+"""The synchronous interface to a cluster.
+
+Methods import the modules that need Numba when they are called, so that a program that only reads
+status or versions starts quickly.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+
+from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
+from dualgap.client.imports import (
+    ImportResult,
+    Source,
+    delete_if_present,
+    import_sources,
+    submit_with_sources,
+)
+from dualgap.client.jobs import create_job_options, get_certified_version
+from dualgap.client.loop_thread import LoopThread
+from dualgap.data.specification import ReadOptions
+from dualgap.protocol import api
+from dualgap.protocol.records import Dataset, Job, JobOptions, Version
+from dualgap.transport.calls import Reply, Request
+
+if TYPE_CHECKING:
+    from dualgap.client.audits import AuditReport
+    from dualgap.data.model_file import Model
+    from dualgap.data.rows import Rows
+
+AnyPath = str | PathLike[str]
+ProgressCallback = Callable[[api.JobStatus], None]
+DEFAULT_READ_OPTIONS = ReadOptions()
+JOB_POLL_SECONDS = 1.0
+# A job resumes after a restart of the whole cluster, so waiting for it outlasts one.
+JOB_RETRY_TIMEOUT_FACTOR = 20
+
+
+class Client:
+    """A thread-safe connection to the coordinators at cluster, one URL or several.
+
+    A call fails over between the URLs, and raises UnavailableError if none has answered within
+    retry_timeout seconds. Every method can then be repeated without repeating its effect. A
+    version is a number, "latest" or "certified".
+    """
+
+    def __init__(
+        self,
+        cluster: str | Sequence[str],
+        *,
+        tls_directory: AnyPath | None = None,
+        retry_timeout: float = DEFAULT_RETRY_TIMEOUT,
+    ) -> None:
+        tls_path = None if tls_directory is None else Path(tls_directory)
+        self._connection = Connection(cluster, tls_path, retry_timeout)
+        self._loop = LoopThread(self._connection.network.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._loop.close()
+
+    def get_status(self) -> api.ClusterStatus:
+        return self._send_read(api.GetStatus())
+
+    def drain_node(self, node_id: str, is_draining: bool = True) -> None:
+        """Start moving work and replicas off a node, or with is_draining=False use it again."""
+        self.get_status()
+        self._send_write(api.DrainNode(node_id, is_draining))
+
+    def import_files(
+        self,
+        dataset: str,
+        files: AnyPath | Sequence[AnyPath],
+        read_options: ReadOptions = DEFAULT_READ_OPTIONS,
+        *,
+        negative_sampling_rate: float = 1.0,
+        expected_partitions: int | None = None,
+        on_workers: bool = False,
+    ) -> ImportResult:
+        """Add each file that dataset does not contain as a partition, all in one commit.
+
+        expected_partitions, the dataset's final size, only affects the size of blocks. With
+        on_workers, files are paths in the workers' import directories.
+        """
+        sources = self._open_files(files, read_options, on_workers)
+        return self._loop.run_coroutine(
+            import_sources(
+                self._connection, dataset, sources, negative_sampling_rate, expected_partitions
+            )
+        )
+
+    def import_matrix(
+        self,
+        dataset: str,
+        matrix: Any,
+        labels: Any,
+        sample_weight: Any = None,
+        *,
+        name: str = "matrix",
+    ) -> ImportResult:
+        """Add a NumPy or SciPy matrix as the partition called name, unless dataset contains it."""
+        from dualgap.data.matrices import create_rows
+
+        rows = create_rows(matrix, labels, sample_weight)
+        return self.import_rows(dataset, {name: rows}, matrix.shape[1])
+
+    def import_rows(
+        self, dataset: str, partitions: Mapping[str, "Rows"], feature_count: int
+    ) -> ImportResult:
+        """Add partitions, keyed by name, that are already in the internal row format."""
+        from dualgap.client.local_sources import open_rows
+
+        sources = self._loop.run_coroutine(
+            open_rows(self._connection.blobs, partitions, feature_count)
+        )
+        return self._loop.run_coroutine(
+            import_sources(self._connection, dataset, sources, 1.0, None)
+        )
+
+    def list_datasets(self) -> dict[str, Dataset]:
+        return self._send_read(api.ListDatasets())
+
+    def get_dataset(self, dataset: str) -> Dataset:
+        return self._send_read(api.GetDataset(dataset))
+
+    def delete_dataset(self, dataset: str, identities: Sequence[str] | None = None) -> None:
+        """Delete the partitions with the given identities, or the dataset. Jobs keep their rows."""
+        self.get_dataset(dataset)
+        request = api.DeleteDataset(dataset, None if identities is None else tuple(identities))
+        self._loop.run_coroutine(delete_if_present(self._connection, request))
+
+    def submit_job(
+        self,
+        options: JobOptions,
+        files: AnyPath | Sequence[AnyPath] = (),
+        read_options: ReadOptions = DEFAULT_READ_OPTIONS,
+        *,
+        negative_sampling_rate: float = 1.0,
+    ) -> Job:
+        """Queue a job on options.datasets and files, or return the job with the same options."""
+        if not files:
+            return self._send_write(api.SubmitJob(options))
+        sources = self._open_files(files, read_options, on_workers=False)
+        return self._loop.run_coroutine(
+            submit_with_sources(self._connection, options, sources, negative_sampling_rate)
+        )
+
+    def wait_for_job(self, job_id: str, on_progress: ProgressCallback | None = None) -> Job:
+        """Return the job once it has ended. on_progress receives each round once."""
+        retry_timeout = JOB_RETRY_TIMEOUT_FACTOR * self._connection.retry_timeout
+        after_round = 0
+        while True:
+            request = api.GetJob(job_id, after_round, JOB_POLL_SECONDS)
+            status = self._loop.run_coroutine(
+                self._connection.send_read(request, JOB_POLL_SECONDS, retry_timeout)
+            )
+            if on_progress is not None:
+                on_progress(status)
+            if not status.job.is_active:
+                return status.job
+            after_round = max(after_round, status.job.round_count)
+
+    def train_model(
+        self,
+        model: str,
+        datasets: str | Sequence[str],
+        *,
+        on_progress: ProgressCallback | None = None,
+        **options: Any,
+    ) -> Version:
+        """Run a job and return its certified version. options are the fields of JobOptions."""
+        job = self.submit_job(create_job_options(model, datasets, **options))
+        return get_certified_version(self.wait_for_job(job.options.job_id, on_progress))
+
+    def get_job(self, job_id: str) -> api.JobStatus:
+        return self._send_read(api.GetJob(job_id))
+
+    def list_jobs(self) -> tuple[Job, ...]:
+        return self._send_read(api.ListJobs())
+
+    def cancel_job(self, job_id: str) -> Job:
+        """A job that has already ended keeps its result."""
+        return self._send_write(api.CancelJob(job_id))
+
+    def get_version(self, model: str, version: int | str = "certified") -> Version:
+        return self._send_read(api.GetVersion(model, str(version)))
+
+    def list_versions(self, model: str | None = None) -> tuple[Version, ...]:
+        return self._send_read(api.ListVersions(model))
+
+    def promote_version(
+        self, model: str, source_model: str, version: int | str = "certified"
+    ) -> Version:
+        """Publish a certified version of source_model as the next version of model."""
+        source = self.get_version(source_model, version)
+        return self._send_write(api.PromoteVersion(model, source_model, str(source.version)))
+
+    def delete_model(self, model: str) -> None:
+        """Delete all versions. Later versions of the same name continue their numbering."""
+        self.list_versions(model)
+        self._send_write(api.DeleteModel(model))
+
+    def download_model(self, model: str, version: int | str = "certified") -> "Model":
+        from dualgap.data.model_file import decode_model
+
+        return decode_model(self._download_version(model, version)[1])
+
+    def export_model(self, model: str, path: AnyPath, version: int | str = "certified") -> Version:
+        """Atomically write model.npz, or the nonzero weights if path ends with .parquet."""
+        from dualgap.data.model_file import save_model
+
+        exported, content = self._download_version(model, version)
+        save_model(Path(path), content)
+        return exported
+
+    def audit_version(self, model: str, version: int | str = "latest") -> "AuditReport":
+        """Recompute a version and its gap in this process, from stored rows and duals."""
+        from dualgap.client.audits import audit_version
+
+        return self._loop.run_coroutine(audit_version(self._connection, model, str(version)))
+
+    def evaluate_version(
+        self, model: str, dataset: str, version: int | str = "certified"
+    ) -> dict[str, float | int | None]:
+        """Return the version's number and its metrics on dataset, which workers compute."""
+        from dualgap.client.evaluation import evaluate_version
+
+        resolved = self.get_version(model, version)
+        metrics = self._loop.run_coroutine(evaluate_version(self._connection, resolved, dataset))
+        return {"version": resolved.version, **metrics}
+
+    def _send_read(self, request: Request[Reply]) -> Reply:
+        return self._loop.run_coroutine(self._connection.send_read(request))
+
+    def _send_write(self, request: Request[Reply]) -> Reply:
+        return self._loop.run_coroutine(self._connection.send_write(request))
+
+    def _download_version(self, model: str, version: int | str) -> tuple[Version, bytes]:
+        from dualgap.client.downloads import download_version
+
+        return self._loop.run_coroutine(download_version(self._connection, model, str(version)))
+
+    def _open_files(
+        self, files: AnyPath | Sequence[AnyPath], options: ReadOptions, on_workers: bool
+    ) -> list[Source]:
+        paths = [Path(files)] if isinstance(files, str | PathLike) else list(map(Path, files))
+        if on_workers:
+            from dualgap.client.worker_sources import open_worker_files
+
+            return self._loop.run_coroutine(open_worker_files(self._connection, paths, options))
+        from dualgap.client.local_sources import open_files
+
+        return self._loop.run_coroutine(open_files(self._connection.blobs, paths, options))

@@ -1,0 +1,121 @@
+"""Calls to whichever coordinator answers."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
+from dualgap.node.retries import retry_unavailable
+from dualgap.protocol.api import ClusterStatus, GetStatus
+from dualgap.storage.blob_client import BlobClient
+from dualgap.transport.addresses import parse_address
+from dualgap.transport.calls import Reply, Request
+from dualgap.transport.tcp import TcpNetwork
+from dualgap.transport.tls import load_tls
+
+DEFAULT_RETRY_TIMEOUT = 15.0
+READ_HEDGE_SECONDS = 0.25
+# A change waits for fsync, and duplicating it would only queue more work behind it.
+WRITE_HEDGE_SECONDS = 2.0
+SERVER_REFRESH_SECONDS = 2.0
+
+
+def parse_cluster_urls(cluster: str | Sequence[str], has_tls: bool) -> list[str]:
+    """Return HOST:PORT for each URL. A string may hold several, separated by commas."""
+    addresses = []
+    urls = cluster.split(",") if isinstance(cluster, str) else cluster
+    for url in filter(None, map(str.strip, urls)):
+        scheme, _, address = url.rstrip("/").rpartition("://")
+        if scheme.lower() not in ("", "http", "https"):
+            raise InvalidInputError(f"cluster URL {url!r} is not http[s]://HOST:PORT")
+        if scheme.lower() == "https" and not has_tls:
+            raise InvalidInputError(f"cluster URL {url!r} requires --tls-directory")
+        parse_address(address)
+        addresses.append(address)
+    if not addresses:
+        raise InvalidInputError("no cluster URL: pass --cluster or set DUALGAP_CLUSTER")
+    return list(dict.fromkeys(addresses))
+
+
+class Connection:
+    """address is the coordinator that answered last, and the first one that a call tries."""
+
+    def __init__(
+        self, cluster: str | Sequence[str], tls_directory: Path | None, retry_timeout: float
+    ) -> None:
+        if not retry_timeout > 0:
+            raise InvalidInputError(f"retry_timeout={retry_timeout} must be positive")
+        self._addresses = parse_cluster_urls(cluster, has_tls=tls_directory is not None)
+        self.address = self._addresses[0]
+        self.retry_timeout = retry_timeout
+        self.network = TcpNetwork(load_tls(tls_directory) if tls_directory else None)
+        self.blobs = BlobClient(self.network)
+
+    async def send_read(
+        self, request: Request[Reply], wait_seconds: float = 0.0, retry_timeout: float = 0.0
+    ) -> Reply:
+        """wait_seconds is how long the request asks the coordinator to delay its reply."""
+        return await retry_unavailable(
+            lambda: self._call_coordinators(request, wait_seconds, READ_HEDGE_SECONDS),
+            max(retry_timeout, self.retry_timeout),
+        )
+
+    async def send_write(self, request: Request[Reply]) -> Reply:
+        """Callers read first, so that a paused coordinator is not left with a change to apply."""
+        return await retry_unavailable(
+            lambda: self._call_coordinators(request, 0.0, WRITE_HEDGE_SECONDS), self.retry_timeout
+        )
+
+    async def get_status(self) -> ClusterStatus:
+        status = await self.send_read(GetStatus())
+        self.blobs.server_set = status.server_set
+        return status
+
+    @asynccontextmanager
+    async def track_servers(self) -> AsyncIterator[None]:
+        """Keep blobs.server_set current during a long sequence of reads."""
+
+        async def refresh_servers() -> None:
+            while True:
+                await asyncio.sleep(SERVER_REFRESH_SECONDS)
+                with suppress(UnavailableError):
+                    await self.get_status()
+
+        await self.get_status()
+        task = asyncio.create_task(refresh_servers())
+        try:
+            yield
+        finally:
+            task.cancel()
+
+    async def _call_coordinators(
+        self, request: Request[Reply], wait_seconds: float, hedge_seconds: float
+    ) -> Reply:
+        """Return the first answer. Each failure or silence adds a call to the next coordinator."""
+        start = self._addresses.index(self.address)
+        untried = self._addresses[start:] + self._addresses[:start]
+        calls: dict[asyncio.Task[Reply], str] = {}
+        causes = []
+        try:
+            while untried or calls:
+                if untried:
+                    address = untried.pop(0)
+                    call = self.network.call(address, request, wait_seconds + self.retry_timeout)
+                    calls[asyncio.create_task(call)] = address
+                done, _ = await asyncio.wait(
+                    calls,
+                    timeout=wait_seconds + hedge_seconds if untried else None,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+                for task in done:
+                    address, error = calls.pop(task), task.exception()
+                    if isinstance(error, DiskFullError) or not isinstance(error, UnavailableError):
+                        self.address = address
+                        return task.result()
+                    causes.append(str(error))
+        finally:
+            for task in calls:
+                task.cancel()
+            await asyncio.gather(*calls, return_exceptions=True)
+        raise UnavailableError(f"the cluster is unavailable: {'; '.join(dict.fromkeys(causes))}")

@@ -1,0 +1,185 @@
+"""Imports sources into a dataset: all of them in one commit, or none."""
+
+import asyncio
+import secrets
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from dualgap.client.connection import Connection
+from dualgap.concurrency import gather_results
+from dualgap.data.sampling import validate_sampling_rate
+from dualgap.data.specification import require_same_specification
+from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
+from dualgap.protocol.api import (
+    IMPORT_LEASE_SECONDS,
+    AddPartitions,
+    CloseImport,
+    DeleteDataset,
+    GetDataset,
+    GetJob,
+    ImportLease,
+    ListDatasets,
+    OpenImport,
+    SubmitJob,
+)
+from dualgap.protocol.import_planning import (
+    PartitionPlan,
+    SourceDescription,
+    compute_identities,
+    plan_partitions,
+)
+from dualgap.protocol.records import Dataset, Job, JobOptions, Partition
+from dualgap.storage.digests import compute_digest
+
+# Renewals also refresh the server set, so they are far more frequent than the lease requires.
+RENEWAL_SECONDS = IMPORT_LEASE_SECONDS / 30
+MAX_LEASE_COUNT = 3
+CLOSE_TIMEOUT = 1.0
+TEMPORARY_DATASET_PREFIX = "train-input"
+
+
+@dataclass(frozen=True)
+class Source:
+    """A file or matrix. write_partition may be called again after a lease has expired."""
+
+    description: SourceDescription
+    write_partition: Callable[[PartitionPlan], Awaitable[Partition]]
+
+
+@dataclass(frozen=True)
+class ImportResult:
+    """skipped_names lists the sources that the dataset already contained."""
+
+    added: tuple[Partition, ...]
+    skipped_names: tuple[str, ...]
+
+
+async def import_sources(
+    connection: Connection,
+    dataset: str,
+    sources: Sequence[Source],
+    negative_sampling_rate: float,
+    expected_partitions: int | None,
+) -> ImportResult:
+    validate_sampling_rate(negative_sampling_rate)
+    if not sources:
+        raise InvalidInputError("there are no files to import")
+    descriptions = [source.description for source in sources]
+
+    async def write_and_commit(lease: ImportLease) -> ImportResult:
+        stored = await _get_compatible_dataset(connection, dataset, descriptions)
+        plans = plan_partitions(
+            descriptions,
+            stored.partitions,
+            negative_sampling_rate,
+            expected_partitions,
+            lease.worker_count,
+            lease.stamp,
+        )
+        writes = (sources[index].write_partition(plan) for index, plan in plans.items())
+        added = tuple(await gather_results(writes))
+        if added:
+            await connection.send_write(
+                AddPartitions(dataset, stored.specification, added, lease.stamp)
+            )
+        skipped = (source.name for index, source in enumerate(descriptions) if index not in plans)
+        return ImportResult(added, tuple(skipped))
+
+    return await _run_with_lease(connection, write_and_commit)
+
+
+async def submit_with_sources(
+    connection: Connection,
+    options: JobOptions,
+    sources: Sequence[Source],
+    negative_sampling_rate: float,
+) -> Job:
+    """Submit a job on options.datasets and on sources, through a temporary dataset.
+
+    A job fixes its partitions at submission, so the dataset exists only from the import's commit
+    until then. Its name depends on the model and the rows. A retry therefore has equal options,
+    and the model's next submission deletes a dataset that a killed client has left.
+    """
+    descriptions = [source.description for source in sources]
+    identities = " ".join(compute_identities(descriptions, negative_sampling_rate))
+    prefix = f"{TEMPORARY_DATASET_PREFIX}.{compute_digest(options.model.encode())[:16]}."
+    dataset = prefix + compute_digest(identities.encode())[:16]
+    options = replace(options, datasets=(*options.datasets, dataset))
+    if not await _has_job(connection, options.job_id):
+        await import_sources(
+            connection, dataset, sources, negative_sampling_rate, options.expected_partitions
+        )
+    try:
+        job = await connection.send_write(SubmitJob(options))
+    except InvalidInputError:
+        await delete_if_present(connection, DeleteDataset(dataset))
+        raise
+    for name in await connection.send_read(ListDatasets()):
+        if name.startswith(prefix):
+            await delete_if_present(connection, DeleteDataset(name))
+    return job
+
+
+async def delete_if_present(connection: Connection, request: DeleteDataset) -> None:
+    with suppress(NotFoundError):  # A retry finds nothing if the first reply was lost.
+        await connection.send_write(request)
+
+
+async def _has_job(connection: Connection, job_id: str) -> bool:
+    try:
+        await connection.send_read(GetJob(job_id))
+    except NotFoundError:
+        return False
+    return True
+
+
+async def _get_compatible_dataset(
+    connection: Connection, name: str, sources: Sequence[SourceDescription]
+) -> Dataset:
+    try:
+        dataset, owner = await connection.send_read(GetDataset(name)), f"dataset {name!r}"
+    except NotFoundError:
+        dataset, owner = Dataset(sources[0].specification, ()), sources[0].name
+    for source in sources:
+        require_same_specification(source.specification, dataset.specification, source.name, owner)
+    return dataset
+
+
+async def _run_with_lease(
+    connection: Connection, operation: Callable[[ImportLease], Awaitable[ImportResult]]
+) -> ImportResult:
+    """Run operation while a lease protects its blobs, and start it again if the lease expires."""
+    lease_id = secrets.token_hex(8)
+
+    async def open_lease(stamp: int | None) -> ImportLease:
+        lease = await connection.send_read(OpenImport(lease_id, stamp))
+        connection.blobs.server_set = lease.server_set
+        return lease
+
+    async def renew_until_expired(stamp: int) -> None:
+        while True:
+            await asyncio.sleep(RENEWAL_SECONDS)
+            with suppress(UnavailableError):
+                if (await open_lease(stamp)).stamp != stamp:
+                    return
+
+    for _ in range(MAX_LEASE_COUNT):
+        lease = await open_lease(None)
+        work = asyncio.ensure_future(operation(lease))
+        renewal = asyncio.create_task(renew_until_expired(lease.stamp))
+        try:
+            await asyncio.wait([work, renewal], return_when=asyncio.FIRST_COMPLETED)
+            if work.done():
+                return work.result()
+            renewal.result()
+        finally:
+            work.cancel()
+            renewal.cancel()
+            await asyncio.gather(work, renewal, return_exceptions=True)
+            with suppress(UnavailableError):  # The lease then expires by itself.
+                request = CloseImport(lease_id)
+                await connection.network.call(connection.address, request, CLOSE_TIMEOUT)
+    raise UnavailableError(f"the import's lease expired {MAX_LEASE_COUNT} times")

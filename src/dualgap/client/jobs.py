@@ -1,0 +1,44 @@
+"""Builds a job's options, and interprets its result."""
+
+import secrets
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from dualgap.errors import InvalidInputError, NotCertifiedError
+from dualgap.protocol.records import Job, JobOptions, Version
+
+
+def create_job_options(
+    model: str, datasets: str | Sequence[str], job_id: str | None = None, **options: Any
+) -> JobOptions:
+    """options are the other fields of JobOptions. Without job_id, a unique one is generated."""
+    if job_id is None:
+        job_id = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(4)}"
+    names = [datasets] if isinstance(datasets, str) else list(datasets)
+    # NumPy scalars, as in a grid of penalties, convert to Python numbers through item().
+    fields = {
+        name: value.item() if hasattr(value, "item") else value for name, value in options.items()
+    }
+    try:
+        return msgspec.convert(
+            {"job_id": job_id, "model": model, "datasets": names, **fields}, JobOptions
+        )
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid job options: {error}") from error
+
+
+def get_certified_version(job: Job) -> Version:
+    """Raises NotCertifiedError, with the reason and the last gap, unless job is certified."""
+    version = job.evaluated_version
+    if job.state == "certified" and version is not None:
+        return version
+    last_gap = "no gap was computed"
+    if version is not None:
+        last_gap = f"last gap={version.gap:.6g} at version {version.version}"
+    raise NotCertifiedError(
+        f"job {job.options.job_id!r} is not certified ({job.state}: {job.reason}); "
+        f"{last_gap}, target gap={job.options.gap:g}"
+    )

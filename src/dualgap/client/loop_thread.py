@@ -1,0 +1,62 @@
+"""An event loop in a private thread, through which synchronous code runs coroutines."""
+
+import asyncio
+import threading
+from collections.abc import Callable, Coroutine
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import uvloop
+
+from dualgap.data.parallel import count_cores
+from dualgap.errors import DualgapError
+
+Result = TypeVar("Result")
+SPARE_THREAD_COUNT = 8
+
+
+class LoopThread:
+    """release_resources runs on the loop at close, after pending calls have been cancelled."""
+
+    def __init__(self, release_resources: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        self._release_resources = release_resources
+        self._loop = uvloop.new_event_loop()
+        self._loop.set_default_executor(ThreadPoolExecutor(count_cores() + SPARE_THREAD_COUNT))
+        self._stop_event = asyncio.Event()
+        self._lock = threading.Lock()
+        self._futures: set[Future[Any]] = set()
+        self._is_closed = False
+        self._thread = threading.Thread(target=self._run_loop, name="dualgap-client", daemon=True)
+        self._thread.start()
+
+    def run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        """Thread-safe. A KeyboardInterrupt in the caller cancels the coroutine."""
+        with self._lock:
+            if self._is_closed or not self._thread.is_alive():
+                coroutine.close()
+                raise DualgapError("the client is closed, or was created before a fork")
+            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+            self._futures.add(future)
+        try:
+            return future.result()
+        except CancelledError:
+            raise DualgapError("the client was closed during the call") from None
+        finally:
+            with self._lock:
+                future.cancel()
+                self._futures.remove(future)
+
+    def close(self) -> None:
+        with self._lock:
+            if self._is_closed or not self._thread.is_alive():
+                return
+            self._is_closed = True
+            for future in self._futures:
+                future.cancel()
+            self._loop.call_soon_threadsafe(self._stop_event.set)
+        self._thread.join()
+
+    def _run_loop(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._stop_event.wait())
+            runner.run(self._release_resources())

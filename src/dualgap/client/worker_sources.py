@@ -1,0 +1,82 @@
+"""Sources that workers read from their own disks. No row passes through the client."""
+
+import asyncio
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+
+from dualgap.client.connection import Connection
+from dualgap.client.imports import Source
+from dualgap.client.worker_calls import create_operation_id, run_operation
+from dualgap.concurrency import gather_results
+from dualgap.data.specification import ReadOptions
+from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.protocol.api import NodeStatus
+from dualgap.protocol.import_planning import PartitionPlan
+from dualgap.protocol.records import Partition
+from dualgap.protocol.worker_operations import (
+    DescribeWorkerFile,
+    ImportWorkerFile,
+    ListWorkerFiles,
+    WorkerFile,
+)
+
+
+async def open_worker_files(
+    connection: Connection, paths: Sequence[Path], options: ReadOptions
+) -> list[Source]:
+    """Return the files under paths on all workers, ordered by name.
+
+    Files with equal name and content on several workers are copies, and count once.
+    """
+    holders = await _find_holders(connection, tuple(map(str, paths)))
+    # A worker reads one file at a time, with all its cores.
+    locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+    file_counts = Counter[str]()
+    for workers in sorted(holders.values(), key=len):
+        workers.sort(key=lambda worker: file_counts[worker.node_id])
+        file_counts[workers[0].node_id] += 1
+
+    async def open_file(file: WorkerFile, workers: list[NodeStatus]) -> Source:
+        lock = locks[workers[0].node_id]
+
+        async def write_partition(plan: PartitionPlan) -> Partition:
+            async with lock:
+                request = ImportWorkerFile(create_operation_id(), file, options, plan)
+                return await run_operation(connection, workers, request)
+
+        async with lock:
+            request = DescribeWorkerFile(create_operation_id(), file, options)
+            return Source(await run_operation(connection, workers, request), write_partition)
+
+    sources = await gather_results(open_file(*item) for item in holders.items())
+    unique = {(item.description.name, item.description.content_digest): item for item in sources}
+    return [unique[key] for key in sorted(unique)]
+
+
+async def _find_holders(
+    connection: Connection, paths: tuple[str, ...]
+) -> dict[WorkerFile, list[NodeStatus]]:
+    """Every worker must answer, because a missing one could hold files that no other has."""
+    workers = [
+        node
+        for node in (await connection.get_status()).nodes
+        if node.role == "worker" and (node.is_live or not node.is_draining)
+    ]
+    if not workers:
+        raise UnavailableError("the cluster has no worker")
+    request = ListWorkerFiles(create_operation_id(), paths)
+    try:
+        listings = await gather_results(
+            run_operation(connection, [worker], request) for worker in workers
+        )
+    except UnavailableError as error:
+        raise UnavailableError(f"{error}; drain the worker to import without its files") from error
+    for path in paths:
+        if all(path in listing.missing_paths for listing in listings):
+            raise InvalidInputError(f"no worker has files at {path!r} in its --import-directory")
+    holders = defaultdict(list)
+    for worker, listing in zip(workers, listings, strict=True):
+        for file in listing.files:
+            holders[file].append(worker)
+    return holders

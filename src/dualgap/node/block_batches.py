@@ -1,0 +1,25 @@
+"""Groups blocks so that a scan of a dataset needs few calls and bounded memory."""
+
+from collections.abc import Iterable
+
+from dualgap.protocol.manifest import Block
+
+SCAN_BATCH_SIZE = 4_000_000
+
+
+def measure_block(block: Block) -> int:
+    """Return a size that is proportional to the memory and time that the block's rows take."""
+    return block.reference.nonzero_count + 8 * block.reference.row_count
+
+
+def batch_blocks(blocks: Iterable[Block], batch_size: int = SCAN_BATCH_SIZE) -> list[list[Block]]:
+    """Split blocks in order. Each batch ends with the block that makes it reach batch_size."""
+    batches: list[list[Block]] = []
+    size = batch_size
+    for block in blocks:
+        if size >= batch_size:
+            batches.append([])
+            size = 0
+        batches[-1].append(block)
+        size += measure_block(block)
+    return batches

@@ -1,0 +1,26 @@
+"""Repeats an idempotent operation while the cluster recovers from a fault."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from dualgap.concurrency import get_loop_time
+from dualgap.errors import DiskFullError, UnavailableError
+
+Result = TypeVar("Result")
+MIN_BACKOFF_SECONDS = 0.02
+MAX_BACKOFF_SECONDS = 0.3
+
+
+async def retry_unavailable(operation: Callable[[], Awaitable[Result]], timeout: float) -> Result:
+    """Raises the first UnavailableError that occurs after timeout seconds, or a DiskFullError."""
+    deadline = get_loop_time() + timeout
+    backoff_seconds = MIN_BACKOFF_SECONDS
+    while True:
+        try:
+            return await operation()
+        except UnavailableError as error:
+            if isinstance(error, DiskFullError) or get_loop_time() >= deadline:
+                raise
+        await asyncio.sleep(backoff_seconds)
+        backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)

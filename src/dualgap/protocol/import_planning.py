@@ -1,0 +1,107 @@
+"""Decides which sources of an import are new, and the size of their blocks."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+import msgspec
+
+from dualgap.data.specification import FeatureSpecification
+from dualgap.errors import ConflictError
+from dualgap.protocol.records import Partition
+from dualgap.storage.digests import Digest, compute_digest
+
+BLOCKS_PER_WORKER = 64
+MIN_ROWS_PER_BLOCK = 64
+
+
+class SourceDescription(msgspec.Struct, frozen=True):
+    """What is known of a file or matrix before parsing. feature_count is 0 unless declared."""
+
+    name: str
+    content_digest: Digest
+    specification: FeatureSpecification
+    estimated_row_count: int
+    feature_count: int
+
+
+class PartitionPlan(msgspec.Struct, frozen=True):
+    """How to store one source. Its blobs are put with stamp."""
+
+    source: SourceDescription
+    identity: str
+    negative_sampling_rate: float
+    rows_per_block: int
+    stamp: int
+
+
+def compute_identities(
+    sources: Sequence[SourceDescription], negative_sampling_rate: float
+) -> list[str]:
+    """Return CONTENT-OCCURRENCE-OPTIONS for each source.
+
+    The options are hashed in resolved form, so that stating a default does not make a file new.
+    Identical files in one command are distinct partitions, told apart by the occurrence number.
+    """
+    occurrences = Counter[Digest]()
+    identities = []
+    for source in sources:
+        content = source.content_digest
+        options = msgspec.json.encode([source.specification, float(negative_sampling_rate)])
+        identities.append(f"{content}-{occurrences[content]}-{compute_digest(options)[:16]}")
+        occurrences[content] += 1
+    return identities
+
+
+def plan_partitions(
+    sources: Sequence[SourceDescription],
+    stored: Sequence[Partition],
+    negative_sampling_rate: float,
+    expected_partitions: int | None,
+    worker_count: int,
+    stamp: int,
+) -> dict[int, PartitionPlan]:
+    """Return a plan for each source that is not among the stored partitions, by source index."""
+    stored_by_content = {partition.identity.rpartition("-")[0]: partition for partition in stored}
+    new_identities = {}
+    for index, identity in enumerate(compute_identities(sources, negative_sampling_rate)):
+        known = stored_by_content.get(identity.rpartition("-")[0])
+        if known is None:
+            new_identities[index] = identity
+        elif known.negative_sampling_rate != negative_sampling_rate:
+            raise ConflictError(
+                f"{sources[index].name}: negative_sampling_rate={negative_sampling_rate}, but the "
+                f"same rows are stored as partition {known.name!r} with "
+                f"{known.negative_sampling_rate}; delete that partition first"
+            )
+    if not new_identities:
+        return {}
+    row_counts = [partition.summary.row_count for partition in stored]
+    row_counts += [sources[index].estimated_row_count for index in new_identities]
+    growth = max(1.0, (expected_partitions or 0) / len(row_counts))
+    target = _choose_rows_per_block(round(sum(row_counts) * growth), max(1, worker_count))
+    return {
+        index: PartitionPlan(
+            sources[index],
+            identity,
+            float(negative_sampling_rate),
+            _equalize_blocks(sources[index].estimated_row_count, target),
+            stamp,
+        )
+        for index, identity in new_identities.items()
+    }
+
+
+def _choose_rows_per_block(row_count: int, worker_count: int) -> int:
+    minimum = max(1, min(MIN_ROWS_PER_BLOCK, row_count // worker_count))
+    return max(minimum, row_count // (BLOCKS_PER_WORKER * worker_count))
+
+
+def _equalize_blocks(row_count: int, target: int) -> int:
+    """Return a size near target that leaves no short last block.
+
+    A target below MIN_ROWS_PER_BLOCK is the largest that gives every worker a block, and is kept.
+    """
+    if target <= MIN_ROWS_PER_BLOCK or row_count <= target:
+        return target
+    return max(MIN_ROWS_PER_BLOCK, math.ceil(row_count / round(row_count / target)))

@@ -1,0 +1,67 @@
+"""Requests that clients send directly to workers, to import files and to evaluate a model.
+
+These operations can take minutes. A worker replies None after POLL_SECONDS while one is running,
+and the client repeats the same request, so that a failed worker is told apart from a busy one.
+"""
+
+import msgspec
+
+from dualgap.data.metrics import MetricSums
+from dualgap.data.model_file import ModelMetadata
+from dualgap.data.specification import ReadOptions
+from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
+from dualgap.protocol.manifest import Block
+from dualgap.protocol.records import Partition, Version
+from dualgap.storage.digests import Digest
+from dualgap.transport.calls import Request
+
+POLL_SECONDS = 2.0
+
+
+class WorkerFile(msgspec.Struct, frozen=True):
+    """name is relative to the import directory.
+
+    Workers that see one file through a shared file system report the same fingerprint.
+    """
+
+    name: str
+    fingerprint: Digest
+
+
+class FileListing(msgspec.Struct, frozen=True):
+    files: tuple[WorkerFile, ...]
+    missing_paths: tuple[str, ...]
+
+
+class ListWorkerFiles(Request[FileListing | None], frozen=True):
+    """Each path is a file or directory, relative to the import directory or absolute within it."""
+
+    operation_id: str
+    paths: tuple[str, ...]
+
+
+class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):
+    operation_id: str
+    file: WorkerFile
+    options: ReadOptions
+
+
+class ImportWorkerFile(Request[Partition | None], frozen=True):
+    operation_id: str
+    file: WorkerFile
+    options: ReadOptions
+    plan: PartitionPlan
+
+
+class BlockMetrics(msgspec.Struct, frozen=True):
+    metadata: ModelMetadata
+    sums: MetricSums
+
+
+class EvaluateVersion(Request[BlockMetrics | None], frozen=True):
+    """class_labels are the dataset's, whose coding of negatives may differ from the model's."""
+
+    operation_id: str
+    version: Version
+    blocks: tuple[Block, ...]
+    class_labels: tuple[float, float] | None

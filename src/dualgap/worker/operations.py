@@ -1,0 +1,161 @@
+"""Serves a client's requests to import the worker's files and to evaluate a model."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from dualgap.concurrency import has_task_failed, map_concurrently, run_blocking, start_shared_task
+from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_sums
+from dualgap.data.parallel import count_cores
+from dualgap.data.rows import concatenate_rows
+from dualgap.errors import InvalidInputError, PermissionDeniedError
+from dualgap.node.block_batches import batch_blocks
+from dualgap.node.committed_state import decode_rows, read_model
+from dualgap.node.context import NodeContext
+from dualgap.node.importer import (
+    compute_fingerprint,
+    describe_file,
+    read_unmodified_file,
+    write_partition,
+)
+from dualgap.protocol.import_planning import SourceDescription
+from dualgap.protocol.manifest import Block
+from dualgap.protocol.records import Partition
+from dualgap.protocol.worker_operations import (
+    POLL_SECONDS,
+    BlockMetrics,
+    DescribeWorkerFile,
+    EvaluateVersion,
+    FileListing,
+    ImportWorkerFile,
+    ListWorkerFiles,
+    WorkerFile,
+)
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.block_cache import BlockCache
+from dualgap.transport.calls import Access
+
+# An operation is cancelled, and its result dropped, when no request has named it for this long.
+EXPIRY_SECONDS = 30.0
+READ_TIMEOUT = 60.0
+# One batch is fetched while another is evaluated.
+CONCURRENT_BATCH_COUNT = 2
+
+_Handler = Callable[[Any], Coroutine[Any, Any, Any]]
+
+
+def add_operation_handlers(
+    context: NodeContext, blobs: BlobClient, block_cache: BlockCache
+) -> None:
+    files = _ImportDirectory(context.import_directory, blobs)
+    handlers: dict[Any, _Handler] = {
+        ListWorkerFiles: files.list_files,
+        DescribeWorkerFile: files.describe_file,
+        ImportWorkerFile: files.import_file,
+        EvaluateVersion: partial(_evaluate_version, blobs, block_cache),
+    }
+    operations = _PolledOperations()
+    for request_type, handler in handlers.items():
+        poll_operation = partial(operations.poll_operation, handler)
+        context.router.add_handler(request_type, poll_operation, Access.OPERATOR)
+
+
+class _PolledOperations:
+    def __init__(self) -> None:
+        self._tasks: dict[str, asyncio.Task[Any]] = {}
+        self._expiry_timers: dict[str, asyncio.TimerHandle] = {}
+
+    async def poll_operation(self, handler: _Handler, request: Any) -> Any:
+        """Start the operation unless it is known. Return its result, or None while it runs."""
+        operation_id = request.operation_id
+        if operation_id in self._tasks:
+            self._expiry_timers[operation_id].cancel()
+        else:
+            self._tasks[operation_id] = start_shared_task(handler(request))
+        self._expiry_timers[operation_id] = asyncio.get_running_loop().call_later(
+            EXPIRY_SECONDS, self._expire_operation, operation_id
+        )
+        task = self._tasks[operation_id]
+        await asyncio.wait([task], timeout=POLL_SECONDS)
+        if not task.done() or self._tasks.get(operation_id) is not task:
+            return None
+        if has_task_failed(task):
+            self._expire_operation(operation_id)  # The client's retry starts it again.
+        return task.result()
+
+    def _expire_operation(self, operation_id: str) -> None:
+        self._expiry_timers.pop(operation_id).cancel()
+        self._tasks.pop(operation_id).cancel()
+
+
+class _ImportDirectory:
+    def __init__(self, directory: Path | None, blobs: BlobClient) -> None:
+        self._directory = directory
+        self._blobs = blobs
+
+    async def list_files(self, request: ListWorkerFiles) -> FileListing:
+        if self._directory is None:
+            return FileListing((), request.paths)
+        return await run_blocking(self._create_listing, self._directory.resolve(), request.paths)
+
+    async def describe_file(self, request: DescribeWorkerFile) -> SourceDescription:
+        name = request.file.name
+        return await run_blocking(describe_file, self._locate_path(name), name, request.options)
+
+    async def import_file(self, request: ImportWorkerFile) -> Partition:
+        path, thread_count = self._locate_path(request.file.name), count_cores()
+        rows = read_unmodified_file(path, request.options, request.file.fingerprint, thread_count)
+        return await write_partition(self._blobs, rows, request.plan, thread_count)
+
+    def _create_listing(self, root: Path, names: tuple[str, ...]) -> FileListing:
+        from dualgap.data.readers import list_partition_files
+
+        files, missing_paths = {}, []
+        for name in names:
+            path = self._locate_path(name)
+            if not path.exists() or (path.is_dir() and not any(path.iterdir())):
+                missing_paths.append(name)
+                continue
+            for file in list_partition_files([path.resolve()]):
+                if not file.resolve().is_relative_to(root):
+                    raise PermissionDeniedError(f"{name!r} has a link out of the import directory")
+                files[str(file.relative_to(root))] = compute_fingerprint(file)
+        return FileListing(tuple(WorkerFile(*item) for item in files.items()), tuple(missing_paths))
+
+    def _locate_path(self, name: str) -> Path:
+        """Refuse a name that leads out of the directory, through ".." or a symbolic link."""
+        if self._directory is None:
+            raise PermissionDeniedError("the worker was started without --import-directory")
+        path = self._directory / name
+        try:
+            is_inside = path.resolve().is_relative_to(self._directory.resolve())
+        except (OSError, RuntimeError, ValueError) as error:
+            raise InvalidInputError(f"cannot resolve path {name!r}: {error}") from error
+        if not is_inside:
+            raise PermissionDeniedError(f"{name!r} is outside the import directory")
+        return path
+
+
+async def _evaluate_version(
+    blobs: BlobClient, block_cache: BlockCache, request: EvaluateVersion
+) -> BlockMetrics:
+    model = await read_model(blobs, request.version)
+
+    async def evaluate_batch(blocks: list[Block]) -> MetricSums:
+        locations = [block.reference.location for block in blocks]
+        contents = await block_cache.get_ranges(locations, READ_TIMEOUT)
+
+        def compute_sums() -> MetricSums:
+            parts = [
+                decode_rows(block, content, request.class_labels)
+                for block, content in zip(blocks, contents, strict=True)
+            ]
+            return compute_metric_sums(model, concatenate_rows(parts))
+
+        return await run_blocking(compute_sums)
+
+    batches = batch_blocks(request.blocks)
+    parts = await map_concurrently(evaluate_batch, batches, CONCURRENT_BATCH_COUNT)
+    return BlockMetrics(model.metadata, await run_blocking(merge_metric_sums, parts))
