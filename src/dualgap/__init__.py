@@ -5,6 +5,10 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from dualgap.client.client import Client as Client
+    from dualgap.client.estimators import ElasticNet as ElasticNet
+    from dualgap.client.estimators import Lasso as Lasso
+    from dualgap.client.estimators import LinearSVC as LinearSVC
+    from dualgap.client.estimators import LogisticRegression as LogisticRegression
     from dualgap.client.jobs import create_job_options as create_job_options
     from dualgap.client.reader import ModelReader as ModelReader
     from dualgap.cluster.local import LocalCluster as LocalCluster
@@ -14,6 +18,10 @@ if TYPE_CHECKING:
 # Names are imported on first use: every node imports this package, and scikit-learn is optional.
 _EXPORTING_MODULES = {
     "Client": "client.client",
+    "ElasticNet": "client.estimators",
+    "Lasso": "client.estimators",
+    "LinearSVC": "client.estimators",
+    "LogisticRegression": "client.estimators",
     "create_job_options": "client.jobs",
     "ModelReader": "client.reader",
     "LocalCluster": "cluster.local",

@@ -1,8 +1,12 @@
 """The local cluster that training uses when it is given no URL."""
 
+import atexit
 import importlib
 import math
+import os
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from dualgap.data.parallel import count_cores
@@ -28,3 +32,39 @@ def start_temporary_cluster(worker_count: int) -> "LocalCluster":
         return LocalCluster.start(None, worker_count)
     finally:
         thread.join()
+
+
+class SharedCluster:
+    """Keeps one temporary cluster between uses, because a start takes longer than a small job."""
+
+    _cluster: "LocalCluster | None"
+
+    def __init__(self) -> None:
+        self._reset_state()
+        atexit.register(self._stop_cluster)
+        # A forked child must neither use nor stop its parent's cluster.
+        os.register_at_fork(after_in_child=self._reset_state)
+
+    @contextmanager
+    def acquire_cluster(self, worker_count: int) -> Iterator["LocalCluster"]:
+        """Yield a running cluster of worker_count workers, to one thread at a time."""
+        with self._lock:
+            if self._cluster is None or not _is_reusable(self._cluster, worker_count):
+                self._stop_cluster()
+                self._cluster = start_temporary_cluster(worker_count)
+            yield self._cluster
+
+    def _reset_state(self) -> None:
+        self._lock = threading.Lock()
+        self._cluster = None
+
+    def _stop_cluster(self) -> None:
+        cluster, self._cluster = self._cluster, None
+        if cluster is not None:
+            cluster.stop()
+
+
+def _is_reusable(cluster: "LocalCluster", worker_count: int) -> bool:
+    nodes = cluster.nodes if cluster.directory.exists() else []
+    roles = [node.role for node in nodes]
+    return roles.count("worker") == worker_count and all(node.is_running for node in nodes)

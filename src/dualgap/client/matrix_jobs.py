@@ -1,0 +1,35 @@
+"""Trains on a matrix in memory, and leaves no dataset or model on the cluster."""
+
+import secrets
+from contextlib import ExitStack, suppress
+from typing import Any
+
+from dualgap.client.client import Client
+from dualgap.client.jobs import create_job_options, get_certified_version
+from dualgap.data.model_file import Model
+from dualgap.errors import NotFoundError
+from dualgap.protocol.records import Job
+
+
+def train_on_matrix(
+    client: Client, matrix: Any, labels: Any, weights: Any, **options: Any
+) -> tuple[Job, Model]:
+    """Return the ended job and its last version, which may be uncertified."""
+    name = f"fit-{secrets.token_hex(8)}"
+    with ExitStack() as cleanup:
+        client.import_matrix(name, matrix, labels, weights)
+        try:
+            cleanup.callback(_remove_model, client, name)
+            client.submit_job(create_job_options(name, name, name, **options))
+        finally:
+            client.delete_dataset(name)  # A job fixes its rows at submission.
+        job = client.wait_for_job(name)
+        if job.evaluated_version is None or job.state == "cancelled":
+            get_certified_version(job)  # Raises the reason.
+        return job, client.download_model(name, "latest")
+
+
+def _remove_model(client: Client, name: str) -> None:
+    with suppress(NotFoundError):
+        client.cancel_job(name)
+        client.delete_model(name)
