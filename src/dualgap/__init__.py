@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from dualgap.client.reader import ModelReader as ModelReader
     from dualgap.cluster.local import LocalCluster as LocalCluster
     from dualgap.data.model_file import load_model as load_model
+    from dualgap.data.scoring import predict_files as predict_files
     from dualgap.data.specification import ReadOptions as ReadOptions
 
 # Names are imported on first use: every node imports this package, and scikit-learn is optional.
@@ -26,6 +27,7 @@ _EXPORTING_MODULES = {
     "ModelReader": "client.reader",
     "LocalCluster": "cluster.local",
     "load_model": "data.model_file",
+    "predict_files": "data.scoring",
     "ReadOptions": "data.specification",
 }
 

@@ -15,6 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("files", nargs="+", type=Path, metavar="FILE", help="a partition, or a directory of them")
     add("--dataset", required=True, metavar="NAME", help="created if it does not exist")
+    add("--replace", action="store_true", help="then delete the dataset's other partitions")
     add(
         "--on-workers",
         action="store_true",
@@ -40,13 +41,15 @@ def run_command(arguments: argparse.Namespace) -> int:
             negative_sampling_rate=arguments.negative_sampling_rate,
             expected_partitions=arguments.expected_partitions,
             on_workers=arguments.on_workers,
+            replace=arguments.replace,
         )
         import_seconds = time.monotonic() - start_time
         fields = describe_dataset(arguments.dataset, client.get_dataset(arguments.dataset))
     fields |= {
         "added_partition_count": len(result.added),
         "added_row_count": sum(partition.summary.row_count for partition in result.added),
-        "skipped_partition_count": len(result.skipped_names),
+        "skipped_partition_count": len(result.skipped),
+        "deleted_partition_count": len(result.others) if arguments.replace else 0,
         "import_seconds": import_seconds,
     }
     print_record(fields, arguments.json)

@@ -5,6 +5,7 @@ import argparse
 import msgspec
 
 from dualgap.cli.read_options import add_read_arguments, get_read_options
+from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError
 
 
@@ -22,7 +23,7 @@ def add_input_arguments(parser: argparse.ArgumentParser) -> None:
 def reject_file_options(arguments: argparse.Namespace, allowed_name: str | None = None) -> None:
     """Refuse options that would have no effect, because a dataset's rows are already parsed."""
     options = msgspec.structs.asdict(get_read_options(arguments))
-    names = [name for name, value in options.items() if value not in (None, ())]
+    names = [name for name, value in options.items() if value != getattr(ReadOptions(), name)]
     if arguments.negative_sampling_rate != 1:
         names.append("negative_sampling_rate")
     if rejected := [name for name in names if name != allowed_name]:

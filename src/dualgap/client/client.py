@@ -82,18 +82,23 @@ class Client:
         negative_sampling_rate: float = 1.0,
         expected_partitions: int | None = None,
         on_workers: bool = False,
+        replace: bool = False,
     ) -> ImportResult:
         """Add each file that dataset does not contain as a partition, all in one commit.
 
         expected_partitions, the dataset's final size, only affects the size of blocks. With
-        on_workers, files are paths in the workers' import directories.
+        on_workers, files are paths in the workers' import directories. With replace, a second
+        commit deletes the dataset's other partitions.
         """
         sources = self._open_files(files, read_options, on_workers)
-        return self._loop.run_coroutine(
+        result = self._loop.run_coroutine(
             import_sources(
                 self._connection, dataset, sources, negative_sampling_rate, expected_partitions
             )
         )
+        if replace and result.others:
+            self.delete_dataset(dataset, [partition.identity for partition in result.others])
+        return result
 
     def import_matrix(
         self,

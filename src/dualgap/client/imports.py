@@ -51,10 +51,11 @@ class Source:
 
 @dataclass(frozen=True)
 class ImportResult:
-    """skipped_names lists the sources that the dataset already contained."""
+    """Of the partitions already in the dataset, skipped are among the sources and others not."""
 
     added: tuple[Partition, ...]
-    skipped_names: tuple[str, ...]
+    skipped: tuple[Partition, ...]
+    others: tuple[Partition, ...]
 
 
 async def import_sources(
@@ -85,8 +86,10 @@ async def import_sources(
             await connection.send_write(
                 AddPartitions(dataset, stored.specification, added, lease.stamp)
             )
-        skipped = (source.name for index, source in enumerate(descriptions) if index not in plans)
-        return ImportResult(added, tuple(skipped))
+        identities = set(compute_identities(descriptions, negative_sampling_rate))
+        skipped = tuple(part for part in stored.partitions if part.identity in identities)
+        others = tuple(part for part in stored.partitions if part.identity not in identities)
+        return ImportResult(added, skipped, others)
 
     return await _run_with_lease(connection, write_and_commit)
 
