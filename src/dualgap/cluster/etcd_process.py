@@ -1,25 +1,24 @@
 """The settings, command line and process of one etcd member."""
 
 import contextlib
-import ctypes
+import functools
 import os
 import re
 import shutil
-import signal
 import socket
 import subprocess
-import sys
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from dualgap.cluster.processes import kill_on_parent_exit
 from dualgap.errors import InvalidInputError
 from dualgap.storage.etcd_gateway import GATEWAY_HOST
+from dualgap.transport.addresses import format_address, parse_address
 from dualgap.transport.tls import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
 
 MEMBER_COUNT = 3
-PR_SET_PDEATHSIG = 1
 
 
 @dataclass(frozen=True)
@@ -74,13 +73,16 @@ class EtcdSettings:
         return self.peer_urls[self.endpoints.index(self.endpoint)]
 
     @property
+    def peer_port(self) -> int:
+        return parse_address(urlsplit(self.peer_url).netloc)[1]
+
+    @property
     def etcd_directory(self) -> Path:
         return self.data_directory / "etcd"
 
     def resolve_listen_address(self) -> tuple[str, int]:
         """Return listen as an IP address and a port, because etcd does not bind to host names."""
-        address = urlsplit(f"//{self.listen}")
-        results = socket.getaddrinfo(address.hostname, address.port, type=socket.SOCK_STREAM)
+        results = socket.getaddrinfo(*parse_address(self.listen), type=socket.SOCK_STREAM)
         host, port, *_ = min(results)[4]  # IPv4 sorts first.
         return str(host), int(port)
 
@@ -93,13 +95,12 @@ def find_etcd_executable() -> str:
 
 def _build_command(settings: EtcdSettings, existing_peer_urls: Sequence[str]) -> list[str]:
     host, port = settings.resolve_listen_address()
-    listen_url = f"{settings.scheme}://{f'[{host}]' if ':' in host else host}"
     peer_urls = existing_peer_urls or settings.peer_urls
     options: dict[str, object] = {
         "name": urlsplit(settings.peer_url).netloc,
         "data-dir": settings.etcd_directory,
-        "listen-client-urls": f"{listen_url}:{port}",
-        "listen-peer-urls": f"{listen_url}:{urlsplit(settings.peer_url).port}",
+        "listen-client-urls": f"{settings.scheme}://{format_address(host, port)}",
+        "listen-peer-urls": f"{settings.scheme}://{format_address(host, settings.peer_port)}",
         "advertise-client-urls": settings.endpoint,
         "initial-advertise-peer-urls": settings.peer_url,
         "initial-cluster": ",".join(f"{urlsplit(url).netloc}={url}" for url in peer_urls),
@@ -133,18 +134,10 @@ def run_etcd(
 
     existing_peer_urls are the members of the cluster to join, or empty for any other start.
     """
-    parent_pid = os.getpid()
-    libc = ctypes.CDLL(None)
-
-    def bind_to_parent() -> None:
-        libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent_pid:
-            os._exit(1)
-
     with subprocess.Popen(
         _build_command(settings, existing_peer_urls),
         stdin=subprocess.DEVNULL,
-        preexec_fn=bind_to_parent if sys.platform == "linux" else None,
+        preexec_fn=functools.partial(kill_on_parent_exit, os.getpid()),
     ) as process:
         try:
             yield process

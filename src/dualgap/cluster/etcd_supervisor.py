@@ -29,14 +29,12 @@ __all__ = ["EtcdSettings", "supervise_etcd"]
 logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT = 2.0
-STATUS_TIMEOUT = 1.0
 POLL_INTERVAL = 0.1
 HEALTH_CHECK_INTERVAL = 1.0
 RESTART_DELAY = 0.5
 # Two running members elect a leader within 2 s, or within 4 s after a split vote.
 ELECTION_TIMEOUT = 6.0
 UNHEALTHY_TIMEOUT = 15.0
-STATUS_METHOD = "maintenance/status"
 
 
 async def supervise_etcd(settings: EtcdSettings) -> None:
@@ -57,9 +55,9 @@ async def supervise_etcd(settings: EtcdSettings) -> None:
         await gateway.close()
 
 
-def _is_new_member(status: Message | None) -> bool:
-    # With pre-vote, the term exceeds 1 only after a majority has communicated.
-    return status is not None and int(status.get("raftTerm", 0)) <= 1
+def _is_new_member(version: Message | None) -> bool:
+    """The first leader commits the cluster version, so it is undecided only in a new cluster."""
+    return version is not None and version.get("etcdcluster", "not_decided") == "not_decided"
 
 
 class _Supervisor:
@@ -76,17 +74,16 @@ class _Supervisor:
         has_log = any(self._settings.etcd_directory.glob("member/wal/*.wal"))
         deadline = get_loop_time() + ELECTION_TIMEOUT
         logger.info("etcd_waiting_for_members has_log=%s", has_log)
-        async with contextlib.nullcontext() if has_log else self._serve_empty_status():
+        async with contextlib.nullcontext() if has_log else self._serve_empty_version():
             while True:
-                statuses = await self._read_statuses()
-                if endpoint := await self._find_quorum_endpoint(statuses):
-                    return await self._rejoin_cluster(endpoint)
-                if has_log:
-                    # Unless both other members run etcd, they cannot form a quorum.
-                    if not all(statuses) or get_loop_time() > deadline:
-                        return []
-                elif all(map(_is_new_member, statuses)):
+                versions = await self._read_versions()
+                # The other members can only form a quorum if both run etcd.
+                if has_log and (not all(versions) or get_loop_time() > deadline):
                     return []
+                if not has_log and all(map(_is_new_member, versions)):
+                    return []
+                if endpoint := await self._find_quorum_endpoint(versions):
+                    return await self._rejoin_cluster(endpoint)
                 await asyncio.sleep(POLL_INTERVAL)
 
     async def run_member(self, existing_peer_urls: Sequence[str]) -> None:
@@ -98,7 +95,7 @@ class _Supervisor:
                 start_time = get_loop_time()
                 endpoint = None
                 if not await self._has_quorum(self._settings.endpoint):
-                    endpoint = await self._find_quorum_endpoint(await self._read_statuses())
+                    endpoint = await self._find_quorum_endpoint(await self._read_versions())
                 if endpoint is None:
                     unhealthy_duration = 0.0
                     await asyncio.sleep(HEALTH_CHECK_INTERVAL)
@@ -110,18 +107,18 @@ class _Supervisor:
             logger.warning("etcd_restarting exit_status=%s", process.poll())
 
     @contextlib.asynccontextmanager
-    async def _serve_empty_status(self) -> AsyncIterator[None]:
-        """Answer status requests on etcd's port, to tell an empty member from a stopped one."""
+    async def _serve_empty_version(self) -> AsyncIterator[None]:
+        """Answer on etcd's peer port, to tell an empty member from a stopped one."""
 
-        async def report_status(request: web.Request) -> web.Response:
+        async def report_version(request: web.Request) -> web.Response:
             return web.json_response({})
 
         application = web.Application()
-        application.router.add_post(f"/v3/{STATUS_METHOD}", report_status)
+        application.router.add_get("/version", report_version)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=POLL_INTERVAL)
         await runner.setup()
         try:
-            host, port = self._settings.resolve_listen_address()
+            host, port = self._settings.resolve_listen_address()[0], self._settings.peer_port
             await web.TCPSite(runner, host, port, ssl_context=self._server_tls).start()
         except OSError as error:
             raise InvalidInputError(f"cannot listen on {self._settings.listen}: {error}") from error
@@ -133,16 +130,17 @@ class _Supervisor:
     async def _call_member(self, endpoint: str, method: str, body: Message) -> Message:
         return await self._gateway.call_member(endpoint, method, body, CALL_TIMEOUT)
 
-    async def _read_statuses(self) -> list[Message | None]:
-        """Return each other member's status: None if unreachable, {} if its disk is empty."""
+    async def _read_versions(self) -> list[Message | None]:
+        """Return each other member's version: None if unreachable, {} if its disk is empty."""
 
-        async def read_status(endpoint: str) -> Message | None:
+        async def read_version(peer_url: str) -> Message | None:
             try:
-                return await self._gateway.call_member(endpoint, STATUS_METHOD, {}, STATUS_TIMEOUT)
+                return await self._gateway.read_version(peer_url, CALL_TIMEOUT)
             except UnavailableError:
                 return None
 
-        return await gather_results(map(read_status, self._other_endpoints))
+        peer_urls = [url for url in self._settings.peer_urls if url != self._settings.peer_url]
+        return await gather_results(map(read_version, peer_urls))
 
     async def _has_quorum(self, endpoint: str) -> bool:
         try:
@@ -151,9 +149,9 @@ class _Supervisor:
             return False
         return True
 
-    async def _find_quorum_endpoint(self, statuses: Sequence[Message | None]) -> str | None:
-        for endpoint, status in zip(self._other_endpoints, statuses, strict=True):
-            if status and status.get("leader") and await self._has_quorum(endpoint):
+    async def _find_quorum_endpoint(self, versions: Sequence[Message | None]) -> str | None:
+        for endpoint, version in zip(self._other_endpoints, versions, strict=True):
+            if version and await self._has_quorum(endpoint):
                 return endpoint
         return None
 

@@ -26,28 +26,36 @@ class EtcdGateway:
         self, endpoint: str, method: str, body: Message, timeout: float
     ) -> Message:
         """Post body to endpoint/v3/method. Every failure raises UnavailableError."""
+        return await self._send_request(f"{endpoint}/v3/{method}", body, timeout)
+
+    async def read_version(self, peer_url: str, timeout: float) -> Message:
+        """Unlike the gateway, a peer URL also answers before its member has reached a quorum."""
+        return await self._send_request(f"{peer_url}/version", None, timeout)
+
+    async def _send_request(self, url: str, body: Message | None, timeout: float) -> Message:
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0)
             self._session = aiohttp.ClientSession(
                 connector=connector, headers={"Host": GATEWAY_HOST}
             )
         try:
-            async with self._session.post(
-                f"{endpoint}/v3/{method}",
-                data=msgspec.json.encode(body),
+            async with self._session.request(
+                "GET" if body is None else "POST",
+                url,
+                data=None if body is None else msgspec.json.encode(body),
                 timeout=aiohttp.ClientTimeout(total=timeout),
                 allow_redirects=False,
             ) as response:
                 content = await response.read()
             if response.status != 200:
                 raise UnavailableError(
-                    f"etcd at {endpoint} returned status={response.status} for {method}: "
+                    f"etcd at {url} returned status={response.status}: "
                     f"{content[:200].decode(errors='replace')}"
                 )
             return msgspec.json.decode(content, type=Message)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             cause = str(error) or f"no reply within timeout={timeout:.1f} s"
-            raise UnavailableError(f"etcd at {endpoint} failed {method}: {cause}") from error
+            raise UnavailableError(f"etcd at {url} failed: {cause}") from error
 
     async def close(self) -> None:
         if self._session is not None:

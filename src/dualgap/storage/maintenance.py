@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from dualgap.concurrency import gather_results, run_blocking
+from dualgap.concurrency import gather_results, get_loop_time, run_blocking
 from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import BlobRange, DeleteBlobs, ListBlobs, ReplicateBlobs
@@ -66,6 +66,7 @@ class _MaintenancePass:
         self._server_set = blobs.server_set
         self._referenced = frozenset(referenced)
         self._horizon = horizon
+        self._start_time = get_loop_time()
         self._servers: dict[str, ServerInfo] = {}  # Those that answered and are not draining.
         self._replicas: dict[Digest, _Replicas] = {}
         self._copies: dict[str, dict[str, list[BlobRange]]] = {}  # by target, then by source
@@ -157,9 +158,9 @@ class _MaintenancePass:
         sizes = self._copy_sizes
         if any(sizes[target.address] >= MAX_COPY_SIZE_PER_SERVER for target in targets):
             return
-        # The source varies with the horizon, so that one broken link cannot block a repair.
+        # The source varies between passes, so that one broken link cannot block a repair.
         sources = sorted(replicas.stamps)
-        source = sources[xxh3_64_intdigest(f"{digest}{self._horizon}".encode()) % len(sources)]
+        source = sources[xxh3_64_intdigest(f"{digest}{self._start_time}".encode()) % len(sources)]
         for target in targets:
             sizes[target.address] += replicas.length
             ranges = self._copies.setdefault(target.address, {}).setdefault(source, [])

@@ -1,0 +1,94 @@
+"""Three `dualgap metadata` processes on loopback."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+
+from dualgap.cluster.ports import PortReservations
+from dualgap.errors import UnavailableError
+from dualgap.storage.metadata_factory import open_metadata_store
+from dualgap.transport.tls import load_tls
+
+
+async def retry_operation(operation, *arguments):
+    async with asyncio.timeout(90):
+        while True:
+            with contextlib.suppress(UnavailableError):
+                return await operation(*arguments)
+            await asyncio.sleep(0.1)
+
+
+async def wait_until_exited(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        async with asyncio.timeout(60):
+            while process.status() != psutil.STATUS_ZOMBIE:
+                await asyncio.sleep(0.02)
+
+
+class EtcdCluster:
+    def __init__(self, directory, tls_directory=None):
+        self.directories = [directory / f"metadata-{index}" for index in range(3)]
+        self.tls_directory = tls_directory
+        self.tls = load_tls(tls_directory).client if tls_directory else None
+        self.reservations = PortReservations()
+        self.ports = [self.reservations.reserve_unused_port() for _ in range(6)]
+        scheme = "https" if tls_directory else "http"
+        self.endpoints = [f"{scheme}://127.0.0.1:{port}" for port in self.ports[:3]]
+        self.store = open_metadata_store(self.endpoints, self.tls)
+        self.processes = {}
+
+    async def __aenter__(self):
+        self.start_members(0, 1, 2)
+        return self
+
+    async def __aexit__(self, *exception_info):
+        await self.kill_members(*self.processes)
+        await self.store.close()
+
+    def start_members(self, *indices):
+        for index in indices:
+            command = [sys.executable, "-m", "dualgap", "metadata"]
+            command += ["--data-directory", self.directories[index]]
+            command += ["--listen", f"127.0.0.1:{self.ports[index]}"]
+            command += ["--metadata-endpoints", ",".join(self.endpoints)]
+            command += ["--peer-ports", ",".join(map(str, self.ports[3:]))]
+            command += ["--tls-directory", self.tls_directory] if self.tls_directory else []
+            self.processes[index] = subprocess.Popen(command, process_group=0)
+
+    async def kill_members(self, *indices):
+        """Kill only the supervisors, and require that their etcd processes exit too."""
+        children = []
+        for index in indices:
+            process = self.processes.pop(index)
+            children += psutil.Process(process.pid).children()
+            process.kill()
+            process.wait()
+        for child in children:
+            await wait_until_exited(child)
+
+    @contextlib.contextmanager
+    def pause_member(self, index):
+        os.killpg(self.processes[index].pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.killpg(self.processes[index].pid, signal.SIGCONT)
+
+    async def read_from_member(self, index, key):
+        """Return the value once the member is a voter with a quorum."""
+        store = open_metadata_store([self.endpoints[index]], self.tls)
+        try:
+            return await retry_operation(store.read_value, key)
+        finally:
+            await store.close()
+
+    async def read_from_all_members(self, key):
+        return [await self.read_from_member(index, key) for index in range(3)]
+
+    async def replace_value(self, expected, value):
+        assert await retry_operation(self.store.swap_value, "key", expected, value) == value
