@@ -1,0 +1,149 @@
+"""A client that checks every reply against the history: promise 3, and acknowledgements.
+
+A reply is linearizable if it is correct for a state that was the latest at some time between the
+request and the reply.
+"""
+
+import asyncio
+
+import numpy as np
+
+from dualgap.data.model_file import decode_model
+from dualgap.errors import (
+    CollectedError,
+    ConflictError,
+    DualgapError,
+    NotFoundError,
+    UnavailableError,
+)
+from dualgap.protocol import api
+from tests.simulation.cluster import DownloadModel
+from tests.simulation.network import MemoryNetwork
+from tests.simulation.violations import Violation, require_property
+
+CLIENT_ADDRESS = "client"
+CALL_TIMEOUT = 2.0
+RETRY_SECONDS = 0.2
+
+
+class CheckedClient:
+    """Methods return the error of a refused request, and raise only UnavailableError."""
+
+    def __init__(self, cluster, history):
+        self.network = MemoryNetwork(cluster.bus, cluster.scheduler.control_loop, CLIENT_ADDRESS)
+        self.addresses = [machine.node_id for machine in cluster.list_machines("coordinator")]
+        self.reply_count = 0
+        self._history = history
+        self._random = cluster.random
+
+    async def send_request(self, request, address=None):
+        """Repeat request on random coordinators, or on address, until one answers."""
+        while True:
+            try:
+                return await self.call_coordinator(request, address)
+            except UnavailableError:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def send_change(self, request):
+        self._history.open_requests.append(request)
+        reply = await self.send_request(request)
+        self._history.open_requests.remove(request)
+        return reply
+
+    async def call_coordinator(self, request, address=None, timeout=CALL_TIMEOUT):
+        address = address or self._random.choice(self.addresses)
+        sequence = len(self._history.states) - 1
+        reply = await self._call_node(address, request, timeout)
+        is_correct = is_error_correct if isinstance(reply, DualgapError) else is_reply_correct
+        if not self._history.observe_state(sequence, lambda item: is_correct(item, request, reply)):
+            raise Violation(
+                "linearizability",
+                f"{address} answered {request} with {reply!r}, which matches no committed state "
+                f"from sequence {sequence} on",
+            )
+        self.reply_count += 1
+        return reply
+
+    async def download_version(self, address, version):
+        request = DownloadModel(version.model, str(version.version))
+        reply = await self._call_node(address, request, CALL_TIMEOUT)
+        history = self._history
+        if isinstance(reply, DualgapError):
+            is_correct = history.observe_state(
+                -1, lambda state: is_error_correct(state, request, reply)
+            )
+        else:
+            model, expected = decode_model(reply), history.rounds.models[version.manifest]
+            is_correct = model.intercept == expected.intercept and np.array_equal(
+                model.weights, expected.weights
+            )
+        require_property(is_correct, "model", f"{address} answered {request} with {reply!r:.200}")
+
+    async def _call_node(self, address, request, timeout):
+        try:
+            return await self.network.call(address, request, timeout)
+        except UnavailableError:
+            raise
+        except DualgapError as error:
+            return error
+
+
+def is_reply_correct(state, request, reply):
+    match request:
+        case api.GetVersion(model=model, selector=selector):
+            if (version := state.find_version(model, selector)) or not selector.isdigit():
+                return reply == version
+            rounds = (record for job in state.jobs for record in state.list_rounds(job))
+            is_requested = (reply.model, reply.version) == (model, int(selector))
+            return is_requested and any(record.version == reply for record in rounds)
+        case api.ListDatasets():
+            return reply == state.datasets
+        case api.ListJobs():
+            return reply == state.jobs
+        case api.GetJob():
+            job = state.find_job(request.job_id)
+            return (
+                reply.job == job and reply.rounds == state.list_rounds(job)[request.after_round :]
+            )
+        case api.SubmitJob(options=options):
+            return reply == state.find_job(options.job_id) and reply.options == options
+        case api.CancelJob():
+            return reply == state.find_job(request.job_id) and not reply.is_active
+        case api.AddPartitions(dataset=name):
+            return all((name, item.identity) in state.partitions for item in request.partitions)
+        case api.DeleteDataset(dataset=name, identities=None):
+            return name not in state.datasets
+        case api.DeleteDataset(dataset=name):
+            return all((name, identity) not in state.partitions for identity in request.identities)
+        case api.PromoteVersion():
+            return reply.certified and reply == state.find_version(request.model, "latest")
+        case api.DeleteModel():
+            return not state.list_versions(request.model)
+        case api.DrainNode():
+            return (request.node_id in state.root.drained_nodes) == request.is_draining
+    return isinstance(request, api.OpenImport | api.CloseImport | api.GetStatus)
+
+
+def is_error_correct(state, request, error):
+    active_models = [job.options.model for job in state.jobs if job.is_active]
+    match request, error:
+        case api.GetVersion() | DownloadModel(), NotFoundError() | CollectedError():
+            return state.find_version(request.model, request.selector) is None
+        case api.GetJob() | api.CancelJob(), NotFoundError():
+            return state.find_job(request.job_id) is None
+        case api.SubmitJob(options=options), NotFoundError():
+            return not state.datasets.keys() >= set(options.datasets)
+        case api.SubmitJob(options=options), ConflictError():
+            job = state.find_job(options.job_id)
+            return job.options != options if job else options.model in active_models
+        case api.DeleteDataset(), NotFoundError():
+            return request.dataset not in state.datasets
+        case api.PromoteVersion(), NotFoundError() | CollectedError():
+            return state.find_version(request.source_model, request.selector) is None
+        case api.DeleteModel(), NotFoundError():
+            return not state.list_versions(request.model)
+        case api.DeleteModel() | api.PromoteVersion(), ConflictError():
+            return request.model in active_models
+        case api.DrainNode(), NotFoundError():
+            return request.node_id not in state.root.drained_nodes
+    return False

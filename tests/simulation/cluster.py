@@ -1,0 +1,114 @@
+"""Runs the production Coordinator, Server and Worker classes on simulated machines."""
+
+import random
+
+from dualgap.coordinator.node import Coordinator
+from dualgap.node.context import NodeContext
+from dualgap.server.node import Server
+from dualgap.transport.calls import Request, Router
+from dualgap.worker.node import Worker
+from tests.simulation.disk import MemoryDisk
+from tests.simulation.loop import Scheduler
+from tests.simulation.metadata import MetadataClient, MetadataServer
+from tests.simulation.network import MemoryNetwork, MessageBus
+from tests.simulation.violations import Violation
+
+NODE_CLASSES = {"coordinator": Coordinator, "server": Server, "worker": Worker}
+DISK_COUNTS = {"coordinator": 0, "server": 2, "worker": 1}
+
+
+class DownloadModel(Request[bytes], frozen=True):
+    """Replaces a server's HTTP route for model files."""
+
+    model: str
+    selector: str
+
+
+class Machine:
+    """node_id is also the address. disks[0] holds a server's blobs or a worker's cache."""
+
+    def __init__(self, cluster, role, index):
+        self.role = role
+        self.node_id = f"{role}-{index}"
+        self.disks = [MemoryDisk() for _ in range(DISK_COUNTS[role])]
+        self.loop = None
+        self.node = None
+        self._cluster = cluster
+        self._zone = f"zone-{index % cluster.scenario.zone_count}"
+        self._start_count = 0
+        self._outage_count = 1
+
+    def begin_outage(self, loses_power):
+        """Kill the process. After a power loss, peers get no answer until the restart."""
+        self._outage_count += 1
+        self.loop.is_stopped, self.node = True, None
+        if loses_power:
+            for disk in self.disks:
+                disk.lose_power(self._cluster.random)
+        else:
+            self._cluster.bus.close_endpoint(self.node_id)
+
+    def end_outage(self):
+        """Start a new process, unless an overlapping outage continues."""
+        self._outage_count -= 1
+        if self._outage_count:
+            return
+        cluster = self._cluster
+        cluster.bus.close_endpoint(self.node_id)
+        self._start_count += 1
+        clock_rate = cluster.scenario.max_clock_rate ** cluster.random.uniform(-1, 1)
+        clock_offset = cluster.random.uniform(0, 1000)
+        self.loop = cluster.scheduler.create_loop(self.node_id, clock_offset, clock_rate)
+        self.loop.start_task(self._run_node(self.loop)).add_done_callback(self._report_exit)
+
+    async def _run_node(self, loop):
+        cluster, router = self._cluster, Router()
+        network = MemoryNetwork(cluster.bus, loop, self.node_id, router)
+        replica_count = cluster.scenario.replica_count
+        context = NodeContext(
+            node_id=self.node_id,
+            address=self.node_id,
+            zone=self._zone,
+            incarnation=str(self._start_count),
+            network=network,
+            router=router,
+            metadata=MetadataClient(cluster.metadata, cluster.bus, network, replica_count),
+            get_wall_time=loop.time,
+            get_monotonic_time=loop.get_monotonic_time,
+        )
+        self.node = node = NODE_CLASSES[self.role](context, *self.disks)
+
+        async def download_model(request):
+            return (await node.model_files.get_file(request.model, request.selector))[0]
+
+        if self.role == "server":
+            router.add_handler(DownloadModel, download_model)
+        await node.run()
+
+    def _report_exit(self, task):
+        error = None if task.cancelled() else task.exception()
+        raise Violation("exception", f"{self.node_id} exited with {error!r}") from error
+
+
+class Cluster:
+    def __init__(self, scenario):
+        self.scenario = scenario
+        self.random = random.Random(f"events/{scenario.seed}")
+        self.scheduler = Scheduler(self.random, scenario.blocking_seconds)
+        self.bus = MessageBus(self.scheduler, scenario.latency_seconds)
+        self.metadata = MetadataServer()
+        counts = scenario.coordinator_count, scenario.server_count, scenario.worker_count
+        machines = [
+            Machine(self, role, index)
+            for role, count in zip(NODE_CLASSES, counts, strict=True)
+            for index in range(count)
+        ]
+        self.machines = {machine.node_id: machine for machine in machines}
+
+    def list_machines(self, role):
+        return [machine for machine in self.machines.values() if machine.role == role]
+
+    def list_leaders(self):
+        """Return the coordinators that act as the leader, deposed ones included."""
+        coordinators = self.list_machines("coordinator")
+        return [machine for machine in coordinators if machine.node and machine.node.is_leader]

@@ -1,0 +1,265 @@
+"""Injects a scenario's faults. Each method applies one fault, waits, and then removes it."""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+
+from dualgap.concurrency import gather_results
+from dualgap.protocol.api import DrainNode
+from tests.simulation.client import CLIENT_ADDRESS
+from tests.simulation.disk import DEFAULT_FREE_BYTE_COUNT
+from tests.simulation.loop import ProcessHalted, resolve_future
+from tests.simulation.metadata import METADATA_ADDRESS
+from tests.simulation.network import LOST
+
+logger = logging.getLogger("dualgap.simulation")
+# A fault whose trigger does not occur within this time starts anyway.
+TRIGGER_TIMEOUT = 1.0
+
+
+class FaultInjector:
+    """The method for a fault of kind K is _inject_K. fault_counts counts the faults by kind."""
+
+    def __init__(self, cluster, history, client):
+        self.fault_counts = Counter()
+        self._cluster = cluster
+        self._history = history
+        self._client = client
+        self._bus = cluster.bus
+        self._scheduler = cluster.scheduler
+        self._random = cluster.random
+        self._addresses = [*cluster.machines, METADATA_ADDRESS, CLIENT_ADDRESS]
+        self._damaged_server = None
+
+    async def inject_faults(self):
+        await gather_results(map(self._run_sequence, self._cluster.scenario.fault_sequences))
+
+    async def _run_sequence(self, faults):
+        for fault in faults:
+            machine = self._select_machine(fault.target, await self._wait_for_trigger(fault))
+            logger.info("fault_started fault=%s machine=%s", fault, machine.node_id)
+            self.fault_counts[fault.kind] += 1
+            await getattr(self, f"_inject_{fault.kind}")(fault, machine)
+            logger.info("fault_ended kind=%s", fault.kind)
+
+    async def _wait_for_trigger(self, fault):
+        """Return the addresses of the triggering message, which is still in flight."""
+        loop, remaining_count = self._scheduler.control_loop, fault.trigger_count
+        trigger = loop.create_future()
+
+        def count_message(source, target, name):
+            nonlocal remaining_count
+            if name == fault.trigger and (remaining_count := remaining_count - 1) == 0:
+                addresses = {"sender": source, "receiver": target}
+                self._scheduler.schedule_event(loop, 0.0, resolve_future, trigger, addresses)
+
+        loop.call_later(TRIGGER_TIMEOUT, resolve_future, trigger, {})
+        with append_temporarily(self._bus.send_observers, count_message):
+            return await trigger
+
+    def _select_machine(self, target, addresses):
+        cluster = self._cluster
+        if addresses.get(target) in cluster.machines:
+            return cluster.machines[addresses[target]]
+        machines = cluster.list_leaders() if target == "leader" else cluster.list_machines(target)
+        return self._random.choice(machines or list(cluster.machines.values()))
+
+    def _select_role(self, machine, role):
+        machines = self._cluster.list_machines(role)
+        return machine if machine in machines else self._random.choice(machines)
+
+    def _select_damaged_server(self, machine):
+        """Return a server that may lose data: the design tolerates one until repair completes.
+
+        Repair does not reveal when a corrupt file or a lost mark has stopped mattering, so a
+        scenario with corruption or rollbacks always damages the same server.
+        """
+        machine, scenario = self._select_role(machine, "server"), self._cluster.scenario
+        state, replicas = self._history.states[-1], self._history.replicas
+        if self._damaged_server is None or (
+            not any(map(scenario.has_fault, ("corruption", "rollback")))
+            and replicas.is_repair_complete(machine, state.references, state.root.horizon)
+        ):
+            self._damaged_server = machine
+        logger.info("server_damaged machine=%s", self._damaged_server.node_id)
+        return self._damaged_server
+
+    async def _apply_rule(self, rule, seconds):
+        with append_temporarily(self._bus.rules, rule):
+            await asyncio.sleep(seconds)
+
+    async def _inject_loss(self, fault, machine):
+        draw, probability = self._random.random, self._random.choice([0.02, 0.1, 0.3])
+        await self._apply_rule(lambda *_: LOST if draw() < probability else 0.0, fault.seconds)
+
+    async def _inject_delay(self, fault, machine):
+        draw, exponent = self._random.random, self._random.choice([4, 30])
+        await self._apply_rule(lambda *_: 3 * draw() ** exponent, fault.seconds)
+
+    async def _inject_duplication(self, fault, machine):
+        self._bus.duplicate_probability = self._random.choice([0.1, 0.5])
+        await asyncio.sleep(fault.seconds)
+        self._bus.duplicate_probability = 0.0
+
+    async def _delay_messages(self, delayed_name, seconds, min_delay):
+        """Delay the next one, few or all of the messages called delayed_name."""
+        remaining_count = self._random.choice([1, 3, 1000])
+
+        def delay_message(source, target, name):
+            nonlocal remaining_count
+            if name != delayed_name or (remaining_count := remaining_count - 1) < 0:
+                return 0.0
+            return min_delay + seconds * self._random.uniform(0.5, 1)
+
+        await self._apply_rule(delay_message, min_delay + seconds)
+
+    async def _inject_late_message(self, fault, machine):
+        name = self._random.choice([fault.trigger, fault.trigger, "DeleteBlobs", "AddPartitions"])
+        await self._delay_messages(name, fault.seconds, 0.1)
+
+    async def _inject_late_swap(self, fault, machine):
+        name = self._random.choice(["SwapRoot", "SwapRoot", "SwapRootReply"])
+        await self._delay_messages(name, fault.seconds, 2.0)
+
+    async def _block_links(self, sources, targets, seconds):
+        """Blocked messages are lost, or as with TCP retransmission arrive after the fault."""
+        is_one_way, is_lossy = self._random.random() < 0.5, self._random.random() < 0.5
+        if self._random.random() < 0.5:
+            sources, targets = targets, sources
+        logger.info("links_blocked from=%s to=%s is_one_way=%s", sources, targets, is_one_way)
+        end_time = self._scheduler.time + seconds
+
+        def block_message(source, target, name):
+            is_reverse = not is_one_way and source in targets and target in sources
+            if is_reverse or (source in sources and target in targets):
+                return LOST if is_lossy else max(0.0, end_time - self._scheduler.time)
+            return 0.0
+
+        await self._apply_rule(block_message, seconds)
+
+    async def _inject_partition(self, fault, machine):
+        side = [machine.node_id]
+        side += self._random.sample(self._addresses, self._random.choice([0, 0, 1, 3]))
+        others = [address for address in self._addresses if address not in side]
+        await self._block_links(side, others, fault.seconds)
+
+    async def _inject_link_failure(self, fault, machine):
+        """Separate machine from one address, or from every node of one role."""
+        prefix = self._random.choice([*self._addresses, *["coordinator", "server", "worker"] * 2])
+        targets = [address for address in self._addresses if address.startswith(prefix)]
+        await self._block_links([machine.node_id], targets, fault.seconds)
+
+    async def _inject_pause(self, fault, machine):
+        loop = machine.loop
+        loop.pause_count += 1
+        await asyncio.sleep(fault.seconds)
+        loop.resume_process()
+
+    async def _inject_slowdown(self, fault, machine):
+        machine.loop.slowdown_factor = self._random.choice([5, 20, 100])
+        await asyncio.sleep(fault.seconds)
+        machine.loop.slowdown_factor = 1
+
+    async def _restart_machines(self, machines, seconds, loses_power=True, snapshots=None):
+        for machine in machines:
+            machine.begin_outage(loses_power)
+            if snapshots is not None:
+                for file in machine.disks[0].files.values():
+                    self._history.replicas.record_damage(file)
+                for disk, snapshot in zip(machine.disks, snapshots, strict=True):
+                    disk.restore_snapshot(snapshot)
+        self._history.check_durability()
+
+        async def restart_machine(machine):
+            await asyncio.sleep(seconds * self._random.uniform(0.5, 1))
+            machine.end_outage()
+
+        await gather_results(map(restart_machine, machines))
+
+    async def _inject_kill(self, fault, machine):
+        await self._restart_machines([machine], fault.seconds, loses_power=False)
+
+    async def _inject_power_loss(self, fault, machine):
+        await self._restart_machines([machine], fault.seconds)
+
+    async def _inject_cluster_power_loss(self, fault, machine):
+        await self._restart_machines(self._cluster.machines.values(), fault.seconds)
+
+    async def _inject_torn_write(self, fault, machine):
+        """Stop a server between a write and its fsync."""
+        machine, loop = self._select_role(machine, "server"), self._scheduler.control_loop
+        disk, halted = self._random.choice(machine.disks), loop.create_future()
+
+        def halt_process():
+            self._scheduler.schedule_event(loop, 0.0, resolve_future, halted)
+            raise ProcessHalted
+
+        disk.before_sync = halt_process
+        loop.call_later(TRIGGER_TIMEOUT, resolve_future, halted)
+        await halted
+        disk.before_sync = None
+        await self._restart_machines([machine], fault.seconds, self._random.random() < 0.7)
+
+    async def _inject_empty_disk(self, fault, machine):
+        machine = self._select_damaged_server(machine)
+        await self._restart_machines([machine], fault.seconds, snapshots=[{}, {}])
+
+    async def _inject_old_disk(self, fault, machine):
+        snapshots = {
+            server: [disk.create_snapshot() for disk in server.disks]
+            for server in self._cluster.list_machines("server")
+        }
+        await self._wait_for_trigger(fault)
+        machine = self._select_damaged_server(machine)
+        await self._restart_machines([machine], fault.seconds, snapshots=snapshots[machine])
+
+    async def _inject_corruption(self, fault, machine):
+        disk = self._select_damaged_server(machine).disks[self._random.random() < 0.2]
+        for name, offset in self._choose_file_offsets(disk):
+            self._history.replicas.record_damage(disk.files[name])
+            disk.corrupt_byte(name, offset)
+
+    async def _inject_cache_damage(self, fault, machine):
+        """Corrupt or erase a worker's cache, and restart the worker so that it reads the cache."""
+        machine = self._select_role(machine, "worker")
+        (disk,) = machine.disks
+        if self._random.random() < 0.2:
+            disk.restore_snapshot({})
+        for name, offset in self._choose_file_offsets(disk):
+            disk.corrupt_byte(name, offset)
+        await self._inject_kill(fault, machine)
+
+    def _choose_file_offsets(self, disk):
+        files = [(name, size) for name, size in disk.list_files().items() if size]
+        chosen = self._random.choices(files, k=self._random.choice([1, 3, 10])) if files else []
+        return [(name, self._random.randrange(size)) for name, size in chosen]
+
+    async def _inject_full_disk(self, fault, machine):
+        """Leave only the reserve or nothing, or fail writes although space was reported."""
+        is_single = machine.disks and self._random.random() < 0.7
+        machines = [machine] if is_single else self._cluster.list_machines("server")
+        disks = [machine.disks[0] for machine in machines]
+        condition = self._random.choice([(32 << 20, False), (0, True), (1 << 30, True)])
+        for disk in disks:
+            disk.free_byte_count, disk.rejects_writes = condition
+        await asyncio.sleep(fault.seconds)
+        for disk in disks:
+            disk.free_byte_count, disk.rejects_writes = DEFAULT_FREE_BYTE_COUNT, False
+
+    async def _inject_rollback(self, fault, machine):
+        self._cluster.metadata.discard_revisions(self._random.choice([1, 2, 4, 10, 1000]))
+
+    async def _inject_drain(self, fault, machine):
+        await self._client.send_change(DrainNode(machine.node_id))
+        await asyncio.sleep(fault.seconds)
+        await self._client.send_change(DrainNode(machine.node_id, is_draining=False))
+
+
+@contextlib.contextmanager
+def append_temporarily(items, item):
+    items.append(item)
+    try:
+        yield
+    finally:
+        items.remove(item)

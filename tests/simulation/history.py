@@ -1,0 +1,178 @@
+"""Follows the root pointer in the metadata store, and checks each commit as it happens."""
+
+from msgspec.structs import replace
+
+from dualgap.protocol import api
+from dualgap.storage.records import decode_record
+from dualgap.storage.root_record import RootRecord
+from tests.simulation.replicas import ReplicaIndex
+from tests.simulation.round_checks import RoundChecker
+from tests.simulation.state import State
+from tests.simulation.violations import Violation, require_property
+
+
+class History:
+    """states holds the committed state of each sequence number.
+
+    A swap is the commit, unless the scenario rolls the store back. Then a stored state stays in
+    candidates until a client or a later swap depends on it, and may be lost only before that.
+    open_requests holds the clients' changes that have not been acknowledged.
+    """
+
+    def __init__(self, cluster):
+        self.replicas = ReplicaIndex(cluster)
+        self.rounds = RoundChecker(self.replicas)
+        self.states = [State(self.replicas, None)]
+        self.candidates = {}
+        self.open_requests = []
+        self._scheduler = cluster.scheduler
+        self._has_rollbacks = cluster.scenario.has_fault("rollback")
+        self._versions = {}
+        cluster.metadata.root_observers.append(self._record_swap)
+        cluster.bus.reply_observers.append(self.rounds.record_reply)
+        cluster.bus.send_observers.append(self._record_message)
+
+    def check_durability(self):
+        """A candidate may already be committed, so one of the possible heads must be durable."""
+        *candidates, state = *self.candidates.values(), self.states[-1]
+        for candidate in candidates:
+            try:
+                return self.replicas.check_durability(candidate.references)
+            except Violation:
+                continue
+        self.replicas.check_durability(state.references)
+
+    def get_newest_state(self):
+        return next(reversed(self.candidates.values()), self.states[-1])
+
+    def observe_state(self, first_sequence, is_match):
+        """Tell whether a state from first_sequence on matches. A sole candidate becomes final."""
+        if any(map(is_match, self.states[first_sequence:])):
+            return True
+        matches = list(filter(is_match, self.candidates.values()))
+        if len(matches) == 1:
+            self._commit_state(matches[0])
+        return bool(matches)
+
+    def _record_message(self, source, target, name):
+        if name == "DeleteBlobsReply":
+            self._scheduler.schedule_event(self._scheduler.control_loop, 0.0, self.check_durability)
+
+    def _record_swap(self, value):
+        record = decode_record(value, RootRecord)
+        pointer, parent = record.pointer, record.previous_pointer
+        if parent.digest in self.candidates:
+            self._commit_state(self.candidates[parent.digest])
+        require_property(
+            parent.sequence < len(self.states)
+            and self.states[parent.sequence].digest == parent.digest,
+            "history",
+            f"{pointer} derives from {parent}, which is not committed",
+        )
+        if pointer.sequence < len(self.states):
+            return  # A change of the mark holders, or a swap on a store that is still rolled back.
+        state = self.candidates.pop(pointer.digest, None)
+        if state is None:
+            state = State(self.replicas, pointer.digest)
+            if not self.candidates:
+                self.replicas.check_durability(state.references)
+                self._check_requested_changes(self.states[-1], state)
+        self.candidates[pointer.digest] = state
+        if not self._has_rollbacks:
+            self._commit_state(state)
+
+    def _commit_state(self, state):
+        previous, root = self.states[-1], state.root
+        require_property(
+            root.sequence == len(self.states)
+            and root.horizon >= previous.root.horizon
+            and root.epoch >= previous.root.epoch + (root.leader != previous.root.leader),
+            "history",
+            f"sequence {root.sequence} has epoch={root.epoch} and horizon={root.horizon}",
+        )
+        self.states.append(state)
+        self.candidates = {}
+        self._check_jobs(previous, state)
+        for model in previous.root.models | root.models:
+            self._check_model(model, previous, state)
+
+    def _check_requested_changes(self, previous, state):
+        """Require an open request for each change, so that no acknowledged one is undone."""
+        for name, identity in sorted(previous.partitions ^ state.partitions):
+            is_added = (name, identity) in state.partitions
+            self._require_request(api.AddPartitions if is_added else api.DeleteDataset, name)
+        trained_models = [job.options.model for job in previous.root.jobs if job.is_active]
+        for model in state.root.models:
+            versions = state.list_versions(model)
+            if versions != previous.list_versions(model) and model not in trained_models:
+                self._require_request(api.PromoteVersion if versions else api.DeleteModel, model)
+
+    def _require_request(self, request_type, name):
+        requests = [request for request in self.open_requests if type(request) is request_type]
+        require_property(
+            any(name == (getattr(item, "dataset", None) or item.model) for item in requests),
+            "history",
+            f"{request_type.__name__} took effect on {name!r} although no such request is open",
+        )
+
+    def _check_jobs(self, previous, state):
+        job_ids = [job.options.job_id for job in state.jobs]
+        models = [job.options.model for job in state.jobs if job.is_active]
+        for names in job_ids, models:
+            require_property(len(set(names)) == len(names), "history", f"duplicate jobs: {names}")
+        for old_job in previous.jobs:
+            job_id = old_job.options.job_id
+            job = state.find_job(job_id)
+            if job == old_job:
+                continue
+            require_property(job is not None, "history", f"job {job_id} was lost")
+            rounds = state.list_rounds(job)
+            numbers = [record.round for record in rounds]
+            require_property(
+                numbers == list(range(1, job.round_count + 1)),
+                "history",
+                f"job {job_id} has rounds {numbers} and round_count={job.round_count}",
+            )
+            if not old_job.is_active:
+                expected = old_job.state, old_job.head, previous.list_rounds(old_job)
+                is_unchanged = (job.state, job.head, rounds) == expected
+                require_property(is_unchanged, "history", f"job {job_id} changed after its end")
+                continue
+            if job.head != old_job.head:
+                self.rounds.check_round(old_job.head, job.head)
+            self._check_job_result(job, state.find_version(job.options.model, "latest"))
+
+    def _check_job_result(self, job, latest):
+        if job.state == "certified":
+            is_head_certified = latest.certified and latest.manifest == job.head
+            require_property(is_head_certified, "gap", f"a certified job ended at {latest}")
+        elif job.state == "failed":
+            is_limit = job.reason.startswith(("reached max_rounds", "reached timeout"))
+            require_property(is_limit, "progress", f"a job failed with reason={job.reason!r}")
+
+    def _check_model(self, model, previous, state):
+        versions = state.list_versions(model)
+        if versions == previous.list_versions(model) or not versions:
+            return
+        for selector in "latest", "certified":
+            old, new = previous.find_version(model, selector), state.find_version(model, selector)
+            require_property(
+                old is None or (new is not None and new.version >= old.version),
+                "history",
+                f"the {selector} version of {model!r} went backward",
+            )
+        known_versions = self._versions.setdefault(model, {})
+        for version in versions:
+            known = known_versions.get(version.version)
+            if version == known:
+                continue
+            uncertified = replace(
+                version, gap=None, primal=None, dual=None, dual_manifest=None, certified=False
+            )
+            require_property(
+                known == uncertified if known else version.version == len(known_versions) + 1,
+                "history",
+                f"version {version.version} of {model!r} was changed or is out of order",
+            )
+            known_versions[version.version] = version
+            self.rounds.check_version(version)

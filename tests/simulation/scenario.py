@@ -1,0 +1,128 @@
+"""Derives a cluster, a workload and a schedule of faults from a seed."""
+
+import random
+from dataclasses import dataclass, field
+
+FAULT_KINDS = (
+    *("loss", "delay", "duplication", "late_message", "late_swap", "partition", "link_failure"),
+    *("pause", "slowdown", "kill", "power_loss", "torn_write", "cluster_power_loss"),
+    *("full_disk", "cache_damage", "drain"),
+)
+# With one replica, the design promises nothing about these.
+REPLICATED_FAULT_KINDS = ("old_disk", "empty_disk", "corruption", "rollback")
+ROUND_REQUESTS = (
+    *("LoadBlocks", "RunAttempt", "PullModel", "PushUpdate", "PutBlob", "SumUpdates"),
+    *("ApplyStep", "SwapRoot", "RaiseMark"),
+)
+OTHER_REQUESTS = (
+    *("ReadRoot", "ReadExtents", "ListBlobs", "DeleteBlobs", "ReplicateBlobs", "AddPartitions"),
+    *("ForwardedRequest", "Heartbeat"),
+)
+# Safety must hold for any value of these constants. Small values make a few seconds and a hundred
+# rows reach garbage collection, compaction, several shards, snapshots and archiving.
+CONSTANT_CHOICES = {
+    "coordinator.garbage_collector.GRACE_SECONDS": (0.0, 0.0, 1.0),
+    "coordinator.garbage_collector.SCAN_SECONDS": (0.1,),
+    "coordinator.garbage_collector.MAX_SCAN_SECONDS": (0.3, 0.6, 1.5),
+    "coordinator.operations.MAX_RECENT_ROUNDS": (2, 64),
+    "coordinator.root_writer.IMPORT_LEASE_SECONDS": (0.5, 60.0),
+    "node.duals.MIN_CHUNK_ROWS": (1, 65_536),
+    "protocol.planning.MIN_SHARD_FEATURES": (4, 6, 4096, 4096),
+    "protocol.transitions.RETAINED_RECENT_VERSIONS": (1, 3),
+    "protocol.transitions.RETAINED_CERTIFIED_VERSIONS": (1, 5),
+    "server.staged_updates.EARLY_SUM_BYTES": (1, 2**18),
+    "solver.local_problem._NONZEROS_PER_POLL": (40, 1_000_000),
+    "storage.blob_service.SCRUB_PASS_INTERVAL": (3.0,),
+    "storage.pack_store.LARGE_WRITE_SIZE": (1500, 1 << 20),
+    "storage.pack_store.SHARED_PACK_SIZE": (4000, 20_000),
+    "worker.job.MAX_CHAIN_LENGTH": (2, 12),
+}
+
+
+@dataclass(frozen=True)
+class Fault:
+    """Starts when the message called trigger has been sent trigger_count times.
+
+    target is "sender" or "receiver" of that message, "leader", or a role.
+    """
+
+    kind: str
+    trigger: str
+    trigger_count: int
+    target: str
+    seconds: float
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """The sequences in fault_sequences run concurrently. The defaults are those of production."""
+
+    seed: int
+    replica_count: int = 3
+    coordinator_count: int = 3
+    server_count: int = 3
+    worker_count: int = 3
+    zone_count: int = 1
+    latency_seconds: float = 0.005
+    blocking_seconds: float = 0.002
+    max_clock_rate: float = 1.0
+    initial_partitions: tuple[str, ...] = ("p0", "p1")
+    activities: tuple[str, ...] = ("train",)
+    job_count: int = 1
+    loss: str = "logistic"
+    target_gap: float = 1e-4
+    max_rounds: int = 200
+    job_timeout: float | None = None
+    read_seconds: float = 0.3
+    constants: dict[str, float] = field(default_factory=dict)
+    fault_sequences: tuple[tuple[Fault, ...], ...] = ()
+
+    def has_fault(self, kind):
+        return any(fault.kind == kind for faults in self.fault_sequences for fault in faults)
+
+
+def generate_scenario(seed, fault_kinds=None):
+    """Each seed enables only a few kinds of faults, so that rare combinations of them recur."""
+    generator = random.Random(f"scenario/{seed}")
+    choose = generator.choice
+    is_replicated = fault_kinds is not None or generator.random() < 0.85
+    possible_kinds = FAULT_KINDS + REPLICATED_FAULT_KINDS * is_replicated
+    kinds = fault_kinds or generator.sample(possible_kinds, generator.randint(1, 4))
+    optional_activities = ("edit_datasets", "race_jobs", "edit_models")
+    return Scenario(
+        seed=seed,
+        replica_count=3 if is_replicated else 1,
+        coordinator_count=choose([1, 2, 2, 3] if is_replicated else [1, 1, 2]),
+        server_count=choose([3, 3, 4, 5] if is_replicated else [1, 2]),
+        worker_count=choose([1, 2, 2, 3, 3, 4]),
+        zone_count=choose([1, 3]),
+        latency_seconds=choose([0.002, 0.005, 0.01, 0.02]),
+        blocking_seconds=choose([0.0005, 0.003, 0.01]),
+        max_clock_rate=choose([1.0, 1.0, 1.3]),
+        activities=("train", *(name for name in optional_activities if generator.random() < 0.35)),
+        job_count=choose([1, 1, 2]),
+        loss=choose(["logistic", "logistic", "hinge", "squared"]),
+        target_gap=choose([0.1, 0.03, 0.01, 0.001]),
+        max_rounds=choose([3, 5, 8]),
+        job_timeout=choose([None] * 9 + [1.0]),
+        read_seconds=choose([0.3, 1.0, 2.0]),
+        constants={name: choose(values) for name, values in CONSTANT_CHOICES.items()},
+        fault_sequences=tuple(
+            tuple(_generate_fault(generator, kinds) for _ in range(generator.randint(1, 3)))
+            for _ in range(generator.randint(1, 3))
+        ),
+    )
+
+
+def _generate_fault(generator, kinds):
+    choose = generator.choice
+    return Fault(
+        kind=choose(kinds),
+        trigger=choose(ROUND_REQUESTS * 3 + OTHER_REQUESTS) + choose(["", "Reply"]),
+        trigger_count=choose([1, 1, 2, 3, 5, 8]),
+        target=choose(["sender", "receiver", "leader", "server", "worker"]),
+        # Below the absence limit, below the lease, beyond the lease, and beyond the retry limits.
+        seconds=round(
+            choose([0.05, 0.3, 1.0, 3.0] * 4 + [0.3, 9.0]) * generator.uniform(0.5, 1), 3
+        ),
+    )

@@ -1,0 +1,153 @@
+"""What users do during a simulation. Each activity is finite, so that it must finish."""
+
+import asyncio
+import contextlib
+import itertools
+
+from dualgap.concurrency import gather_results
+from dualgap.data.specification import FeatureSpecification
+from dualgap.errors import DualgapError, UnavailableError
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions, Version
+from dualgap.storage.blob_client import BlobClient
+from tests.simulation.client import CALL_TIMEOUT, RETRY_SECONDS
+from tests.simulation.datasets import SMALL_IDENTITIES, encode_partition
+
+MODELS = ("staging", "production")
+DATASETS = ("window", "scratch")
+PENALTIES = ((None, "10/n"), (None, "2/n"), ("1/n", "5/n"), ("3/n", None))
+# A read that is sent to a paused coordinator must still be open when the coordinator resumes.
+READ_TIMEOUT = 10.0
+
+
+class Workload:
+    def __init__(self, cluster, history, client):
+        self._cluster = cluster
+        self._scenario = cluster.scenario
+        self._random = cluster.random
+        self._history = history
+        self._client = client
+        self._counter = itertools.count()
+
+    async def run_activities(self):
+        await self._import_partitions(DATASETS[0], self._scenario.initial_partitions)
+        activities = {
+            "train": self._train_models,
+            "edit_datasets": self._edit_datasets,
+            "race_jobs": self._race_jobs,
+            "edit_models": self._edit_models,
+        }
+        await gather_results(activities[name]() for name in self._scenario.activities)
+
+    async def poll_coordinator(self, address):
+        """Read from one coordinator until cancelled. A read does not wait for earlier ones."""
+        async with asyncio.TaskGroup() as reads:
+            while True:
+                await asyncio.sleep(self._random.expovariate(1 / self._scenario.read_seconds))
+                reads.create_task(self._read_state(address))
+
+    async def _read_state(self, address):
+        random = self._random
+        selector = random.choice(["latest", "latest", "certified", str(random.randint(1, 8))])
+        request = api.GetVersion(MODELS[random.random() < 0.2], selector)
+        if random.random() < 0.2:
+            request = random.choice([api.ListDatasets(), api.ListJobs()])
+        with contextlib.suppress(UnavailableError):
+            reply = await self._client.call_coordinator(request, address, READ_TIMEOUT)
+            if isinstance(reply, Version) and random.random() < 0.1:
+                server = random.choice(self._cluster.list_machines("server"))
+                await self._client.download_version(server.node_id, reply)
+
+    async def _wait_random_time(self):
+        """Wait for up to a few rounds."""
+        await asyncio.sleep(100 * self._scenario.latency_seconds * self._random.random() ** 2)
+
+    async def _import_partitions(self, dataset, identities):
+        """Write and commit partitions. Each failure starts again with a new lease."""
+        client, blobs = self._client, BlobClient(self._client.network)
+        encoded = [encode_partition(identity) for identity in identities]
+        partitions = tuple(item.partition for item in encoded)
+        while True:
+            lease_id = f"lease-{next(self._counter)}"
+            lease = await client.send_request(api.OpenImport(lease_id))
+            blobs.server_set, stamp = lease.server_set, lease.stamp
+            request = api.AddPartitions(dataset, FeatureSpecification(), partitions, stamp)
+            try:
+                await gather_results(
+                    [blobs.put_blob(item.segment, stamp, CALL_TIMEOUT) for item in encoded]
+                    + [blobs.put_record(item.block_list, stamp, CALL_TIMEOUT) for item in encoded]
+                )
+                self._history.open_requests.append(request)
+                await client.call_coordinator(request)
+                self._history.open_requests.remove(request)
+                return
+            except UnavailableError:
+                await asyncio.sleep(RETRY_SECONDS)
+            finally:
+                with contextlib.suppress(UnavailableError):
+                    await client.call_coordinator(api.CloseImport(lease_id), timeout=RETRY_SECONDS)
+
+    async def _edit_datasets(self):
+        random = self._random
+        for _ in range(random.randint(2, 5)):
+            await self._wait_random_time()
+            dataset, identities = random.choice(DATASETS), (random.choice(SMALL_IDENTITIES),)
+            if random.random() < 0.6:
+                is_whole = dataset == "scratch" and random.random() < 0.5
+                request = api.DeleteDataset(dataset, None if is_whole else identities)
+                await self._client.send_change(request)
+                await self._wait_random_time()
+            if random.random() < 0.8:
+                await self._import_partitions(dataset, identities)
+
+    def _create_options(self, model):
+        random, scenario = self._random, self._scenario
+        l1, l2 = random.choice(PENALTIES)
+        return JobOptions(
+            job_id=f"job-{next(self._counter)}",
+            model=model,
+            datasets=DATASETS[:1],
+            loss=scenario.loss,
+            l1=l1,
+            l2=l2,
+            fit_intercept=random.random() < 0.8,
+            gap=scenario.target_gap,
+            max_rounds=scenario.max_rounds,
+            timeout=scenario.job_timeout,
+            method="anchored" if random.random() < 0.8 else "cocoa+",
+            warm_start=random.random() < 0.7,
+        )
+
+    async def _run_job(self, options):
+        job = await self._client.send_request(api.SubmitJob(options))
+        while not isinstance(job, DualgapError) and job.is_active:
+            request = api.GetJob(options.job_id, job.round_count + 3, CALL_TIMEOUT / 2)
+            job = (await self._client.send_request(request)).job
+
+    async def _train_models(self):
+        for _ in range(self._scenario.job_count):
+            await self._run_job(self._create_options("staging"))
+            if self._random.random() < 0.5:
+                request = api.PromoteVersion("production", "staging", "certified")
+                await self._client.send_change(request)
+
+    async def _race_jobs(self):
+        """Submit one job twice at the same time, and cancel it or another job."""
+        options = self._create_options(self._random.choice(MODELS))
+
+        async def cancel_job():
+            await self._wait_random_time()
+            jobs = await self._client.send_request(api.ListJobs())
+            job_ids = [options.job_id, *(job.options.job_id for job in jobs if job.is_active)]
+            await self._client.send_request(api.CancelJob(self._random.choice(job_ids)))
+
+        await self._wait_random_time()
+        await gather_results([self._run_job(options), self._run_job(options), cancel_job()])
+
+    async def _edit_models(self):
+        for _ in range(3):
+            await self._wait_random_time()
+            await self._wait_random_time()
+            model, source = self._random.sample(MODELS, 2)
+            requests = [api.PromoteVersion(model, source, "certified"), api.DeleteModel(model)]
+            await self._client.send_change(self._random.choice(requests))
