@@ -15,6 +15,11 @@ MISSING_NUMBERS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
 BOOLEAN_NUMBERS = {"false": "0", "true": "1"}
 
 
+def combine_chunks(column: Any) -> Any:
+    """Return a ChunkedArray as one Array, without the copy that Arrow makes of a single chunk."""
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+
+
 def convert_numbers(cells: Any, name: str, has_decimal_comma: bool = False) -> NDArray[np.float64]:
     """Return the cells as float64, with NaN for each missing cell."""
     if pa.types.is_dictionary(cells.type):

@@ -73,7 +73,7 @@ def validate_column_count(column_count: int) -> None:
 
 def resolve_hashing(schema: TableSchema, request: ReadRequest) -> ColumnHashing:
     request.refuse_options(("index_base",), "tables, whose columns are hashed")
-    model_hashing = request.model_specification.hashing if request.model_specification else None
+    model_hashing = request.model_hashing
     if request.model_specification and not model_hashing:
         raise InvalidInputError(
             "the feature specification differs from that of the model: found a table of columns, "

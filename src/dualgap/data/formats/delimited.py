@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
+from dualgap.data.formats.cells import combine_chunks
 from dualgap.data.formats.columns import resolve_hashing
 from dualgap.data.formats.hashing import hash_columns
 from dualgap.data.formats.layout import detect_layout, has_quoting, split_records
@@ -22,6 +23,7 @@ from dualgap.data.formats.text import (
     find_last_line_end,
     read_chunks,
 )
+from dualgap.data.limits import MAX_TABLE_ROW_BYTE_COUNT
 from dualgap.data.normalization import InvalidRowError
 from dualgap.data.specification import FeatureSpecification
 from dualgap.kernels import compile_kernel
@@ -58,55 +60,73 @@ class DelimitedSource(Source):
     def _parse_chunk(self, chunk: memoryview) -> Batch:
         delimiter, needs_labels = self._layout.delimiter, self.request.needs_labels
         text = np.frombuffer(chunk, np.uint8)
-        arrays = self._split_cells(chunk)
-        if not has_quoting(delimiter) and QUOTE in text:
+        has_quotes = QUOTE in text
+        arrays = self._split_cells(chunk, has_quotes and has_quoting(delimiter))
+        if has_quotes and not has_quoting(delimiter):
             arrays = [_remove_quotes(cells) for cells in arrays]
-        columns = dict(zip(self._layout.stored_names, _drop_blank_rows(arrays), strict=True))
+        # Without a label column, a blank row is valid, and dropping it would shift predictions.
+        has_labels = self._hashing.label_column in self._layout.stored_names
+        if has_labels:
+            arrays = _drop_blank_rows(arrays)
+        columns = dict(zip(self._layout.stored_names, arrays, strict=True))
         try:
             rows = hash_columns(columns, self._hashing, needs_labels, delimiter == ";")
         except InvalidRowError as error:
-            records = split_records(bytes(chunk).splitlines(keepends=True), delimiter)
+            lines = bytes(chunk).splitlines(keepends=True)
+            records = split_records(lines, delimiter, None if has_labels else len(arrays))
             record = next(itertools.islice(records, error.row_index, None), None)
             line = record.start_line if record else error.row_index
             raise InvalidRowError(str(error), line) from None
         return Batch(rows, 0, count_line_ends(text))
 
-    def _split_cells(self, chunk: memoryview) -> list[Any]:
+    def _split_cells(self, chunk: memoryview, is_quoted: bool) -> list[Any]:
         """Return one binary array per column, with null for an empty cell."""
         delimiter = self._layout.delimiter
         names = [str(position) for position in range(len(self._layout.stored_names))]
+        read_table = functools.partial(
+            pyarrow.csv.read_csv,
+            # Blocks that fit in the CPU cache parse twice as fast as a whole chunk.
+            read_options=pyarrow.csv.ReadOptions(
+                column_names=names, use_threads=False, block_size=MAX_TABLE_ROW_BYTE_COUNT
+            ),
+            convert_options=pyarrow.csv.ConvertOptions(
+                column_types=dict.fromkeys(names, pa.binary()),
+                null_values=[""],
+                strings_can_be_null=True,
+            ),
+        )
+        parse_options = pyarrow.csv.ParseOptions(
+            delimiter=delimiter,
+            quote_char='"' if is_quoted else False,
+            newlines_in_values=is_quoted,
+        )
         try:
-            table = pyarrow.csv.read_csv(
-                pa.BufferReader(chunk),
-                pyarrow.csv.ReadOptions(
-                    column_names=names, use_threads=False, block_size=len(chunk) + 1
-                ),
-                pyarrow.csv.ParseOptions(
-                    delimiter=delimiter,
-                    quote_char='"' if has_quoting(delimiter) else False,
-                    invalid_row_handler=lambda row: (
-                        "error" if row.text.replace(delimiter, "").strip() else "skip"
-                    ),
-                ),
-                pyarrow.csv.ConvertOptions(
-                    column_types=dict.fromkeys(names, pa.binary()),
-                    null_values=[""],
-                    strings_can_be_null=True,
-                ),
-            )
+            table = read_table(pa.BufferReader(chunk), parse_options=parse_options)
         except pa.ArrowInvalid:
-            for record in split_records(bytes(chunk).splitlines(keepends=True), delimiter):
-                if len(record.cells) != len(names):
-                    raise InvalidRowError(
-                        f"found {len(record.cells)} cells separated by {delimiter!r}; expected "
-                        f"{len(names)}",
-                        record.start_line,
-                    ) from None
-            raise
-        return [
-            column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
-            for column in table.columns
-        ]
+            _validate_records(bytes(chunk).splitlines(keepends=True), delimiter, len(names))
+            # The handler skips blank rows of any length. It is installed only after validation,
+            # because pyarrow prints a traceback when it passes a row that is not UTF-8.
+            parse_options.invalid_row_handler = lambda row: (
+                "error" if row.text.replace(delimiter, "").strip() else "skip"
+            )
+            table = read_table(pa.BufferReader(chunk), parse_options=parse_options)
+        return [combine_chunks(column) for column in table.columns]
+
+
+def _validate_records(lines: list[bytes], delimiter: str, column_count: int) -> None:
+    """Raise InvalidRowError for a row that pyarrow cannot parse."""
+    for record in split_records(lines, delimiter):
+        if len(record.cells) != column_count:
+            raise InvalidRowError(
+                f"expected {column_count} cells separated by {delimiter!r}, found "
+                f"{len(record.cells)}",
+                record.start_line,
+            )
+    for index, line in enumerate(lines):
+        if len(line) > MAX_TABLE_ROW_BYTE_COUNT:
+            raise InvalidRowError(
+                f"the row exceeds the limit of {MAX_TABLE_ROW_BYTE_COUNT} bytes", index
+            )
 
 
 def _remove_quotes(cells: Any) -> Any:

@@ -57,5 +57,7 @@ def _detect_format(request: ReadRequest) -> FileFormat:
     lines = [content for content in contents if content][:SAMPLE_LINE_COUNT]
     if any(LIBSVM_LINE_START.match(line) for line in lines):
         return "libsvm"
+    if request.model_hashing:
+        return "csv"  # A table with one feature and no label has no delimiter.
     # A delimiter after index:value is more likely a malformed LIBSVM value than a table.
     return "csv" if any(re.match(rb"[^:]*[\t,;]", line) for line in lines) else "libsvm"

@@ -36,7 +36,7 @@ MAX_NUMBER_LENGTH = 64
 
 @dataclass(frozen=True)
 class Record:
-    """A row that is not blank. It occupies the 0-based lines [start_line, stop_line)."""
+    """A row that occupies the 0-based lines [start_line, stop_line)."""
 
     cells: list[str]
     start_line: int
@@ -62,8 +62,13 @@ def has_quoting(delimiter: str) -> bool:
     return delimiter != "\t"
 
 
-def split_records(lines: Iterable[bytes], delimiter: str) -> Iterator[Record]:
-    """Yield rows with their line numbers, which pyarrow does not report. Only for small inputs."""
+def split_records(
+    lines: Iterable[bytes], delimiter: str, blank_cell_count: int | None = None
+) -> Iterator[Record]:
+    """Yield rows with their line numbers, which pyarrow does not report. Only for small inputs.
+
+    A blank row is skipped unless it has blank_cell_count cells.
+    """
     reader = csv.reader(
         (line.decode(errors="replace") for line in lines),
         delimiter=delimiter,
@@ -75,7 +80,7 @@ def split_records(lines: Iterable[bytes], delimiter: str) -> Iterator[Record]:
             if not has_quoting(delimiter):
                 cells = [_remove_quotes(cell) if '"' in cell else cell for cell in cells]
             cells = list(map(str.strip, cells))
-            if any(cells):
+            if any(cells) or len(cells) == blank_cell_count:
                 yield Record(cells, start_line, reader.line_num)
             start_line = reader.line_num
 
@@ -98,7 +103,7 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     if not _is_header(first, request):
         names = [str(position) for position in range(len(first.cells))]
         stored_names, kinds = names, _infer_kinds(records, len(names))
-        hashing = request.model_specification.hashing if request.model_specification else None
+        hashing = request.model_hashing
         if hashing and request.options.is_label_absent:
             names, kinds = [*names, str(len(names))], [*kinds, "other"]
             stored_names = [name for name in names if name != hashing.label_column]
@@ -143,9 +148,11 @@ def _is_title(record: Record, column_count: int) -> bool:
 def _is_header(record: Record, request: ReadRequest) -> bool:
     if request.options.header is not None:
         return request.options.header
-    if request.model_specification and request.model_specification.hashing:
-        return request.model_specification.hashing.positional_column_count is None
     names = [normalize_name(cell) for cell in record.cells]
+    if request.model_hashing:
+        return (
+            request.model_hashing.positional_column_count is None or DEFAULT_LABEL_COLUMN in names
+        )
     positions = [str(position) for position in range(len(names))]
     label_column = normalize_name(request.options.label_column or "0")
     if label_column not in positions:

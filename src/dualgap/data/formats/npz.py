@@ -24,6 +24,7 @@ from dualgap.errors import InvalidInputError
 
 OFFSET_READ_COUNT = 2**17
 BATCH_ENTRY_COUNT = 2**19
+ZIP_ENCRYPTION_FLAG = 1
 INTEGER_KINDS, NUMBER_KINDS, TEXT_KINDS = "iu", "biuf", "SU"
 
 
@@ -39,7 +40,10 @@ class ArrayReader:
                 "shape, labels and optionally sample_weights"
             )
         self._name = name
-        self._stream = archive.open(f"{name}.npy")
+        member = archive.getinfo(f"{name}.npy")
+        if member.flag_bits & ZIP_ENCRYPTION_FLAG:
+            raise InvalidInputError(f"array {name!r} is encrypted")
+        self._stream = archive.open(member)
         if npy_format.read_magic(self._stream) == (1, 0):
             shape, _, self._dtype = npy_format.read_array_header_1_0(self._stream)
         else:
@@ -50,6 +54,8 @@ class ArrayReader:
         if self.length not in (*shape, 1) or expected_length not in (None, self.length):
             expected = "a vector" if expected_length is None else f"({expected_length},)"
             raise InvalidInputError(f"array {name!r} has shape {shape}; expected {expected}")
+        if self._stream.tell() + self.length * self._dtype.itemsize != member.file_size:
+            raise InvalidInputError(f"the size of array {name!r} contradicts its header")
 
     def read_elements(self, count: int) -> NDArray[Any]:
         content = self._stream.read(count * self._dtype.itemsize)

@@ -1,7 +1,8 @@
 """Parquet files: sparse rows in the list columns `indices` and `values`, or columns to hash."""
 
 import functools
-from collections.abc import Iterator, Mapping, Sequence
+from abc import abstractmethod
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from dualgap.data.formats.cells import convert_numbers, convert_required_numbers
+from dualgap.data.formats.cells import combine_chunks, convert_numbers, convert_required_numbers
 from dualgap.data.formats.columns import (
     DEFAULT_LABEL_COLUMN,
     ColumnKind,
@@ -38,6 +39,7 @@ from dualgap.errors import InvalidInputError
 INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
 COLUMN_COUNT_KEY = b"column_count"
 BATCH_VALUE_COUNT = 2**20
+MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
 READ_BUFFER_BYTE_COUNT = 2**20
 
 
@@ -49,6 +51,8 @@ def detect_parquet_source_type(path: Path) -> type[Source]:
 
 
 class ParquetSource(Source):
+    _used_names: list[str]
+
     def __init__(self, request: ReadRequest) -> None:
         super().__init__(request)
         request.refuse_options(TEXT_TABLE_OPTIONS, "Parquet files")
@@ -63,27 +67,46 @@ class ParquetSource(Source):
     def estimate_row_count(self) -> int:
         return int(pq.read_metadata(self.request.path).num_rows)
 
-    def _read_columns(self, names: Sequence[str]) -> Iterator[dict[str, Any]]:
-        """Yield batches of about BATCH_VALUE_COUNT values, even from one large row group."""
-        stored_names = {
-            name: self._arrow_schema.field(self._schema.positions[name]).name for name in names
-        }
-        with pq.ParquetFile(
+    def plan_batches(self) -> BatchTasks:
+        metadata = pq.read_metadata(self.request.path)
+        names = [self._arrow_schema[self._schema.positions[name]].name for name in self._used_names]
+        groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
+        _require_row_count(sum(group.num_rows for group in groups), metadata.num_rows)
+        for group_index, group in enumerate(groups):
+            # An estimate, because group.column() aborts the process if the metadata is corrupt.
+            value_count = max(group.num_rows * group.num_columns, group.total_byte_size // 2)
+            if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:
+                yield functools.partial(self._read_group, metadata, group_index, names)
+                continue
+            # A large row group is decoded sequentially, which bounds memory.
+            batch_size = 1 + group.num_rows * BATCH_VALUE_COUNT // value_count
+            row_count = 0
+            with self._open_file(metadata) as file:
+                for batch in file.iter_batches(batch_size, [group_index], names):
+                    row_count += batch.num_rows
+                    yield functools.partial(self._convert_arrays, [batch[name] for name in names])
+            _require_row_count(row_count, group.num_rows)
+
+    def _open_file(self, metadata: Any) -> Any:
+        return pq.ParquetFile(
             self.request.path,
+            metadata=metadata,
             buffer_size=READ_BUFFER_BYTE_COUNT,
             pre_buffer=False,
             page_checksum_verification=True,
-        ) as file:
-            for group_index in range(file.num_row_groups):
-                group = file.metadata.row_group(group_index)
-                value_count = sum(
-                    group.column(position).num_values for position in range(group.num_columns)
-                )
-                batch_size = 1 + group.num_rows * BATCH_VALUE_COUNT // max(1, value_count)
-                for batch in file.iter_batches(
-                    batch_size, [group_index], list(stored_names.values()), use_threads=False
-                ):
-                    yield {name: batch.column(stored) for name, stored in stored_names.items()}
+        )
+
+    def _read_group(self, metadata: Any, group_index: int, names: list[str]) -> Batch:
+        with self._open_file(metadata) as file:  # A ParquetFile is not shared between threads.
+            table = file.read_row_group(group_index, names, use_threads=False)
+        _require_row_count(table.num_rows, metadata.row_group(group_index).num_rows)
+        return self._convert_arrays([combine_chunks(table[name]) for name in names])
+
+    def _convert_arrays(self, arrays: Sequence[Any]) -> Batch:
+        return self._convert_columns(dict(zip(self._used_names, arrays, strict=True)))
+
+    @abstractmethod
+    def _convert_columns(self, columns: Mapping[str, Any]) -> Batch: ...
 
 
 class TableParquetSource(ParquetSource):
@@ -92,11 +115,7 @@ class TableParquetSource(ParquetSource):
         self._hashing = resolve_hashing(self._schema, request)
         self.specification = FeatureSpecification(hashing=self._hashing)
         self.feature_count = self._hashing.modulus
-
-    def plan_batches(self) -> BatchTasks:
-        names = list_used_columns(self._hashing, self.request.needs_labels)
-        for columns in self._read_columns(names):
-            yield functools.partial(self._convert_columns, columns)
+        self._used_names = list_used_columns(self._hashing, request.needs_labels)
 
     def _convert_columns(self, columns: Mapping[str, Any]) -> Batch:
         rows = hash_columns(columns, self._hashing, self.request.needs_labels)
@@ -125,11 +144,8 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         self.feature_count = min(
             max(0, column_count - self.specification.index_base), MAX_FEATURE_COUNT
         )
-
-    def plan_batches(self) -> BatchTasks:
         used = (INDEX_COLUMN, VALUE_COLUMN, self._label_column, self._weight_column)
-        for columns in self._read_columns([name for name in self._schema.names if name in used]):
-            yield functools.partial(self._convert_columns, columns)
+        self._used_names = [name for name in self._schema.names if name in used]
 
     def _convert_columns(self, columns: Mapping[str, Any]) -> Batch:
         lengths = _get_list_lengths(columns[INDEX_COLUMN])
@@ -153,6 +169,12 @@ class SparseParquetSource(ParquetSource, IndexedSource):
             for name in (self._label_column, self._weight_column)
         )
         return self.create_batch(offsets, indices.to_numpy(), values, labels, weights)
+
+
+def _require_row_count(actual: int, expected: int) -> None:
+    """pyarrow returns fewer rows without an error for some kinds of corruption."""
+    if actual != expected:
+        raise InvalidInputError(f"the file is corrupt: found {actual} rows, expected {expected}")
 
 
 def _is_list(column_type: Any) -> bool:

@@ -17,7 +17,7 @@ from dualgap.data.normalization import (
     normalize_rows,
 )
 from dualgap.data.rows import Rows
-from dualgap.data.specification import FeatureSpecification, ReadOptions
+from dualgap.data.specification import ColumnHashing, FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError
 
 LABEL_OPTIONS = ("label_column", "weight_column")
@@ -36,6 +36,10 @@ class ReadRequest:
     options: ReadOptions
     model_specification: FeatureSpecification | None
     needs_labels: bool
+
+    @property
+    def model_hashing(self) -> ColumnHashing | None:
+        return self.model_specification.hashing if self.model_specification else None
 
     def refuse_options(self, names: tuple[str, ...], format_name: str) -> None:
         """Raise InvalidInputError if one of the named options is set, rather than ignore it."""

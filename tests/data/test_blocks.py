@@ -1,0 +1,70 @@
+import numpy as np
+import pytest
+import zstandard
+
+from dualgap.data import blocks
+from dualgap.data.blocks import HEADER, decode_block, encode_block, split_into_blocks
+from dualgap.data.generator import GeneratorSettings, generate_partition
+from dualgap.data.limits import MAX_FEATURE_COUNT
+from dualgap.data.matrices import create_rows
+from dualgap.data.rows import concatenate_rows, slice_rows
+from dualgap.errors import FormatVersionError, InvalidInputError
+from tests.data.comparison import assert_rows_equal
+
+
+def create_random_rows(row_count):
+    generator = np.random.default_rng(0)
+    matrix = generator.choice([0, 0, 1, np.pi], (row_count, 5))
+    return create_rows(matrix, generator.normal(size=row_count), generator.random(row_count))
+
+
+@pytest.mark.parametrize("row_count", [0, 1, 500])
+def test_block_round_trip_is_exact(row_count):
+    rows = create_random_rows(row_count)
+    assert_rows_equal(decode_block(memoryview(encode_block(rows))), rows)
+
+
+def test_click_rows_take_at_most_three_bytes_per_nonzero():
+    rows = generate_partition(GeneratorSettings(5000, 50_000_000, 1), 0)
+    block = encode_block(rows)
+    assert len(block) <= 3 * rows.nonzero_count
+    assert_rows_equal(decode_block(block), rows)
+
+
+def test_unknown_version_and_truncation_are_refused():
+    block = encode_block(create_random_rows(3))
+    with pytest.raises(FormatVersionError, match="version 9"):
+        decode_block(block[:4] + b"\x09" + block[5:])
+    for length in range(len(block)):
+        with pytest.raises(InvalidInputError):
+            decode_block(block[:length])
+
+
+def test_corrupt_content_is_refused_or_safe_for_kernels():
+    block = encode_block(create_random_rows(10))
+    planes = zstandard.decompress(block[HEADER.size :])
+    for position in range(len(planes)):
+        corrupt = planes[:position] + b"\xff" + planes[position + 1 :]
+        try:
+            rows = decode_block(block[: HEADER.size] + zstandard.compress(corrupt))
+        except InvalidInputError:
+            continue
+        for offsets, indices in (
+            (rows.binary_offsets, rows.binary_indices),
+            (rows.valued_offsets, rows.valued_indices),
+        ):
+            assert offsets[0] == 0 and offsets[-1] == len(indices) and np.diff(offsets).min() >= 0
+            assert indices.min() >= 0 and indices.max() < MAX_FEATURE_COUNT
+        assert np.isfinite(rows.labels).all() and rows.weights.min() > 0
+
+
+@pytest.mark.parametrize("batch_size", [1, 7, 10, 33])
+def test_blocks_respect_limits_for_any_batch_size(monkeypatch, batch_size):
+    monkeypatch.setattr(blocks, "MAX_BLOCK_NONZERO_COUNT", 25)
+    rows = create_random_rows(200)
+    batches = [slice_rows(rows, start, start + batch_size) for start in range(0, 200, batch_size)]
+    result = list(split_into_blocks(batches, 10))
+    assert_rows_equal(concatenate_rows(result), rows)
+    assert max(block.row_count for block in result) == 10
+    assert max(block.nonzero_count for block in result) == 25
+    assert list(map(encode_block, result)) == list(map(encode_block, split_into_blocks([rows], 10)))
