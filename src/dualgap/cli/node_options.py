@@ -6,7 +6,7 @@ import socket
 from pathlib import Path
 
 from dualgap.cluster.settings import (
-    SINGLE_THREADED_ENVIRONMENT,
+    NODE_ENVIRONMENT,
     NodeRole,
     NodeSettings,
     format_sqlite_endpoint,
@@ -116,7 +116,7 @@ def _resolve_endpoints(arguments: argparse.Namespace) -> tuple[str, ...]:
 
 def run_role_command(arguments: argparse.Namespace) -> int:
     settings = create_node_settings(arguments)
-    os.environ.update(SINGLE_THREADED_ENVIRONMENT)
+    os.environ.update(NODE_ENVIRONMENT)
     from dualgap.cluster.node_process import run_node  # NumPy reads the environment on import.
 
     run_node(settings)

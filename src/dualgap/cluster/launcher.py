@@ -95,7 +95,7 @@ def _create_settings(directory: Path, layout: Layout, nodes: list[NodeEntry]) ->
     ]
 
 
-def _fork_node(settings: NodeSettings, log_path: Path, is_detached: bool) -> int:
+def _fork_node(settings: NodeSettings, directory: Path, is_detached: bool) -> int:
     """Start a node in its own process group, which an etcd child shares, and return its pid."""
     launcher_pid = os.getpid()
     if pid := os.fork():
@@ -106,7 +106,7 @@ def _fork_node(settings: NodeSettings, log_path: Path, is_detached: bool) -> int
         if not is_detached:
             kill_on_parent_exit(launcher_pid)
         os.closerange(_ERROR_DESCRIPTOR + 1, os.sysconf("SC_OPEN_MAX"))
-        run_node(settings, log_path, _report_ready)
+        run_node(settings, directory / LOG_DIRECTORY / f"{settings.node_id}.log", _report_ready)
     except BaseException as error:
         _exit_with_failure(f"node {settings.node_id}", error)
     os._exit(0)
@@ -136,12 +136,14 @@ def run_launcher(directory: Path, node_ids: set[str]) -> None:
         _assign_ports(nodes, reservations)
         all_settings = _create_settings(directory, layout, nodes)
         gc.freeze()
+        pids = []
         try:
-            for node, settings in zip(nodes, all_settings, strict=True):
-                log_path = directory / LOG_DIRECTORY / f"{node.node_id}.log"
-                pid = _fork_node(settings, log_path, is_detached=layout.owner is None)
-                node.process = identify_process(pid)
+            # Every page that this loop writes is copied again after each fork, so it does no more.
+            for settings in all_settings:
+                pids.append(_fork_node(settings, directory, is_detached=layout.owner is None))
         finally:
+            for node, pid in zip(nodes, pids, strict=False):
+                node.process = identify_process(pid)
             write_versioned_file(directory / LAYOUT_FILE, layout)
     _report_ready()
     _supervise_nodes(directory, layout, nodes)

@@ -27,7 +27,7 @@ from dualgap.cluster.processes import (
     is_process_running,
     kill_process_groups,
 )
-from dualgap.cluster.settings import SINGLE_THREADED_ENVIRONMENT, NodeRole
+from dualgap.cluster.settings import NODE_ENVIRONMENT, NodeRole
 from dualgap.cluster.status_query import query_status
 from dualgap.cluster.versioned_files import read_versioned_file, write_versioned_file
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
@@ -275,7 +275,7 @@ def _spawn_launcher(
     directory: Path, node_ids: Iterable[str], log_path: Path
 ) -> subprocess.Popen[bytes]:
     import_paths = [os.environ.get("PYTHONPATH"), *map(os.path.abspath, sys.path)]
-    environment = {**os.environ, **SINGLE_THREADED_ENVIRONMENT}
+    environment = {**os.environ, **NODE_ENVIRONMENT}
     environment["PYTHONPATH"] = os.pathsep.join(filter(None, import_paths))
     with tempfile.TemporaryFile(dir=directory) as input_file, log_path.open("ab") as log_file:
         input_file.write(" ".join(node_ids).encode())

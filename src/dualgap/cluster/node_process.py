@@ -6,9 +6,11 @@ import gc
 import logging
 import resource
 import signal
-from collections.abc import Awaitable, Callable
+import sys
+from collections.abc import Awaitable, Callable, Iterator
 from functools import cache
 from pathlib import Path
+from typing import Any
 
 import uvloop
 
@@ -16,6 +18,7 @@ from dualgap.cluster.data_directory import open_data_directory
 from dualgap.cluster.etcd_supervisor import EtcdSettings, supervise_etcd
 from dualgap.cluster.logs import configure_logging
 from dualgap.cluster.settings import NodeRole, NodeSettings
+from dualgap.transport.calls import prepare_decoders
 
 logger = logging.getLogger(__name__)
 
@@ -43,10 +46,26 @@ def _load_training_roles() -> RoleFunction:
     from dualgap.cluster.wiring import serve_role
     from dualgap.solver.warmup import load_kernels
 
-    load_kernels()
+    # Numba imports SciPy's BLAS only to test whether it is installed. No kernel calls it, and it
+    # adds a fifth to the start-up time.
+    with _hide_module("scipy.linalg"):
+        load_kernels()
+    prepare_decoders()
     gc.freeze()
     gc.enable()
     return serve_role
+
+
+@contextlib.contextmanager
+def _hide_module(name: str) -> Iterator[None]:
+    """Make an import of name raise ImportError, unless it has already been imported."""
+    modules: dict[str, Any] = sys.modules
+    modules.setdefault(name, None)
+    try:
+        yield
+    finally:
+        if modules[name] is None:
+            del modules[name]
 
 
 async def _serve_metadata(

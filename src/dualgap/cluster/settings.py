@@ -7,11 +7,16 @@ from typing import Literal
 
 NodeRole = Literal["metadata", "coordinator", "server", "worker"]
 
-# BLAS starts one thread per core when NumPy is imported, unless these are set before. Those threads
-# would not survive a fork, and a machine may run 1,000 nodes.
-SINGLE_THREADED_ENVIRONMENT = dict.fromkeys(
-    ("OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "OMP_NUM_THREADS"), "1"
-)
+# Libraries read these variables when they are imported.
+NODE_ENVIRONMENT = {
+    # BLAS would start one thread per core. Threads do not survive a fork, and a machine may run
+    # 1,000 nodes.
+    "OPENBLAS_NUM_THREADS": "1",
+    "MKL_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    # Nodes trust only the cluster's authorities, and aiohttp would parse the system's bundle.
+    "SSL_CERT_FILE": os.devnull,
+}
 
 
 def get_core_count() -> int:

@@ -49,6 +49,13 @@ def get_reply_decoder(request_type: Any) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(get_args(request_type.__orig_bases__[0])[0])
 
 
+def prepare_decoders() -> None:
+    """Have msgspec analyze and cache every imported request type, once for all later forks."""
+    for request_type in Request.__subclasses__():
+        msgspec.msgpack.Decoder(request_type)
+        get_reply_decoder(request_type)
+
+
 def decode_message(
     decoder: msgspec.msgpack.Decoder[Message], body: bytes | memoryview, name: str
 ) -> Message:

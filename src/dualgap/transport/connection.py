@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 from dataclasses import dataclass
-from typing import Any, cast
+from typing import cast
 
 from dualgap.errors import InvalidInputError
 from dualgap.transport.frames import (
@@ -32,7 +32,8 @@ _TCP_OPTIONS = {
 }
 
 
-def _configure_socket(connected_socket: Any) -> None:
+def configure_transport(transport: asyncio.BaseTransport) -> None:
+    connected_socket = transport.get_extra_info("socket")
     connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     for name, value in _TCP_OPTIONS.items():
         if hasattr(socket, name):
@@ -84,7 +85,7 @@ class Connection(asyncio.BufferedProtocol):
         if self.is_closed or transport.is_closing():
             self._transport.abort()
             return
-        _configure_socket(transport.get_extra_info("socket"))
+        configure_transport(transport)
         self.resume_writing()
 
     def connection_lost(self, exc: Exception | None) -> None:

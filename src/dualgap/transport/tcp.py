@@ -7,7 +7,12 @@ from typing import cast
 from dualgap.errors import DualgapError, FormatVersionError, InvalidInputError, UnavailableError
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Reply, Request, Router
-from dualgap.transport.connection import ACKNOWLEDGEMENT_TIMEOUT_SECONDS, Connection, Endpoint
+from dualgap.transport.connection import (
+    ACKNOWLEDGEMENT_TIMEOUT_SECONDS,
+    Connection,
+    Endpoint,
+    configure_transport,
+)
 from dualgap.transport.frames import CANCEL, ERROR, REPLY, REQUEST, FrameError
 from dualgap.transport.messages import decode_response, encode_error, encode_request, serve_request
 from dualgap.transport.tls import TlsContext
@@ -32,10 +37,16 @@ class _OutgoingConnection(Connection):
     async def _connect(self, host: str, port: int, tls: TlsContext | None) -> None:
         try:
             async with asyncio.timeout(ACKNOWLEDGEMENT_TIMEOUT_SECONDS):
-                await self._loop.create_connection(
-                    lambda: self, host, port, ssl=tls.client if tls else None
-                )
-        except (OSError, UnicodeError) as error:
+                protocol = asyncio.Protocol() if tls else self
+                transport, _ = await self._loop.create_connection(lambda: protocol, host, port)
+            if tls:
+                # The handshake is outside the timeout: a server may have 1,000 of them queued.
+                configure_transport(transport)
+                tls_transport = await self._loop.start_tls(transport, self, tls.client)
+                if tls_transport is None:
+                    raise ConnectionResetError
+                self.connection_made(tls_transport)
+        except Exception as error:  # After any failure, the next call must connect again.
             cause = str(error) or type(error).__name__
             self.fail_calls(UnavailableError(f"cannot connect to {self._address}: {cause}"))
 
