@@ -5,8 +5,10 @@ request and the reply.
 """
 
 import asyncio
+import itertools
 
 import numpy as np
+from msgspec.structs import replace
 
 from dualgap.data.model_file import decode_model
 from dualgap.errors import (
@@ -34,25 +36,30 @@ class CheckedClient:
         self.addresses = [machine.node_id for machine in cluster.list_machines("coordinator")]
         self.reply_count = 0
         self._history = history
+        self._counter = itertools.count()
         self._random = cluster.random
 
     async def send_request(self, request, address=None):
         """Repeat request on random coordinators, or on address, until one answers."""
+        sequence = len(self._history.states) - 1 if isinstance(request, api.Change) else None
         while True:
             try:
-                return await self.call_coordinator(request, address)
+                return await self.call_coordinator(request, address, sequence=sequence)
             except UnavailableError:
                 await asyncio.sleep(RETRY_SECONDS)
 
-    async def send_change(self, request):
+    async def send_change(self, request, is_repeated=True):
+        """After UnavailableError the request stays open, because it may still take effect."""
+        request = replace(request, request_id=f"request-{next(self._counter)}")
         self._history.open_requests.append(request)
-        reply = await self.send_request(request)
+        reply = await (self.send_request if is_repeated else self.call_coordinator)(request)
         self._history.open_requests.remove(request)
         return reply
 
-    async def call_coordinator(self, request, address=None, timeout=CALL_TIMEOUT):
+    async def call_coordinator(self, request, address=None, timeout=CALL_TIMEOUT, sequence=None):
+        """sequence is that of the state when the first copy of request was sent."""
         address = address or self._random.choice(self.addresses)
-        sequence = len(self._history.states) - 1
+        sequence = len(self._history.states) - 1 if sequence is None else sequence
         reply = await self._call_node(address, request, timeout)
         is_correct = is_error_correct if isinstance(reply, DualgapError) else is_reply_correct
         if not self._history.observe_state(sequence, lambda item: is_correct(item, request, reply)):

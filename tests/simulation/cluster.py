@@ -1,5 +1,6 @@
 """Runs the production Coordinator, Server and Worker classes on simulated machines."""
 
+import asyncio
 import random
 
 from dualgap.coordinator.node import Coordinator
@@ -15,6 +16,8 @@ from tests.simulation.violations import Violation
 
 NODE_CLASSES = {"coordinator": Coordinator, "server": Server, "worker": Worker}
 DISK_COUNTS = {"coordinator": 0, "server": 2, "worker": 1}
+# After this time the kernel has stored what a killed process wrote without fsync.
+WRITEBACK_SECONDS = 30.0
 
 
 class DownloadModel(Request[bytes], frozen=True):
@@ -47,6 +50,8 @@ class Machine:
                 disk.lose_power(self._cluster.random)
         else:
             self._cluster.bus.close_endpoint(self.node_id)
+            for disk in self.disks:
+                asyncio.get_running_loop().call_later(WRITEBACK_SECONDS, disk.flush_page_cache)
 
     def end_outage(self):
         """Start a new process, unless an overlapping outage continues."""

@@ -53,6 +53,10 @@ class MemoryDisk:
     def get_free_byte_count(self):
         return self.free_byte_count
 
+    def flush_page_cache(self):
+        for file in self.files.values():
+            file.durable_content = file.content
+
     def lose_power(self, random):
         """Drop, tear or keep the unsynced writes of each file. Deleted files may reappear."""
         revived = {

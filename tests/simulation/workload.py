@@ -77,9 +77,7 @@ class Workload:
                     [blobs.put_blob(item.segment, stamp, CALL_TIMEOUT) for item in encoded]
                     + [blobs.put_record(item.block_list, stamp, CALL_TIMEOUT) for item in encoded]
                 )
-                self._history.open_requests.append(request)
-                await client.call_coordinator(request)
-                self._history.open_requests.remove(request)
+                await client.send_change(request, is_repeated=False)
                 return
             except UnavailableError:
                 await asyncio.sleep(RETRY_SECONDS)

@@ -1,13 +1,16 @@
 """Calls to whichever coordinator answers."""
 
 import asyncio
+import secrets
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
 from dualgap.node.retries import retry_unavailable
-from dualgap.protocol.api import ClusterStatus, GetStatus
+from dualgap.protocol.api import Change, ClusterStatus, GetStatus
 from dualgap.storage.blob_client import BlobClient
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Reply, Request
@@ -63,6 +66,8 @@ class Connection:
 
     async def send_write(self, request: Request[Reply]) -> Reply:
         """Callers read first, so that a paused coordinator is not left with a change to apply."""
+        if isinstance(request, Change):
+            request = replace(request, request_id=secrets.token_hex(8))
         return await retry_unavailable(
             lambda: self._call_coordinators(request, 0.0, WRITE_HEDGE_SECONDS), self.retry_timeout
         )

@@ -77,11 +77,7 @@ class Leader:
         writer = self._term.writer
         if isinstance(request, api.GetStatus):
             return self._get_status()
-        # A request that commits nothing would otherwise be answered from a deposed leader's root.
-        if (await self._term.reader.read_root()).epoch != writer.root.epoch:
-            writer.is_fenced = True
-        if writer.is_fenced:
-            raise UnavailableError("this coordinator is no longer the leader")
+        await writer.confirm_root(await self._term.reader.read_root())
         match request:
             case api.GetJob():
                 return await self._jobs.get_job(request)
@@ -93,6 +89,8 @@ class Leader:
             case api.CloseImport():
                 return writer.release_import_lease(request.lease_id)
         handler = self._exclusive_handlers[type(request)]
+        if isinstance(request, api.Change):
+            handler = functools.partial(self._operations.apply_once, handler=handler)
         return await self._operations.run_exclusively(functools.partial(handler, request))
 
     async def _run_clock(self) -> None:

@@ -3,14 +3,15 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from dualgap.concurrency import start_shared_task
+from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
-from dualgap.errors import NotFoundError
+from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.node.committed_state import RECORD_TIMEOUT, read_manifest
 from dualgap.protocol import api, transitions
 from dualgap.protocol.manifest import Manifest, inherit_groups
@@ -26,6 +27,8 @@ from dualgap.protocol.records import (
 )
 from dualgap.solver.controller import create_controller
 from dualgap.storage.digests import Digest
+from dualgap.transport.frames import ERROR, REPLY
+from dualgap.transport.messages import decode_response, encode_error
 
 logger = logging.getLogger(__name__)
 Result = TypeVar("Result")
@@ -54,6 +57,25 @@ class Operations:
 
         return await asyncio.shield(start_shared_task(run_operation()))
 
+    async def apply_once(
+        self, request: api.Change[Any], handler: Callable[[Any], Awaitable[Any]]
+    ) -> Any:
+        """Run handler, or repeat the committed response to an earlier copy of request.
+
+        A refusal and a change without effect are committed too, because a delayed copy could
+        otherwise succeed in a later state.
+        """
+        if response := self._writer.root.responses.get(request.request_id):
+            return decode_response(request, *response)
+        try:
+            return await handler(request)
+        except InvalidInputError as error:
+            body = encode_error(error)
+            await self._writer.commit_change(
+                lambda root: transitions.record_response(root, request.request_id, ERROR, body)
+            )
+            raise
+
     async def add_partitions(self, request: api.AddPartitions) -> None:
         transitions.validate_name("dataset", request.dataset)
         root = self._writer.root
@@ -67,7 +89,9 @@ class Operations:
             partitions.setdefault(partition.identity, partition)
         if len(partitions) > len(dataset.partitions):
             dataset = replace(dataset, partitions=tuple(partitions.values()))
-            await self._store_dataset(request.dataset, dataset, request.stamp)
+            await self._store_dataset(request, dataset, request.stamp)
+        else:
+            await self._commit_request(request, lambda root: root)
 
     async def delete_dataset(self, request: api.DeleteDataset) -> None:
         dataset = await self._reader.read_dataset(self._writer.root, request.dataset)
@@ -77,9 +101,7 @@ class Operations:
             if request.identities is not None and partition.identity not in request.identities
         )
         with self._writer.hold_stamp() as stamp:
-            await self._store_dataset(
-                request.dataset, replace(dataset, partitions=partitions), stamp
-            )
+            await self._store_dataset(request, replace(dataset, partitions=partitions), stamp)
 
     async def submit_job(self, request: api.SubmitJob) -> Job:
         options, root = request.options, self._writer.root
@@ -113,15 +135,21 @@ class Operations:
 
     async def promote_version(self, request: api.PromoteVersion) -> Version:
         now = self._term.context.get_wall_time()
-        root = await self._writer.commit_change(
-            lambda root: transitions.promote_version(
+
+        def promote_source(root: Root) -> Root:
+            return transitions.promote_version(
                 root, request.model, request.source_model, request.selector, now
             )
-        )
-        return transitions.get_version(root, request.model, "latest")
+
+        def get_reply(root: Root) -> Version:
+            return transitions.get_version(root, request.model, "latest")
+
+        return get_reply(await self._commit_request(request, promote_source, get_reply=get_reply))
 
     async def delete_model(self, request: api.DeleteModel) -> None:
-        await self._writer.commit_change(lambda root: transitions.delete_model(root, request.model))
+        await self._commit_request(
+            request, lambda root: transitions.delete_model(root, request.model)
+        )
 
     async def drain_node(self, request: api.DrainNode) -> None:
         node_ids = set(self._writer.root.drained_nodes)
@@ -131,7 +159,7 @@ class Operations:
         if request.is_draining:
             node_ids.add(request.node_id)
         drained_nodes = tuple(sorted(node_ids))
-        await self._writer.commit_change(lambda root: replace(root, drained_nodes=drained_nodes))
+        await self._commit_request(request, lambda root: replace(root, drained_nodes=drained_nodes))
 
     async def archive_jobs(self) -> None:
         """Move old rounds and finished jobs from the root to blobs."""
@@ -184,14 +212,32 @@ class Operations:
         )
         return await self._put_record(manifest, stamp)
 
-    async def _store_dataset(self, name: str, dataset: Dataset, stamp: int) -> None:
-        """Commit dataset under name. A dataset without partitions is removed."""
-        datasets = dict(self._writer.root.datasets)
+    async def _store_dataset(
+        self, request: api.AddPartitions | api.DeleteDataset, dataset: Dataset, stamp: int
+    ) -> None:
+        """Commit dataset under request's name. A dataset without partitions is removed."""
+        name, datasets = request.dataset, dict(self._writer.root.datasets)
         if dataset.partitions:
             datasets[name] = await self._put_record(dataset, stamp)
         else:
             del datasets[name]
-        await self._writer.commit_change(lambda root: replace(root, datasets=datasets), stamp)
+        await self._commit_request(request, lambda root: replace(root, datasets=datasets), stamp)
+
+    async def _commit_request(
+        self,
+        request: api.Change[Any],
+        transition: Transition,
+        stamp: int | None = None,
+        get_reply: Callable[[Root], object] = lambda root: None,
+    ) -> Root:
+        """Commit transition together with the reply to request."""
+
+        def apply_request(root: Root) -> Root:
+            root = transition(root)
+            body = msgspec.msgpack.encode(get_reply(root))
+            return transitions.record_response(root, request.request_id, REPLY, body)
+
+        return await self._writer.commit_change(apply_request, stamp)
 
     async def _put_record(self, record: msgspec.Struct, stamp: int) -> Digest:
         return await self._term.blobs.put_record(record, stamp, RECORD_TIMEOUT)

@@ -55,6 +55,19 @@ class RootWriter:
     def release_import_lease(self, lease_id: str) -> None:
         self._import_leases.pop(lease_id, None)
 
+    async def confirm_root(self, committed: Root) -> None:
+        """Return once root is at least as new as committed, the result of a linearizable read.
+
+        Otherwise a request that commits nothing could be answered from the root of a deposed
+        leader, or from before a pending swap that readers have already seen.
+        """
+        if committed.epoch != self.root.epoch:
+            self.is_fenced = True
+        while not self.is_fenced and self.root.sequence < committed.sequence:
+            await self.commits.wait_for_notification(RECORD_TIMEOUT)
+        if self.is_fenced:
+            raise UnavailableError("this coordinator is no longer the leader")
+
     async def advance_horizon(self, limit: int) -> None:
         """Commit the largest horizon up to limit that no open attempt or import prevents."""
 

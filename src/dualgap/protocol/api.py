@@ -7,11 +7,17 @@ import msgspec
 from dualgap.data.specification import FeatureSpecification
 from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, RoundRecord, Version
 from dualgap.storage.placement import ServerSet
-from dualgap.transport.calls import Request
+from dualgap.transport.calls import Reply, Request
 
 Role = Literal["coordinator", "server", "worker"]
 IMPORT_LEASE_SECONDS = 60.0
 MAX_WAIT_SECONDS = 5.0
+
+
+class Change(Request[Reply], frozen=True, kw_only=True):
+    """A request whose delayed copy could undo a later one. All copies have the same request_id."""
+
+    request_id: str = ""
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -49,7 +55,7 @@ class GetStatus(Request[ClusterStatus], frozen=True):
     pass
 
 
-class DrainNode(Request[None], frozen=True):
+class DrainNode(Change[None], frozen=True):
     """Move blocks, shards and replicas off a node, or with is_draining=False use it again."""
 
     node_id: str
@@ -77,7 +83,7 @@ class CloseImport(Request[None], frozen=True):
     lease_id: str
 
 
-class AddPartitions(Request[None], frozen=True):
+class AddPartitions(Change[None], frozen=True):
     """Atomically add the partitions whose identity is new. Their blobs were put with stamp."""
 
     dataset: str
@@ -94,7 +100,7 @@ class GetDataset(Request[Dataset], frozen=True):
     dataset: str
 
 
-class DeleteDataset(Request[None], frozen=True):
+class DeleteDataset(Change[None], frozen=True):
     """Remove the partitions with the given identities, or with None the whole dataset."""
 
     dataset: str
@@ -145,13 +151,13 @@ class ListVersions(Request[tuple[Version, ...]], frozen=True):
     model: str | None = None
 
 
-class PromoteVersion(Request[Version], frozen=True):
+class PromoteVersion(Change[Version], frozen=True):
     model: str
     source_model: str
     selector: str
 
 
-class DeleteModel(Request[None], frozen=True):
+class DeleteModel(Change[None], frozen=True):
     """Release all versions of a model. Its version counter is kept."""
 
     model: str

@@ -154,7 +154,7 @@ class Root(msgspec.Struct, frozen=True):
 
     leader makes the roots of two candidates differ, so that only one sees its swap succeed.
     Unreferenced blobs with a stamp below horizon may be deleted at any time. jobs is in
-    submission order.
+    submission order. responses holds the kind and body of recent responses by request id.
     """
 
     sequence: int = 0
@@ -166,3 +166,4 @@ class Root(msgspec.Struct, frozen=True):
     jobs: tuple[Job, ...] = ()
     job_archive: Digest | None = None
     drained_nodes: tuple[str, ...] = ()
+    responses: dict[str, tuple[int, bytes]] = {}

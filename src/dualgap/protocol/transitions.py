@@ -26,6 +26,8 @@ from dualgap.storage.digests import Digest
 
 RETAINED_RECENT_VERSIONS = 3
 RETAINED_CERTIFIED_VERSIONS = 5
+# About 400 responses without a result. Every round rewrites them with the root.
+RETAINED_RESPONSE_BYTES = 7000
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+=@-]{0,127}")
 
 
@@ -43,6 +45,18 @@ def validate_stamp(root: Root, stamp: int) -> None:
         raise UnavailableError(
             f"blobs with stamp={stamp} expired before their commit (horizon={root.horizon}); retry"
         )
+
+
+def record_response(root: Root, request_id: str, kind: int, body: bytes) -> Root:
+    """Remember the response to a request that has an id, and forget the oldest responses."""
+    if not request_id:
+        return root
+    responses = dict(root.responses)
+    byte_count = sum(len(key) + len(response[1]) for key, response in responses.items())
+    while byte_count > RETAINED_RESPONSE_BYTES:
+        oldest_id = next(iter(responses))
+        byte_count -= len(oldest_id) + len(responses.pop(oldest_id)[1])
+    return replace(root, responses={**responses, request_id: (kind, body)})
 
 
 def find_job(root: Root, job_id: str) -> Job | None:
