@@ -8,6 +8,8 @@ from typing import Any, Generic, ParamSpec, TypeVar
 Parameters = ParamSpec("Parameters")
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+# About a millisecond of work. Below it, passing the GIL between threads costs more than the work.
+MIN_THREAD_ELEMENTS = 2**17
 
 
 async def run_blocking(
@@ -26,6 +28,11 @@ async def run_blocking(
                 await asyncio.wait([future])
         future.exception()  # Marks a failure as retrieved; the cancellation takes precedence.
         raise
+
+
+async def run_computation(element_count: int, function: Callable[[], Result]) -> Result:
+    """Call a function that processes element_count array elements; in a thread only if many."""
+    return function() if element_count < MIN_THREAD_ELEMENTS else await run_blocking(function)
 
 
 async def gather_results(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:

@@ -14,7 +14,7 @@ from dualgap.protocol.transitions import validate_name
 from dualgap.solver.problem import create_problem
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
-MIN_SHARD_FEATURES = 4096
+MIN_SHARD_FEATURES = 16_384
 MAX_FEATURE_COUNT = 2**31 - 1
 
 

@@ -4,7 +4,13 @@ import asyncio
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import TaskCache, gather_results, run_blocking, start_shared_task
+from dualgap.concurrency import (
+    TaskCache,
+    gather_results,
+    run_blocking,
+    run_computation,
+    start_shared_task,
+)
 from dualgap.errors import UnavailableError
 from dualgap.node.committed_state import read_shard
 from dualgap.node.context import NodeContext
@@ -38,6 +44,7 @@ class ShardHost:
         self._blobs = blobs
         self._plan = plan
         self._shard_index = shard_index
+        self._feature_count = plan.problem.feature_count // plan.problem.shard_count
         self._states = TaskCache[ShardReference, ShardState](CACHED_STATE_COUNT)
         self._feature_lists: dict[str, tuple[Digest, FeatureList]] = {}
         self._attempt_id: AttemptId = (0, 0)
@@ -50,7 +57,11 @@ class ShardHost:
             return None
         previous = self._states.find_result(request.previous) if request.previous else None
         state = await self._get_state(request.shard)
-        return ModelSlice(await run_blocking(state.encode_model, features, previous))
+        return ModelSlice(
+            await run_computation(
+                self._feature_count, lambda: state.encode_model(features, previous)
+            )
+        )
 
     async def push_update(self, request: PushUpdate) -> bool | None:
         features = await self._get_features(request.features)
@@ -103,9 +114,10 @@ class ShardHost:
         return StoredShard(parts, state.summary, write_seconds, sent_byte_count)
 
     async def _get_features(self, reference: FeatureListReference) -> FeatureList | None:
-        if reference.content is not None:
-            features = await run_blocking(
-                decode_feature_list, self._plan.problem, self._shard_index, reference.content
+        if (content := reference.content) is not None:
+            features = await run_computation(
+                self._feature_count,
+                lambda: decode_feature_list(self._plan.problem, self._shard_index, content),
             )
             self._feature_lists[reference.worker_id] = (reference.digest, features)
         digest, cached = self._feature_lists.get(reference.worker_id, (None, None))
