@@ -6,7 +6,7 @@ import pytest
 
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.storage.marks import LOST_PEER_TIMEOUT, MarkFile
-from dualgap.storage.root_record import INITIAL_POINTER, INITIAL_RECORD
+from dualgap.storage.root_record import INITIAL_POINTER, INITIAL_RECORD, RaiseMark
 from dualgap.storage.root_register import RootPointer, read_root_record
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
 
@@ -195,6 +195,33 @@ async def test_mark_survives_the_replacement_of_every_holder(replacement):
     with pytest.raises(UnavailableError):
         await register.read_pointer()
     assert await cluster.create_register().recover_pointer() == pointer
+
+
+@use_virtual_time
+async def test_erased_store_with_unknown_holders_is_not_a_new_cluster():
+    cluster = MemoryCluster(6)
+    await advance_pointer(cluster.create_register())
+    for address in "s0", "s1", "s2":
+        del cluster.servers[address]
+    await cluster.create_client().put_blob(b"content", 1, 5.0)
+    cluster.metadata.values = {}
+    with pytest.raises(UnavailableError, match="store blobs"):
+        await cluster.create_register().recover_pointer()
+
+
+@pytest.mark.parametrize("forked_address", ["s1", "s2"])
+@use_virtual_time
+async def test_empty_holder_does_not_adopt_an_unmarked_fork(forked_address):
+    for seed in range(5):
+        cluster = MemoryCluster(3, seed=seed)
+        register = cluster.create_register()
+        await advance_pointer(register)
+        base = await read_root_record(cluster.metadata)
+        fork = base.derive_record(RootPointer(2, "rolled back"), base.holders)
+        await cluster.call(forked_address, RaiseMark(fork), 5.0)
+        pointer = await advance_pointer(register)
+        cluster.start_server("s0", MemoryDisk())
+        assert await register.recover_pointer() == pointer
 
 
 def test_torn_mark_write_keeps_the_previous_mark():

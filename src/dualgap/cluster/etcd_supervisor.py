@@ -36,6 +36,9 @@ RESTART_DELAY = 0.5
 ELECTION_TIMEOUT = 6.0
 UNHEALTHY_TIMEOUT = 15.0
 
+# The member list that one member reports: None if it is unreachable, empty if its disk is.
+MemberView = list[Message] | None
+
 
 async def supervise_etcd(settings: EtcdSettings) -> None:
     """Run the member until cancelled, and restart it whenever it exits or stops serving."""
@@ -55,9 +58,14 @@ async def supervise_etcd(settings: EtcdSettings) -> None:
         await gateway.close()
 
 
-def _is_new_member(version: Message | None) -> bool:
-    """The first leader commits the cluster version, so it is undecided only in a new cluster."""
-    return version is not None and version.get("etcdcluster", "not_decided") == "not_decided"
+def _is_new_cluster(view: MemberView) -> bool:
+    """A member publishes its client URLs through the log, so a new cluster has none."""
+    return view is not None and not any(member.get("clientURLs") for member in view)
+
+
+def _has_majority_without(view: MemberView, peer_url: str) -> bool:
+    voters = [member for member in view or () if not member.get("isLearner")]
+    return 2 * sum(peer_url not in voter["peerURLs"] for voter in voters) > len(voters)
 
 
 class _Supervisor:
@@ -74,15 +82,17 @@ class _Supervisor:
         has_log = any(self._settings.etcd_directory.glob("member/wal/*.wal"))
         deadline = get_loop_time() + ELECTION_TIMEOUT
         logger.info("etcd_waiting_for_members has_log=%s", has_log)
-        async with contextlib.nullcontext() if has_log else self._serve_empty_version():
+        async with contextlib.nullcontext() if has_log else self._serve_empty_view():
             while True:
-                versions = await self._read_versions()
-                # The other members can only form a quorum if both run etcd.
-                if has_log and (not all(versions) or get_loop_time() > deadline):
+                views = await self._read_views()
+                is_quorum_possible = all(views) and any(
+                    _has_majority_without(view, self._settings.peer_url) for view in views
+                )
+                if has_log and (not is_quorum_possible or get_loop_time() > deadline):
                     return []
-                if not has_log and all(map(_is_new_member, versions)):
+                if not has_log and all(map(_is_new_cluster, views)):
                     return []
-                if endpoint := await self._find_quorum_endpoint(versions):
+                if endpoint := await self._find_quorum_endpoint(views):
                     return await self._rejoin_cluster(endpoint)
                 await asyncio.sleep(POLL_INTERVAL)
 
@@ -95,7 +105,7 @@ class _Supervisor:
                 start_time = get_loop_time()
                 endpoint = None
                 if not await self._has_quorum(self._settings.endpoint):
-                    endpoint = await self._find_quorum_endpoint(await self._read_versions())
+                    endpoint = await self._find_quorum_endpoint(await self._read_views())
                 if endpoint is None:
                     unhealthy_duration = 0.0
                     await asyncio.sleep(HEALTH_CHECK_INTERVAL)
@@ -107,14 +117,14 @@ class _Supervisor:
             logger.warning("etcd_restarting exit_status=%s", process.poll())
 
     @contextlib.asynccontextmanager
-    async def _serve_empty_version(self) -> AsyncIterator[None]:
+    async def _serve_empty_view(self) -> AsyncIterator[None]:
         """Answer on etcd's peer port, to tell an empty member from a stopped one."""
 
-        async def report_version(request: web.Request) -> web.Response:
-            return web.json_response({})
+        async def report_view(request: web.Request) -> web.Response:
+            return web.json_response([])
 
         application = web.Application()
-        application.router.add_get("/version", report_version)
+        application.router.add_get("/members", report_view)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=POLL_INTERVAL)
         await runner.setup()
         try:
@@ -130,17 +140,15 @@ class _Supervisor:
     async def _call_member(self, endpoint: str, method: str, body: Message) -> Message:
         return await self._gateway.call_member(endpoint, method, body, CALL_TIMEOUT)
 
-    async def _read_versions(self) -> list[Message | None]:
-        """Return each other member's version: None if unreachable, {} if its disk is empty."""
-
-        async def read_version(peer_url: str) -> Message | None:
+    async def _read_views(self) -> list[MemberView]:
+        async def read_view(peer_url: str) -> MemberView:
             try:
-                return await self._gateway.read_version(peer_url, CALL_TIMEOUT)
+                return await self._gateway.read_members(peer_url, CALL_TIMEOUT)
             except UnavailableError:
                 return None
 
         peer_urls = [url for url in self._settings.peer_urls if url != self._settings.peer_url]
-        return await gather_results(map(read_version, peer_urls))
+        return await gather_results(map(read_view, peer_urls))
 
     async def _has_quorum(self, endpoint: str) -> bool:
         try:
@@ -149,9 +157,9 @@ class _Supervisor:
             return False
         return True
 
-    async def _find_quorum_endpoint(self, versions: Sequence[Message | None]) -> str | None:
-        for endpoint, version in zip(self._other_endpoints, versions, strict=True):
-            if version and await self._has_quorum(endpoint):
+    async def _find_quorum_endpoint(self, views: Sequence[MemberView]) -> str | None:
+        for endpoint, view in zip(self._other_endpoints, views, strict=True):
+            if view and await self._has_quorum(endpoint):
                 return endpoint
         return None
 

@@ -1,7 +1,7 @@
 """Calls to etcd's JSON gateway."""
 
 import ssl
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -9,6 +9,7 @@ import msgspec
 from dualgap.errors import UnavailableError
 
 Message = dict[str, Any]
+Reply = TypeVar("Reply")
 
 # Without TLS, supervised members accept only this Host header. No browser can resolve the name,
 # so no web page can send a request to them.
@@ -26,13 +27,15 @@ class EtcdGateway:
         self, endpoint: str, method: str, body: Message, timeout: float
     ) -> Message:
         """Post body to endpoint/v3/method. Every failure raises UnavailableError."""
-        return await self._send_request(f"{endpoint}/v3/{method}", body, timeout)
+        return await self._send_request(f"{endpoint}/v3/{method}", body, Message, timeout)
 
-    async def read_version(self, peer_url: str, timeout: float) -> Message:
+    async def read_members(self, peer_url: str, timeout: float) -> list[Message]:
         """Unlike the gateway, a peer URL also answers before its member has reached a quorum."""
-        return await self._send_request(f"{peer_url}/version", None, timeout)
+        return await self._send_request(f"{peer_url}/members", None, list[Message], timeout)
 
-    async def _send_request(self, url: str, body: Message | None, timeout: float) -> Message:
+    async def _send_request(
+        self, url: str, body: Message | None, reply_type: type[Reply], timeout: float
+    ) -> Reply:
         if self._session is None:
             connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0)
             self._session = aiohttp.ClientSession(
@@ -52,7 +55,7 @@ class EtcdGateway:
                     f"etcd at {url} returned status={response.status}: "
                     f"{content[:200].decode(errors='replace')}"
                 )
-            return msgspec.json.decode(content, type=Message)
+            return msgspec.json.decode(content, type=reply_type)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             cause = str(error) or f"no reply within timeout={timeout:.1f} s"
             raise UnavailableError(f"etcd at {url} failed: {cause}") from error

@@ -107,7 +107,7 @@ class MarkService:
             peers = (holder for holder in newest.holders if holder.node_id != self._node_id)
             addresses = [self._client.resolve_address(holder) for holder in peers]
             if addresses == queried:
-                return newest
+                return await self._resolve_fork(newest, records)
             marks = await self._client.peek_marks(addresses)
             records += marks.values()
             queried = addresses
@@ -117,6 +117,13 @@ class MarkService:
                     raise UnavailableError(f"mark holders {unreachable} did not answer")
                 records.append(await read_root_record(self._metadata))
                 logger.warning("mark_peer_skipped address=%s", unreachable[0])
+
+    async def _resolve_fork(self, newest: RootRecord, records: list[RootRecord]) -> RootRecord:
+        """After a rollback, peers can have different records of one revision: the store decides."""
+        if all(record == newest or record.revision < newest.revision for record in records):
+            return newest
+        stored = await read_root_record(self._metadata)
+        return select_newest([stored, newest] if stored in records else [newest, stored])
 
     async def _store_newest(self, records: list[RootRecord]) -> None:
         newest = select_newest(records)

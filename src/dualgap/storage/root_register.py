@@ -4,9 +4,10 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 
-from dualgap.concurrency import get_loop_time
+from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.blob_messages import ListBlobs
 from dualgap.storage.holder_selection import HolderSelector, select_initial_holders
 from dualgap.storage.mark_client import MarkClient, select_newest
 from dualgap.storage.metadata import MetadataStore
@@ -136,7 +137,7 @@ class RootRegister:
                     f"high-water mark at sequence={mark.pointer.sequence}"
                 )
             # If the holders are unchanged, no revision above mark's was marked before this read.
-            is_bounded = mark.holders == queried.holders
+            is_bounded = mark.holders == queried.holders == record.holders
             mark = await self._raise_marks(record)
             if mark == record:
                 return record.pointer
@@ -204,5 +205,11 @@ class RootRegister:
             raise UnavailableError(
                 f"only {len(marks)} of {len(servers)} servers confirmed that the cluster is new"
             )
+        # An erased store also loses the registrations, so the holders may not be known yet.
+        listings = await gather_results(
+            self._blobs.network.call(address, ListBlobs(), RETRY_TIMEOUT) for address in marks
+        )
+        if any(listings):
+            raise UnavailableError("servers store blobs, but no known server has a high-water mark")
         holders = select_initial_holders([servers[address] for address in sorted(marks)])
         return newest.derive_record(newest.pointer, holders)
