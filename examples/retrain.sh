@@ -1,0 +1,41 @@
+#!/usr/bin/env bash
+# Retrains a click model on a sliding window, validates it and releases it.
+#
+# Usage: DUALGAP_CLUSTER=URL retrain.sh LOG_DIRECTORY [WINDOW_SIZE] [MIN_AUC]
+#
+# LOG_DIRECTORY has one complete TSV file per hour, with names that sort by time. The newest file
+# validates the model that the WINDOW_SIZE files before it train. Run this after each new file.
+# Every step is idempotent, so a scheduler may repeat a run that failed or was killed.
+set -euo pipefail
+
+files=("$1"/*.tsv)
+window_size=${2:-24}
+min_auc=${3:-0.6}
+if ((${#files[@]} <= window_size)); then
+  echo "$1 needs more than $window_size files" >&2
+  exit 2
+fi
+holdout=${files[${#files[@]} - 1]}
+window=("${files[@]:${#files[@]} - window_size - 1:window_size}")
+columns=(--label-column clicked --numeric-columns price --ignore-columns request_id --features 65536)
+
+# Only the files that are new to a dataset are parsed and stored.
+dualgap import "${window[@]}" --dataset clicks --replace "${columns[@]}"
+dualgap import "$holdout" --dataset holdout --replace "${columns[@]}"
+
+# The first run has no certified version to start from, and starts cold.
+version=$(
+  dualgap train --dataset clicks --model ctr-staging --l2 10/n --warm-start \
+    --job-id "ctr-$(basename "$holdout" .tsv)" --expected-partitions "$window_size" --json |
+    python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])'
+)
+
+dualgap evaluate --dataset holdout --model ctr-staging --version "$version" --json |
+  python3 -c '
+import json, sys
+metrics = json.load(sys.stdin)
+if metrics["auc"] < float(sys.argv[1]) or not 0.8 < metrics["calibration_ratio"] < 1.25:
+    sys.exit(f"validation failed: {metrics}")
+' "$min_auc"
+
+dualgap promote --model ctr --from "ctr-staging:$version"

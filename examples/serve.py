@@ -1,0 +1,20 @@
+"""Scores raw log files with the newest released model, without restarting for a new version.
+
+Usage: DUALGAP_CLUSTER=URL python serve.py, then one file name per line on standard input.
+"""
+
+import json
+import os
+import sys
+
+import numpy as np
+
+from dualgap import ModelReader, predict_files
+
+if __name__ == "__main__":
+    with ModelReader(os.environ["DUALGAP_CLUSTER"], "ctr") as reader:
+        for line in sys.stdin:
+            model = reader.model  # One version scores the whole request.
+            probabilities = np.concatenate(list(predict_files([line.strip()], model)))
+            reply = {"version": model.metadata.version, "mean_probability": probabilities.mean()}
+            print(json.dumps(reply), flush=True)

@@ -1,0 +1,62 @@
+"""Runs examples/ as a scheduler and a serving process would."""
+
+import json
+import os
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+from tests.client.problems import wait_until
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+
+
+def test_sliding_window_from_raw_logs_to_rollback(shared_cluster, shared_client, tmp_path):
+    logs, launcher = tmp_path / "logs", tmp_path / "dualgap"
+    launcher.write_text(f'#!/bin/sh\nexec {shlex.quote(sys.executable)} -m dualgap "$@"\n')
+    launcher.chmod(0o755)
+    search_path = [str(tmp_path), str(Path(sys.executable).parent), os.environ["PATH"]]
+    environment = os.environ | {
+        "PATH": ":".join(search_path),
+        "DUALGAP_CLUSTER": shared_cluster.url,
+    }
+
+    def run_program(*command, exit_status=0):
+        result = subprocess.run(command, env=environment, capture_output=True, text=True)
+        assert result.returncode == exit_status, result.stderr
+
+    def retrain_model(hour_count, min_auc, exit_status=0):
+        run_program(sys.executable, EXAMPLES / "write_logs.py", logs, str(hour_count))
+        run_program(EXAMPLES / "retrain.sh", logs, "4", str(min_auc), exit_status=exit_status)
+
+    retrain_model(hour_count=5, min_auc=0.6)
+    with subprocess.Popen(
+        [sys.executable, EXAMPLES / "serve.py"],
+        env=environment,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as server:
+
+        def score_requests():
+            print(logs / "hour-0004.tsv", file=server.stdin, flush=True)
+            return json.loads(server.stdout.readline())
+
+        first = score_requests()
+        assert first["version"] == 1
+
+        retrain_model(hour_count=6, min_auc=0.99, exit_status=1)
+        assert shared_client.get_version("ctr").version == 1
+        retrain_model(hour_count=6, min_auc=0.6)
+        names = [Path(part.name).stem for part in shared_client.get_dataset("clicks").partitions]
+        assert names == [f"hour-000{hour}" for hour in (1, 2, 3, 4)]
+        cold, warm = (
+            job for job in shared_client.list_jobs() if job.options.model == "ctr-staging"
+        )
+        assert warm.warm_start_version == cold.evaluated_version.version
+        wait_until(lambda: score_requests()["version"] == 2)
+        assert score_requests()["mean_probability"] != first["mean_probability"]
+
+        run_program(launcher, "promote", "--model", "ctr", "--from", "ctr:1")
+        wait_until(lambda: score_requests() == first | {"version": 3})

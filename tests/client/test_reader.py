@@ -1,0 +1,63 @@
+import numpy as np
+import pytest
+import scipy.sparse
+import scipy.special
+
+from dualgap import Client, ModelReader
+from dualgap.client import downloads
+from dualgap.errors import InvalidInputError, NotCertifiedError, NotFoundError
+from tests.client.problems import create_problem, wait_until
+
+
+@pytest.fixture
+def model_name(shared_client, unique_name):
+    shared_client.import_matrix(unique_name, *create_problem())
+    shared_client.train_model(unique_name, unique_name)
+    return unique_name
+
+
+def test_reader_follows_certified_versions(shared_cluster, shared_client, model_name):
+    with ModelReader(shared_cluster.url, model_name, poll_seconds=0.02) as reader:
+        first = reader.model
+        with pytest.raises(NotCertifiedError):
+            shared_client.train_model(model_name, model_name, max_rounds=3, gap=1e-9)
+        assert not reader.refresh_model() and reader.model is first
+        with ModelReader(shared_cluster.url, model_name, follow="latest") as latest_reader:
+            assert latest_reader.version > reader.version
+        second = shared_client.train_model(model_name, model_name, l2=0.5)
+        wait_until(lambda: reader.version == second.version)
+    assert reader.model.metadata.objective.l2 == 0.5
+
+
+def test_reader_scores_matrices_of_any_width(shared_cluster, model_name):
+    matrix = create_problem(50, seed=5)[0]
+    with ModelReader(shared_cluster.url, model_name) as reader:
+        weights, intercept = reader.model.weights, reader.model.intercept
+    expected = scipy.special.expit(matrix @ weights + intercept)
+    for batch in (matrix, matrix.toarray(), scipy.sparse.hstack([matrix, matrix], format="coo")):
+        np.testing.assert_allclose(reader.predict(batch), expected)
+    expected = scipy.special.expit(matrix[:, :5] @ weights[:5] + intercept)
+    np.testing.assert_allclose(reader.predict(matrix[:, :5]), expected)
+    with pytest.raises(InvalidInputError, match="row index 1"):
+        reader.predict([[1.0], [np.nan]])
+
+
+def test_reader_keeps_model_after_failures(shared_cluster, shared_client, model_name, monkeypatch):
+    with ModelReader(shared_cluster.url, model_name, poll_seconds=None, retry_timeout=3) as reader:
+        first = reader.model
+        shared_client.train_model(model_name, model_name, l2=0.5)
+        with monkeypatch.context() as patch:
+            patch.setattr(downloads, "compute_digest", lambda content: "corrupt")
+            assert not reader.refresh_model()
+        assert reader.model is first and reader.last_error is not None
+        wait_until(reader.refresh_model)
+        second = reader.model
+
+        shared_client.train_model(model_name, model_name, l2=0.2)
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, "download_model", lambda *arguments: first)
+            assert not reader.refresh_model()
+        shared_client.delete_model(model_name)
+        assert not reader.refresh_model() and reader.model is second
+    with pytest.raises(NotFoundError):
+        ModelReader(shared_cluster.url, model_name)

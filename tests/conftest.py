@@ -1,0 +1,39 @@
+"""Fixtures that several test packages share."""
+
+import secrets
+
+import pytest
+
+import dualgap
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolate_environment():
+    """Keep the tests away from a cluster that the developer's shell points to."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.delenv("DUALGAP_CLUSTER", raising=False)
+        patch.delenv("DUALGAP_TLS_DIRECTORY", raising=False)
+        yield
+
+
+@pytest.fixture(scope="session")
+def shared_import_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("worker-files")
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(shared_import_directory):
+    """A cluster of 3 workers for tests that inject no fault and use unique_name."""
+    with dualgap.LocalCluster.start(None, 3, import_directory=shared_import_directory) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="session")
+def shared_client(shared_cluster):
+    with dualgap.Client(shared_cluster.urls, retry_timeout=60) as client:
+        yield client
+
+
+@pytest.fixture
+def unique_name():
+    return f"test-{secrets.token_hex(6)}"
