@@ -109,13 +109,13 @@ def test_drained_worker_gets_no_blocks(run_on_cluster, shared_client, dataset):
         run_on_cluster("node undrain worker-1")
 
 
-def test_status_imports_no_numerical_library(shared_cluster):
+def test_status_imports_no_slow_library(shared_cluster):
     command = [sys.executable, "-X", "importtime", "-m", "dualgap", "status"]
     result = subprocess.run(
         [*command, "--cluster", shared_cluster.url], capture_output=True, text=True, check=True
     )
     assert "worker-2" in result.stdout
-    assert "numpy" not in result.stderr and "numba" not in result.stderr
+    assert not [name for name in ("numba", "scipy", "pyarrow", "aiohttp") if name in result.stderr]
 
 
 def test_unavailable_cluster_has_exit_status_4(run_command):
