@@ -45,7 +45,7 @@ def raise_missing_blob(_):
 CORRUPTIONS = {
     "dual": ("read_duals", change_dual, "recomputed from rows and duals"),
     "rows": (
-        "decode_rows",
+        "decode_batch",
         lambda rows: dataclasses.replace(rows, values=rows.values * 0.999),
         "recomputed from rows and duals",
     ),

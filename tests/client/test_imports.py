@@ -11,7 +11,7 @@ from dualgap.client import imports, local_sources
 from dualgap.client.connection import Connection
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
-from dualgap.node import importer
+from dualgap.node import importer, segments
 from dualgap.protocol import api
 from dualgap.protocol.import_planning import SourceDescription, plan_partitions
 from tests.client.problems import create_problem, write_partitions
@@ -82,7 +82,8 @@ def test_file_modified_during_import_is_refused(shared_client, tmp_path, unique_
 
 
 def test_rows_in_many_segments_are_trained(shared_client, unique_name, monkeypatch):
-    monkeypatch.setattr(importer, "MAX_SEGMENT_BYTES", 10_000)
+    monkeypatch.setattr(segments, "MAX_SEGMENT_BYTES", 10_000)
+    monkeypatch.setattr(segments, "RUN_ROW_COUNT", 150)
     matrix, labels = create_problem(3000)
     shared_client.import_matrix(unique_name, matrix, labels)
     version = shared_client.train_model(unique_name, unique_name, l2=np.float64(0.01))

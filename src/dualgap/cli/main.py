@@ -2,6 +2,8 @@
 
 import argparse
 import importlib
+import os
+import signal
 import sys
 from collections.abc import Sequence
 
@@ -30,11 +32,13 @@ COMMANDS = {
     "metadata": "run a supervised etcd member",
     "certs": "create certificates for mutual TLS",
 }
-INTERRUPTED_EXIT_STATUS = 130
+SIGNAL_EXIT_STATUS_BASE = 128
 
 
 def main(argv: Sequence[str] | None = None) -> int:
     """Run one command and return its exit status."""
+    # No command needs BLAS threads, and they spin on every core when NumPy is imported.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     argv = sys.argv[1:] if argv is None else argv
     parser = argparse.ArgumentParser(
         prog="dualgap", description="Train sparse linear models, certified by a duality gap."
@@ -51,9 +55,15 @@ def main(argv: Sequence[str] | None = None) -> int:
             module.add_arguments(subparser)
     arguments = parser.parse_args(argv)
     try:
-        return int(arguments.run_command(arguments))
+        exit_status = int(arguments.run_command(arguments))
+        sys.stdout.flush()
+        return exit_status
     except DualgapError as error:
         print(f"dualgap {arguments.command}: {error}", file=sys.stderr)
         return error.exit_status
     except KeyboardInterrupt:
-        return INTERRUPTED_EXIT_STATUS
+        return SIGNAL_EXIT_STATUS_BASE + signal.SIGINT
+    except BrokenPipeError:
+        # The consumer, such as head, has exited. The interpreter flushes stdout again at exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return SIGNAL_EXIT_STATUS_BASE + signal.SIGPIPE

@@ -17,7 +17,9 @@ from dualgap.cli.progress import display_progress, print_message
 from dualgap.cli.read_options import get_read_options
 from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
-from dualgap.client.temporary_cluster import choose_worker_count, start_temporary_cluster
+from dualgap.client.parser_pool import fork_server
+from dualgap.client.temporary_cluster import choose_worker_count
+from dualgap.cluster.local import LocalCluster
 from dualgap.data.objective import LOSSES
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.records import Job, JobOptions
@@ -78,6 +80,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     output = arguments.output or (DEFAULT_OUTPUT if is_temporary else None)
     _validate_arguments(arguments, is_temporary, output)
     options, read_options = _create_options(arguments), get_read_options(arguments)
+    if arguments.files:
+        fork_server.start_process()  # Loads the parsers while the cluster starts.
     with _open_client(arguments, is_temporary) as client:
         start_time = time.monotonic()
         client.submit_job(
@@ -158,7 +162,7 @@ def _open_client(arguments: argparse.Namespace, is_temporary: bool) -> Iterator[
     if worker_count is None:
         worker_count = choose_worker_count(_count_file_bytes(arguments.files))
     with (
-        start_temporary_cluster(worker_count) as cluster,
+        LocalCluster.start(None, worker_count) as cluster,
         Client(cluster.urls, retry_timeout=arguments.retry_timeout) as client,
     ):
         yield client

@@ -1,6 +1,7 @@
 """Recomputes a version and its gap from stored rows and duals, without trusting any worker."""
 
 import math
+import threading
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,10 +12,9 @@ from dualgap.concurrency import map_concurrently, run_blocking
 from dualgap.data.model_file import Model, decode_model
 from dualgap.data.parallel import count_cores
 from dualgap.errors import NotFoundError
-from dualgap.node.block_batches import batch_blocks
+from dualgap.node.block_batches import batch_blocks, decode_batch
 from dualgap.node.committed_state import (
     CONCURRENT_SHARD_READS,
-    decode_rows,
     read_blocks,
     read_manifest,
     read_shard,
@@ -22,7 +22,7 @@ from dualgap.node.committed_state import (
 from dualgap.node.duals import read_duals
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import GetVersion
-from dualgap.protocol.manifest import Block, Manifest, Plan, select_groups
+from dualgap.protocol.manifest import Manifest, Plan, select_groups
 from dualgap.protocol.records import Version
 from dualgap.solver.audit import Auditor, AuditResult, verify_step
 from dualgap.solver.certificate import Bounds
@@ -31,7 +31,8 @@ from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 
 READ_TIMEOUT = 60.0
-# The audit adds the same per-block sums as the leader, but in another order.
+MAX_CONCURRENT_BATCHES = 6
+# The audit adds the same terms as the workers, but in another order.
 BOUND_RELATIVE_TOLERANCE = 1e-11
 
 
@@ -159,24 +160,26 @@ async def _recompute_state(connection: Connection, state: _CommittedState) -> Au
         groups,
         {str(index): [block.block_id for block in batch] for index, batch in enumerate(batches)},
     )
+    decoding_lock = threading.Lock()
 
     async def audit_batch(index: int) -> None:
-        batch: list[Block] = batches[index]
+        batch = batches[index]
         locations = [block.reference.location for block in batch]
         contents = await blobs.get_ranges(locations, READ_TIMEOUT)
         duals = await read_duals(blobs, batch_groups[str(index)], blocks, READ_TIMEOUT)
 
         def add_blocks() -> None:
-            for block, content in zip(batch, contents, strict=True):
-                rows = decode_rows(block, content, problem.class_labels)
-                auditor.add_block(rows, duals[block.block_id])
+            # Threads that decode small blocks at the same time mostly wait for the GIL.
+            with decoding_lock:
+                rows = decode_batch(batch, contents, problem.class_labels)
+            auditor.add_block(rows, np.concatenate([duals[block.block_id] for block in batch]))
 
         await run_blocking(add_blocks)
 
     await map_concurrently(
         lambda index: retry_unavailable(lambda: audit_batch(index), connection.retry_timeout),
         range(len(batches)),
-        count_cores() + 1,
+        min(count_cores() + 1, MAX_CONCURRENT_BATCHES),
     )
     result = await run_blocking(auditor.finish_audit)
     if sorted(block_ids) != list(range(len(blocks))):

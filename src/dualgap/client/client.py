@@ -4,7 +4,8 @@ Methods import the modules that need Numba when they are called, so that a progr
 status or versions starts quickly.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -18,7 +19,10 @@ from dualgap.client.imports import (
     submit_with_sources,
 )
 from dualgap.client.jobs import create_job_options, get_certified_version
+from dualgap.client.local_sources import open_files
 from dualgap.client.loop_thread import LoopThread
+from dualgap.client.parser_pool import ParserPool
+from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
 from dualgap.protocol import api
 from dualgap.protocol.records import Dataset, Job, JobOptions, Version
@@ -90,12 +94,12 @@ class Client:
         on_workers, files are paths in the workers' import directories. With replace, a second
         commit deletes the dataset's other partitions.
         """
-        sources = self._open_files(files, read_options, on_workers)
-        result = self._loop.run_coroutine(
-            import_sources(
-                self._connection, dataset, sources, negative_sampling_rate, expected_partitions
+        with self._open_files(files, read_options, on_workers) as sources:
+            result = self._loop.run_coroutine(
+                import_sources(
+                    self._connection, dataset, sources, negative_sampling_rate, expected_partitions
+                )
             )
-        )
         if replace and result.others:
             self.delete_dataset(dataset, [partition.identity for partition in result.others])
         return result
@@ -119,11 +123,9 @@ class Client:
         self, dataset: str, partitions: Mapping[str, "Rows"], feature_count: int
     ) -> ImportResult:
         """Add partitions, keyed by name, that are already in the internal row format."""
-        from dualgap.client.local_sources import open_rows
+        from dualgap.client.memory_sources import open_rows
 
-        sources = self._loop.run_coroutine(
-            open_rows(self._connection.blobs, partitions, feature_count)
-        )
+        sources = open_rows(self._connection.blobs, partitions, feature_count)
         return self._loop.run_coroutine(
             import_sources(self._connection, dataset, sources, 1.0, None)
         )
@@ -151,10 +153,10 @@ class Client:
         """Queue a job on options.datasets and files, or return the job with the same options."""
         if not files:
             return self._send_write(api.SubmitJob(options))
-        sources = self._open_files(files, read_options, on_workers=False)
-        return self._loop.run_coroutine(
-            submit_with_sources(self._connection, options, sources, negative_sampling_rate)
-        )
+        with self._open_files(files, read_options, on_workers=False) as sources:
+            return self._loop.run_coroutine(
+                submit_with_sources(self._connection, options, sources, negative_sampling_rate)
+            )
 
     def wait_for_job(self, job_id: str, on_progress: ProgressCallback | None = None) -> Job:
         """Return the job once it has ended. on_progress receives each round once."""
@@ -251,14 +253,18 @@ class Client:
 
         return self._loop.run_coroutine(download_version(self._connection, model, str(version)))
 
+    @contextmanager
     def _open_files(
         self, files: AnyPath | Sequence[AnyPath], options: ReadOptions, on_workers: bool
-    ) -> list[Source]:
+    ) -> Iterator[list[Source]]:
         paths = [Path(files)] if isinstance(files, str | PathLike) else list(map(Path, files))
         if on_workers:
             from dualgap.client.worker_sources import open_worker_files
 
-            return self._loop.run_coroutine(open_worker_files(self._connection, paths, options))
-        from dualgap.client.local_sources import open_files
-
-        return self._loop.run_coroutine(open_files(self._connection.blobs, paths, options))
+            yield self._loop.run_coroutine(open_worker_files(self._connection, paths, options))
+            return
+        pool = ParserPool(count_cores())
+        try:
+            yield self._loop.run_coroutine(open_files(self._connection.blobs, pool, paths, options))
+        finally:
+            self._loop.run_coroutine(pool.close())

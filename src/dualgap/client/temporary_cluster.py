@@ -1,18 +1,14 @@
 """The local cluster that training uses when it is given no URL."""
 
 import atexit
-import importlib
 import math
 import os
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import TYPE_CHECKING
 
+from dualgap.cluster.local import LocalCluster
 from dualgap.data.parallel import count_cores
-
-if TYPE_CHECKING:
-    from dualgap.cluster.local import LocalCluster
 
 # A pass over less input is shorter than the messages of a round, and each worker adds rounds.
 MIN_BYTES_PER_WORKER = 16 * 2**20
@@ -22,22 +18,10 @@ def choose_worker_count(input_byte_count: int) -> int:
     return max(1, min(count_cores(), math.ceil(input_byte_count / MIN_BYTES_PER_WORKER)))
 
 
-def start_temporary_cluster(worker_count: int) -> "LocalCluster":
-    """Start a cluster that ends with this process. Meanwhile, load the code that imports rows."""
-    from dualgap.cluster.local import LocalCluster
-
-    thread = threading.Thread(target=importlib.import_module, args=["dualgap.client.local_sources"])
-    thread.start()
-    try:
-        return LocalCluster.start(None, worker_count)
-    finally:
-        thread.join()
-
-
 class SharedCluster:
     """Keeps one temporary cluster between uses, because a start takes longer than a small job."""
 
-    _cluster: "LocalCluster | None"
+    _cluster: LocalCluster | None
 
     def __init__(self) -> None:
         self._reset_state()
@@ -46,12 +30,12 @@ class SharedCluster:
         os.register_at_fork(after_in_child=self._reset_state)
 
     @contextmanager
-    def acquire_cluster(self, worker_count: int) -> Iterator["LocalCluster"]:
+    def acquire_cluster(self, worker_count: int) -> Iterator[LocalCluster]:
         """Yield a running cluster of worker_count workers, to one thread at a time."""
         with self._lock:
             if self._cluster is None or not _is_reusable(self._cluster, worker_count):
                 self._stop_cluster()
-                self._cluster = start_temporary_cluster(worker_count)
+                self._cluster = LocalCluster.start(None, worker_count)
             yield self._cluster
 
     def _reset_state(self) -> None:
@@ -64,7 +48,7 @@ class SharedCluster:
             cluster.stop()
 
 
-def _is_reusable(cluster: "LocalCluster", worker_count: int) -> bool:
+def _is_reusable(cluster: LocalCluster, worker_count: int) -> bool:
     nodes = cluster.nodes if cluster.directory.exists() else []
     roles = [node.role for node in nodes]
     return roles.count("worker") == worker_count and all(node.is_running for node in nodes)

@@ -12,13 +12,12 @@ from dualgap.concurrency import gather_results
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol.api import NodeStatus
-from dualgap.protocol.import_planning import PartitionPlan
+from dualgap.protocol.import_planning import PartitionPlan, SourceFile
 from dualgap.protocol.records import Partition
 from dualgap.protocol.worker_operations import (
     DescribeWorkerFile,
     ImportWorkerFile,
     ListWorkerFiles,
-    WorkerFile,
 )
 
 
@@ -37,7 +36,7 @@ async def open_worker_files(
         workers.sort(key=lambda worker: file_counts[worker.node_id])
         file_counts[workers[0].node_id] += 1
 
-    async def open_file(file: WorkerFile, workers: list[NodeStatus]) -> Source:
+    async def open_file(file: SourceFile, workers: list[NodeStatus]) -> Source:
         lock = locks[workers[0].node_id]
 
         async def write_partition(plan: PartitionPlan) -> Partition:
@@ -56,7 +55,7 @@ async def open_worker_files(
 
 async def _find_holders(
     connection: Connection, paths: tuple[str, ...]
-) -> dict[WorkerFile, list[NodeStatus]]:
+) -> dict[SourceFile, list[NodeStatus]]:
     """Every worker must answer, because a missing one could hold files that no other has."""
     workers = [
         node

@@ -1,10 +1,13 @@
 """Groups blocks so that a scan of a dataset needs few calls and bounded memory."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
+from dualgap.data.rows import Rows, concatenate_rows
+from dualgap.node.committed_state import decode_rows
 from dualgap.protocol.manifest import Block
+from dualgap.storage.digests import Buffer
 
-SCAN_BATCH_SIZE = 4_000_000
+SCAN_BATCH_SIZE = 2_000_000
 
 
 def measure_block(block: Block) -> int:
@@ -23,3 +26,10 @@ def batch_blocks(blocks: Iterable[Block], batch_size: int = SCAN_BATCH_SIZE) -> 
         batches[-1].append(block)
         size += measure_block(block)
     return batches
+
+
+def decode_batch(
+    blocks: Sequence[Block], contents: Sequence[Buffer], class_labels: tuple[float, float] | None
+) -> Rows:
+    pairs = zip(blocks, contents, strict=True)
+    return concatenate_rows([decode_rows(block, content, class_labels) for block, content in pairs])

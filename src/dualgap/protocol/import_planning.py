@@ -15,6 +15,17 @@ BLOCKS_PER_WORKER = 64
 MIN_ROWS_PER_BLOCK = 64
 
 
+class SourceFile(msgspec.Struct, frozen=True):
+    """fingerprint is cheap to compute, and changes when the file is modified or replaced.
+
+    Machines that see one file through a shared file system report the same fingerprint.
+    """
+
+    name: str
+    byte_count: int
+    fingerprint: Digest
+
+
 class SourceDescription(msgspec.Struct, frozen=True):
     """What is known of a file or matrix before parsing. feature_count is 0 unless declared."""
 

@@ -9,27 +9,18 @@ import msgspec
 from dualgap.data.metrics import MetricSums
 from dualgap.data.model_file import ModelMetadata
 from dualgap.data.specification import ReadOptions
-from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
+from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.manifest import Block
 from dualgap.protocol.records import Partition, Version
-from dualgap.storage.digests import Digest
 from dualgap.transport.calls import Request
 
 POLL_SECONDS = 2.0
 
 
-class WorkerFile(msgspec.Struct, frozen=True):
-    """name is relative to the import directory.
-
-    Workers that see one file through a shared file system report the same fingerprint.
-    """
-
-    name: str
-    fingerprint: Digest
-
-
 class FileListing(msgspec.Struct, frozen=True):
-    files: tuple[WorkerFile, ...]
+    """File names are relative to the import directory."""
+
+    files: tuple[SourceFile, ...]
     missing_paths: tuple[str, ...]
 
 
@@ -42,13 +33,13 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
 
 class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):
     operation_id: str
-    file: WorkerFile
+    file: SourceFile
     options: ReadOptions
 
 
 class ImportWorkerFile(Request[Partition | None], frozen=True):
     operation_id: str
-    file: WorkerFile
+    file: SourceFile
     options: ReadOptions
     plan: PartitionPlan
 

@@ -9,17 +9,13 @@ from typing import Any
 from dualgap.concurrency import has_task_failed, map_concurrently, run_blocking, start_shared_task
 from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_sums
 from dualgap.data.parallel import count_cores
-from dualgap.data.rows import concatenate_rows
+from dualgap.data.readers import list_partition_files
 from dualgap.errors import InvalidInputError, PermissionDeniedError
-from dualgap.node.block_batches import batch_blocks
-from dualgap.node.committed_state import decode_rows, read_model
+from dualgap.node.block_batches import batch_blocks, decode_batch
+from dualgap.node.committed_state import read_model
 from dualgap.node.context import NodeContext
-from dualgap.node.importer import (
-    compute_fingerprint,
-    describe_file,
-    read_unmodified_file,
-    write_partition,
-)
+from dualgap.node.importer import write_segments
+from dualgap.node.source_files import describe_file, encode_file, inspect_file
 from dualgap.protocol.import_planning import SourceDescription
 from dualgap.protocol.manifest import Block
 from dualgap.protocol.records import Partition
@@ -31,7 +27,6 @@ from dualgap.protocol.worker_operations import (
     FileListing,
     ImportWorkerFile,
     ListWorkerFiles,
-    WorkerFile,
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
@@ -105,13 +100,12 @@ class _ImportDirectory:
         return await run_blocking(describe_file, self._locate_path(name), name, request.options)
 
     async def import_file(self, request: ImportWorkerFile) -> Partition:
-        path, thread_count = self._locate_path(request.file.name), count_cores()
-        rows = read_unmodified_file(path, request.options, request.file.fingerprint, thread_count)
-        return await write_partition(self._blobs, rows, request.plan, thread_count)
+        file, plan = request.file, request.plan
+        path = self._locate_path(file.name)
+        segments = encode_file(path, file, request.options, plan.rows_per_block, count_cores())
+        return await write_segments(self._blobs, segments, plan)
 
     def _create_listing(self, root: Path, names: tuple[str, ...]) -> FileListing:
-        from dualgap.data.readers import list_partition_files
-
         files, missing_paths = {}, []
         for name in names:
             path = self._locate_path(name)
@@ -121,8 +115,8 @@ class _ImportDirectory:
             for file in list_partition_files([path.resolve()]):
                 if not file.resolve().is_relative_to(root):
                     raise PermissionDeniedError(f"{name!r} has a link out of the import directory")
-                files[str(file.relative_to(root))] = compute_fingerprint(file)
-        return FileListing(tuple(WorkerFile(*item) for item in files.items()), tuple(missing_paths))
+                files[file.resolve()] = inspect_file(file, str(file.relative_to(root)))
+        return FileListing(tuple(files.values()), tuple(missing_paths))
 
     def _locate_path(self, name: str) -> Path:
         """Refuse a name that leads out of the directory, through ".." or a symbolic link."""
@@ -146,15 +140,8 @@ async def _evaluate_version(
     async def evaluate_batch(blocks: list[Block]) -> MetricSums:
         locations = [block.reference.location for block in blocks]
         contents = await block_cache.get_ranges(locations, READ_TIMEOUT)
-
-        def compute_sums() -> MetricSums:
-            parts = [
-                decode_rows(block, content, request.class_labels)
-                for block, content in zip(blocks, contents, strict=True)
-            ]
-            return compute_metric_sums(model, concatenate_rows(parts))
-
-        return await run_blocking(compute_sums)
+        rows = await run_blocking(decode_batch, blocks, contents, request.class_labels)
+        return await run_blocking(compute_metric_sums, model, rows)
 
     batches = batch_blocks(request.blocks)
     parts = await map_concurrently(evaluate_batch, batches, CONCURRENT_BATCH_COUNT)

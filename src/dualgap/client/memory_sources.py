@@ -1,0 +1,45 @@
+"""Sources that are rows in the client's memory."""
+
+import asyncio
+import dataclasses
+from collections.abc import Mapping
+
+import xxhash
+
+from dualgap.client.imports import Source
+from dualgap.data.parallel import count_cores
+from dualgap.data.rows import Rows
+from dualgap.data.specification import FeatureSpecification
+from dualgap.node.importer import write_segments
+from dualgap.node.segments import encode_segments
+from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
+from dualgap.protocol.records import Partition
+from dualgap.storage.blob_client import BlobClient
+
+# One partition is encoded while the last segment of another is written.
+CONCURRENT_PARTITION_COUNT = 2
+
+
+def open_rows(
+    blobs: BlobClient, partitions: Mapping[str, Rows], feature_count: int
+) -> list[Source]:
+    semaphore = asyncio.Semaphore(CONCURRENT_PARTITION_COUNT)
+
+    def open_partition(name: str, rows: Rows) -> Source:
+        async def write_rows(plan: PartitionPlan) -> Partition:
+            async with semaphore:
+                segments = encode_segments([rows], plan.rows_per_block, count_cores())
+                return await write_segments(blobs, segments, plan)
+
+        return Source(_describe_rows(rows, name, feature_count), write_rows)
+
+    return [open_partition(name, rows) for name, rows in partitions.items()]
+
+
+def _describe_rows(rows: Rows, name: str, feature_count: int) -> SourceDescription:
+    hasher = xxhash.xxh3_128(f"{rows.row_count}x{feature_count}".encode())
+    for field in dataclasses.fields(rows):
+        hasher.update(getattr(rows, field.name))
+    return SourceDescription(
+        name, hasher.hexdigest(), FeatureSpecification(), rows.row_count, feature_count
+    )
