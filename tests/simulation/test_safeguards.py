@@ -1,0 +1,175 @@
+"""Breaks one safeguard at a time, and requires that some seed reports the matching violation."""
+
+import pytest
+from msgspec.structs import replace
+
+from dualgap.coordinator import garbage_collector, root_writer
+from dualgap.coordinator.leader import Leader
+from dualgap.coordinator.reads import StateReader
+from dualgap.protocol import evaluation, transitions
+from dualgap.protocol.manifest import Manifest
+from dualgap.server.shard_host import ShardHost
+from dualgap.server.staged_updates import StagedUpdates
+from dualgap.storage.blob_service import BlobService
+from dualgap.storage.mark_client import MarkClient
+from dualgap.storage.pack_store import PackStore
+from dualgap.storage.placement import ServerSet
+from dualgap.worker.block_set import BlockSet
+from tests.simulation.runner import Simulation
+from tests.simulation.scenario import generate_scenario
+from tests.simulation.violations import Violation
+
+MAX_SEED_COUNT = 1000
+
+
+def acknowledge_before_fsync(monkeypatch):
+    original = PackStore.__init__
+    monkeypatch.setattr(PackStore, "__init__", lambda store, disk, **_: original(store, disk, False))
+
+
+def acknowledge_one_replica(monkeypatch):
+    monkeypatch.setattr(ServerSet, "majority_count", 1)
+
+
+def accept_late_update(monkeypatch):
+    """A shard also sums the updates of workers whose report missed the inclusion list."""
+    original = StagedUpdates.close_attempt
+
+    def close_attempt(staged, base, included):
+        return original(staged, base, sorted({*included, *staged._updates}))
+
+    monkeypatch.setattr(StagedUpdates, "close_attempt", close_attempt)
+
+
+def accept_update_of_earlier_attempt(monkeypatch):
+    original = ShardHost.push_update
+
+    def push_update(host, request):
+        return original(host, replace(request, attempt_id=max(request.attempt_id, host._attempt_id)))
+
+    monkeypatch.setattr(ShardHost, "push_update", push_update)
+
+
+def accept_duplicate_update(monkeypatch):
+    original = StagedUpdates.stage_update
+
+    def stage_update(staged, worker_id, features, payload):
+        if worker_id in staged._updates:
+            staged.total.add_update(features, payload, 1)
+        return original(staged, worker_id, features, payload)
+
+    monkeypatch.setattr(StagedUpdates, "stage_update", stage_update)
+
+
+def accept_stale_duals(monkeypatch):
+    """A worker whose update was not committed continues from the duals that it had staged."""
+    original = BlockSet.stage_duals
+
+    def stage_duals(blocks, groups, staged, duals):
+        original(blocks, groups, staged, duals)
+        for block_id in staged.block_ids:
+            states = blocks._duals[block_id]
+            states.update(dict.fromkeys(states, states[staged.state]))
+
+    monkeypatch.setattr(BlockSet, "stage_duals", stage_duals)
+
+
+def serve_read_from_deposed_leader(monkeypatch):
+    """A coordinator that considers itself the leader reads from memory between its commits."""
+    writers, create_leader, read_root = {}, Leader.__init__, StateReader.read_root
+
+    def record_writer(leader, term):
+        writers[term.reader] = term.writer
+        create_leader(leader, term)
+
+    async def read_local_root(reader):
+        writer = writers.get(reader)
+        if writer is None or writer.is_fenced or writer._lock.locked():
+            return await read_root(reader)
+        return writer.root
+
+    monkeypatch.setattr(Leader, "__init__", record_writer)
+    monkeypatch.setattr(StateReader, "read_root", read_local_root)
+
+
+def skip_high_water_mark(monkeypatch):
+    async def raise_marks(client, record):
+        return record
+
+    monkeypatch.setattr(MarkClient, "raise_marks", raise_marks)
+
+
+def report_gap_from_partial_sum(monkeypatch):
+    def compute_bounds(partial):
+        sums, row_count = partial.get_sums()
+        if row_count == 0:
+            return None
+        return evaluation.compute_bounds(partial._problem, partial._summaries, sums)
+
+    monkeypatch.setattr(evaluation.Evaluation, "compute_bounds", compute_bounds)
+
+
+def collect_referenced_blob(monkeypatch):
+    """The collector retains the last difference of each chain of duals, but not its snapshot."""
+    original = garbage_collector.list_references
+
+    def list_references(record):
+        if isinstance(record, Manifest):
+            groups = tuple(replace(group, chain=group.chain[-1:]) for group in record.groups)
+            record = replace(record, groups=groups)
+        return original(record)
+
+    monkeypatch.setattr(garbage_collector, "list_references", list_references)
+
+
+def delete_rewritten_blob(monkeypatch):
+    """A server applies a delayed deletion without comparing stamps."""
+    original = BlobService._delete_blobs
+
+    def delete_blobs(service, request):
+        return original(service, replace(request, horizon=2**62))
+
+    monkeypatch.setattr(BlobService, "_delete_blobs", delete_blobs)
+
+
+def commit_expired_import(monkeypatch):
+    monkeypatch.setattr(root_writer, "validate_stamp", lambda root, stamp: None)
+
+
+def apply_request_twice(monkeypatch):
+    monkeypatch.setattr(transitions, "record_response", lambda root, *_: root)
+
+
+# The defect, the faults that expose it, and the checks that may report it.
+MUTATIONS = [
+    (acknowledge_before_fsync, ["cluster_power_loss"], ["durability"]),
+    (acknowledge_one_replica, ["partition"], ["durability"]),
+    (accept_late_update, ["loss"], ["model"]),
+    (accept_update_of_earlier_attempt, ["duplication", "delay"], ["model"]),
+    (accept_duplicate_update, ["duplication"], ["model"]),
+    (accept_stale_duals, ["kill", "loss"], ["model", "gap"]),
+    (serve_read_from_deposed_leader, ["pause", "partition"], ["linearizability"]),
+    (skip_high_water_mark, ["rollback"], ["linearizability", "history"]),
+    (report_gap_from_partial_sum, ["kill", "pause"], ["gap"]),
+    (collect_referenced_blob, ["pause"], ["durability"]),
+    (delete_rewritten_blob, ["late_message"], ["durability"]),
+    (commit_expired_import, ["late_message"], ["durability"]),
+    (apply_request_twice, ["duplication"], ["history"]),
+]
+
+
+@pytest.mark.parametrize(
+    ("break_safeguard", "fault_kinds", "expected_checks"),
+    MUTATIONS,
+    ids=[mutation[0].__name__ for mutation in MUTATIONS],
+)
+def test_broken_safeguard_is_caught(monkeypatch, break_safeguard, fault_kinds, expected_checks):
+    break_safeguard(monkeypatch)
+    with pytest.raises(Violation) as caught:
+        for seed in range(MAX_SEED_COUNT):
+            scenario = generate_scenario(seed, fault_kinds)
+            Simulation(scenario).run_scenario()
+    print(f"seed={seed} {caught.value!s:.200}")
+    assert caught.value.check in expected_checks, caught.value
+    monkeypatch.undo()
+    Simulation(scenario).run_scenario()
