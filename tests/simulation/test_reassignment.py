@@ -99,18 +99,8 @@ class FaultExperiment:
                 self.load_times.setdefault(block.block_id, seconds)
 
 
-@pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize(
-    "apply_fault",
-    [
-        pause_machine,
-        kill_machine,
-        drop_outgoing_messages,
-        drop_incoming_messages,
-        drop_messages_to_servers,
-    ],
-)
-def test_blocks_of_absent_workers_are_loaded_within_two_deadlines(apply_fault, seed):
+def run_worker_fault(apply_fault, seed):
+    """Return the times until the reload and until the next round, in round deadlines."""
     experiment = FaultExperiment(seed, WORKER_COUNT)
     absent = experiment.cluster.list_machines("worker")[:ABSENT_COUNT]
     absent_ids = [machine.node_id for machine in absent]
@@ -124,9 +114,23 @@ def test_blocks_of_absent_workers_are_loaded_within_two_deadlines(apply_fault, s
         return sum(time > get_reload_seconds() for time in experiment.commit_times) >= 2
 
     experiment.run_fault(apply_fault, lambda: absent, has_committed_after_reload)
-    assert get_reload_seconds() <= 2 * experiment.deadline_seconds
     # The first commit may be that of a round that had closed before the fault.
-    assert experiment.commit_times[1] <= 2 * experiment.deadline_seconds
+    times = get_reload_seconds(), experiment.commit_times[1]
+    return [seconds / experiment.deadline_seconds for seconds in times]
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    "apply_fault", [pause_machine, kill_machine, drop_outgoing_messages, drop_incoming_messages]
+)
+def test_blocks_of_absent_workers_are_loaded_within_two_deadlines(apply_fault, seed):
+    assert max(run_worker_fault(apply_fault, seed)) <= 2
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_blocks_leave_workers_that_reach_only_the_leader(seed):
+    """Heartbeats still arrive, so each worker may cost its own missed deadline."""
+    assert max(run_worker_fault(drop_messages_to_servers, seed)) <= 1 + ABSENT_COUNT
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -134,7 +138,9 @@ def test_blocks_of_absent_workers_are_loaded_within_two_deadlines(apply_fault, s
 def test_rounds_resume_after_leader_failure(apply_fault, seed):
     experiment = FaultExperiment(seed, worker_count=3)
     commit_times = experiment.commit_times
-    experiment.run_fault(apply_fault, experiment.cluster.list_leaders, lambda: len(commit_times) > 1)
+    experiment.run_fault(
+        apply_fault, experiment.cluster.list_leaders, lambda: len(commit_times) > 1
+    )
     assert commit_times[1] <= LEADER_RECOVERY_SECONDS
 
 

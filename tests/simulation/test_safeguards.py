@@ -24,7 +24,9 @@ MAX_SEED_COUNT = 1000
 
 def acknowledge_before_fsync(monkeypatch):
     original = PackStore.__init__
-    monkeypatch.setattr(PackStore, "__init__", lambda store, disk, **_: original(store, disk, False))
+    monkeypatch.setattr(
+        PackStore, "__init__", lambda store, disk, **_: original(store, disk, False)
+    )
 
 
 def acknowledge_one_replica(monkeypatch):
@@ -45,7 +47,9 @@ def accept_update_of_earlier_attempt(monkeypatch):
     original = ShardHost.push_update
 
     def push_update(host, request):
-        return original(host, replace(request, attempt_id=max(request.attempt_id, host._attempt_id)))
+        return original(
+            host, replace(request, attempt_id=max(request.attempt_id, host._attempt_id))
+        )
 
     monkeypatch.setattr(ShardHost, "push_update", push_update)
 

@@ -30,6 +30,7 @@ class BlockScheduler:
         self._owners: dict[int, str] = {}
         self._loading_blocks: dict[str, set[int]] = {}
         self._unplanned_blocks = set(range(len(costs)))
+        self._failed_workers: set[str] = set()
         self._random = random.Random(0)
 
     def count_unowned_blocks(self) -> int:
@@ -47,6 +48,7 @@ class BlockScheduler:
         self.owned_blocks[worker_id], self._loading_blocks[worker_id] = set(), set()
 
     def remove_worker(self, worker_id: str) -> None:
+        self._failed_workers.add(worker_id)
         for block_id in self.owned_blocks.pop(worker_id):
             self._previous_owners[block_id] = self._owners.pop(block_id)
             self._unplanned_blocks.add(block_id)
@@ -57,6 +59,7 @@ class BlockScheduler:
         )
 
     def confirm_load(self, worker_id: str, block_ids: Collection[int]) -> None:
+        self._failed_workers.discard(worker_id)
         for block_id in block_ids:
             if block_id in self._owners:
                 self.owned_blocks[self._owners[block_id]].remove(block_id)
@@ -70,12 +73,19 @@ class BlockScheduler:
 
         Blocks go to the least loaded worker in id order. Consecutive blocks therefore reach
         different workers, and each worker receives a stratified sample of all partitions.
+        A readmitted worker may still be faulty, so no unowned block waits for it: it receives
+        blocks by rebalancing, during which their old owners keep using them.
         """
         if not self._unplanned_blocks or not self.owned_blocks:
             return {}
-        block_ids = sorted(self._unplanned_blocks.difference(*self._loading_blocks.values()))
-        self._unplanned_blocks = set()
         shares = self._compute_shares()
+        if 2 * len(self._failed_workers.intersection(shares)) < len(shares):
+            shares = {
+                key: share for key, share in shares.items() if key not in self._failed_workers
+            }
+        loading_blocks = (self._loading_blocks[worker_id] for worker_id in shares)
+        block_ids = sorted(self._unplanned_blocks.difference(*loading_blocks))
+        self._unplanned_blocks = set()
         scales = self._compute_share_scales()
         loads: dict[str, list[int]] = {}
         uncached_ids = []

@@ -1,0 +1,31 @@
+"""Minimal records for protocol tests."""
+
+import numpy as np
+
+from dualgap.protocol.attempt import list_states
+from dualgap.protocol.manifest import DualGroup
+from dualgap.protocol.messages import Ready
+from dualgap.solver.certificate import SUM_COUNT
+from dualgap.storage.blob_client import BlobRange
+
+ATTEMPT_ID = (2, 5)
+BASE = "base"
+
+
+def create_group(state, block_ids):
+    chain = () if state is None else (BlobRange("blob", 0, 1, state),)
+    return DualGroup("worker", chain, tuple(block_ids))
+
+
+def create_report(groups=(), attempt_id=ATTEMPT_ID, base=BASE, block_values=None):
+    """block_values maps a block id to the value of each of its objective sums."""
+    block_values = block_values or {}
+    return Ready(
+        attempt_id=attempt_id,
+        base=base,
+        starting_states=list_states(groups),
+        staged_group=None,
+        report=None,
+        evaluated_block_ids=tuple(block_values),
+        block_sums=np.repeat(np.array([*block_values.values()], float), SUM_COUNT).tobytes(),
+    )

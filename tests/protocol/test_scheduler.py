@@ -1,0 +1,125 @@
+import random
+
+import pytest
+
+from dualgap.protocol.scheduler import BlockScheduler, place_shards
+
+BLOCK_COUNT = 60
+
+
+def confirm_loads(scheduler, loads):
+    for worker_id, block_ids in loads.items():
+        scheduler.confirm_load(worker_id, block_ids)
+
+
+def create_scheduler(worker_ids, previous_owners=None, speeds=None):
+    """Return a scheduler whose blocks, which have equal costs, are all loaded."""
+    scheduler = BlockScheduler([10] * BLOCK_COUNT, previous_owners or {}, speeds or {})
+    for worker_id in worker_ids:
+        scheduler.add_worker(worker_id)
+    confirm_loads(scheduler, scheduler.plan_unowned_blocks())
+    return scheduler
+
+
+def count_blocks(blocks_by_worker):
+    return {worker_id: len(block_ids) for worker_id, block_ids in blocks_by_worker.items()}
+
+
+@pytest.mark.parametrize(
+    ("previous_owners", "speeds", "expected_counts"),
+    [
+        ({}, {}, {"a": 20, "b": 20, "c": 20}),
+        ({}, {"a": 0.5}, {"a": 12, "b": 24, "c": 24}),
+        (dict.fromkeys(range(BLOCK_COUNT), "a"), {}, {"a": 20, "b": 20, "c": 20}),
+        (dict.fromkeys(range(BLOCK_COUNT), "absent"), {}, {"a": 20, "b": 20, "c": 20}),
+    ],
+)
+def test_assignment_is_balanced_by_speed(previous_owners, speeds, expected_counts):
+    scheduler = create_scheduler("abc", previous_owners, speeds)
+    assert count_blocks(scheduler.owned_blocks) == pytest.approx(expected_counts, abs=1)
+    assert scheduler.plan_rebalance() == {}
+
+
+def test_each_worker_gets_blocks_of_every_partition():
+    for block_ids in create_scheduler("abc").owned_blocks.values():
+        assert {block_id // 6 for block_id in block_ids} == set(range(BLOCK_COUNT // 6))
+
+
+def test_blocks_return_to_the_worker_that_caches_them():
+    previous_owners = {block_id: "abc"[block_id // 20] for block_id in range(BLOCK_COUNT)}
+    assert create_scheduler("abc", previous_owners).owned_blocks["b"] == set(range(20, 40))
+
+
+def test_blocks_of_a_removed_worker_spread_over_all_survivors():
+    scheduler = create_scheduler("abcde")
+    expected_ids = sorted(scheduler.owned_blocks["a"])
+    scheduler.remove_worker("a")
+    loads = scheduler.plan_unowned_blocks()
+    assert count_blocks(loads) == dict.fromkeys("bcde", 3)
+    assert sorted(set().union(*loads.values())) == expected_ids
+    assert scheduler.plan_unowned_blocks() == {}
+    assert scheduler.count_unowned_blocks() == len(expected_ids)
+
+
+def test_old_owner_keeps_a_block_until_the_new_one_has_loaded_it():
+    scheduler = create_scheduler("a")
+    scheduler.add_worker("b")
+    loads = scheduler.plan_rebalance()
+    assert count_blocks(scheduler.owned_blocks) == {"a": BLOCK_COUNT, "b": 0}
+    confirm_loads(scheduler, loads)
+    assert count_blocks(scheduler.owned_blocks) == pytest.approx({"a": 30, "b": 30}, abs=1)
+
+
+@pytest.mark.parametrize("is_rebalancing", [False, True])
+def test_unowned_blocks_do_not_wait_for_a_readmitted_worker(is_rebalancing):
+    scheduler = create_scheduler("abcd")
+    scheduler.remove_worker("a")
+    confirm_loads(scheduler, scheduler.plan_unowned_blocks())
+    scheduler.add_worker("a")
+    if is_rebalancing:
+        assert "a" in scheduler.plan_rebalance()
+    scheduler.remove_worker("b")
+    loads = scheduler.plan_unowned_blocks()
+    assert loads.keys() == {"c", "d"}
+    confirm_loads(scheduler, loads)
+    assert scheduler.count_unowned_blocks() == 0
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_every_block_has_one_owner_after_random_events(seed):
+    generator, scheduler, pending_loads = random.Random(seed), create_scheduler("abcde"), []
+    for _ in range(200):
+        worker_id = generator.choice("bcde")
+        if worker_id not in scheduler.owned_blocks:
+            scheduler.add_worker(worker_id)
+        elif generator.random() < 0.2:
+            scheduler.remove_worker(worker_id)
+            pending_loads = [load for load in pending_loads if load[0] != worker_id]
+        elif pending_loads:
+            scheduler.confirm_load(*pending_loads.pop(generator.randrange(len(pending_loads))))
+        elif not scheduler.count_unowned_blocks():
+            pending_loads += scheduler.plan_rebalance().items()
+        pending_loads += scheduler.plan_unowned_blocks().items()
+        owned_ids = [block_id for blocks in scheduler.owned_blocks.values() for block_id in blocks]
+        assert (
+            len(set(owned_ids)) == len(owned_ids) == BLOCK_COUNT - scheduler.count_unowned_blocks()
+        )
+    for load in pending_loads:
+        scheduler.confirm_load(*load)
+    assert scheduler.count_unowned_blocks() == 0
+    assert not scheduler.has_loads()
+
+
+@pytest.mark.parametrize(
+    ("current", "server_ids", "expected"),
+    [
+        ([None] * 3, "cba", "abc"),
+        ([None] * 3, "a", "aaa"),
+        ("cab", "abcd", "cab"),
+        ("abc", "acd", "adc"),
+        ("abc", "ac", "aac"),
+        ("aac", "abc", "abc"),
+    ],
+)
+def test_shards_move_only_from_absent_or_overloaded_servers(current, server_ids, expected):
+    assert place_shards(list(current), list(server_ids)) == list(expected)
