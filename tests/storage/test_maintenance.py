@@ -112,3 +112,15 @@ async def test_two_leaders_with_different_preferences_keep_a_replica(second_hori
         for address in cluster.servers:
             await cluster.call(address, DeleteBlobs([digest], 2), 5.0)
         assert await first.get_blob(digest, 5.0) == b"content"
+
+
+@use_virtual_time
+async def test_surplus_replica_stays_until_the_retained_one_is_verified():
+    cluster = MemoryCluster(2, 1)
+    client = cluster.create_client()
+    digest = await put_on_all_servers(cluster, b"content")
+    disk = cluster.disks[rank_servers(cluster.servers.values(), digest)[0].address]
+    disk.corrupt_bytes(b"content")
+    disk.capacity = 0
+    assert (await maintain_blobs(client, [digest], 2)).deleted_count == 0
+    assert await client.get_blob(digest, 5.0) == b"content"

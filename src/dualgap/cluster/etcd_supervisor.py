@@ -64,6 +64,8 @@ def _is_new_cluster(view: MemberView) -> bool:
 
 
 def _has_majority_without(view: MemberView, peer_url: str) -> bool:
+    if _is_new_cluster(view):
+        return False  # A learner that has not received the log yet lists itself as a voter.
     voters = [member for member in view or () if not member.get("isLearner")]
     return 2 * sum(peer_url not in voter["peerURLs"] for voter in voters) > len(voters)
 
