@@ -1,0 +1,170 @@
+"""Time each solver phase of one worker and one shard on one core, and count their bytes.
+
+The defaults are one worker's share of the main job: 10M rows, 5e7 features, 48 shards.
+
+    python -m benchmarks.kernel
+    python -m benchmarks.kernel --rows 500000 --features 50000 --shards 1 --workers 8
+
+The worker trains alone on its rows, so its steps are larger than in a cluster, and fewer of them
+round to zero. Shard 0 repeats its work for that worker --workers times. The worker's memory is the
+total of its arrays, which excludes the shards in this process.
+"""
+
+import argparse
+import contextlib
+import statistics
+import time
+import tracemalloc
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from dualgap.data.generator import GeneratorSettings, generate_partition
+from dualgap.data.objective import resolve_objective
+from dualgap.data.summary import merge_summaries, summarize_rows
+from dualgap.solver.codecs import encode_integers
+from dualgap.solver.controller import create_controller, decide_step, plan_step
+from dualgap.solver.local_problem import UNSET_DUAL, LocalProblem
+from dualgap.solver.problem import create_problem
+from dualgap.solver.shard import UpdateSum, create_shard_state, decode_feature_list
+from dualgap.solver.warmup import load_kernels
+
+BLOCK_COUNT = 64
+
+
+class Measurements:
+    def __init__(self) -> None:
+        self._values: dict[str, list[float]] = defaultdict(list)
+
+    def add_value(self, name: str, value: float) -> None:
+        self._values[name].append(value)
+
+    @contextlib.contextmanager
+    def measure_time(self, name: str, nonzero_count: int = 0) -> Iterator[None]:
+        """Record CPU time, which other load on the machine disturbs less than wall time."""
+        start_time = time.process_time()
+        yield
+        seconds = time.process_time() - start_time
+        self.add_value(f"{name}, ms", seconds * 1e3)
+        if nonzero_count:
+            self.add_value(f"{name}, ns per nonzero", seconds * 1e9 / nonzero_count)
+
+    def print_table(self) -> None:
+        print(f"{'':52}{'median':>10}{'min':>10}{'max':>10}")
+        for name, values in self._values.items():
+            print(f"{name:52}{statistics.median(values):10.2f}{min(values):10.2f}{max(values):10.2f}")
+
+
+class KernelBenchmark:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.measurements = Measurements()
+        self.worker_count = arguments.workers
+        settings = GeneratorSettings(arguments.rows, arguments.features, BLOCK_COUNT)
+        blocks = {index: generate_partition(settings, index) for index in range(BLOCK_COUNT)}
+        summary = merge_summaries(summarize_rows(rows) for rows in blocks.values())
+        objective = resolve_objective("logistic", arguments.l1, arguments.l2, True, arguments.rows)
+        self.problem = problem = create_problem(
+            objective, "anchored", 1e-4, summary, arguments.features, arguments.shards, None
+        )
+        self.local = LocalProblem(problem)
+        tracemalloc.start()
+        with self.measurements.measure_time("worker: load blocks", problem.nonzero_count):
+            self.local.change_blocks(blocks, ())
+        self.measurements.add_value("worker: arrays, MB", tracemalloc.get_traced_memory()[0] / 1e6)
+        tracemalloc.stop()
+        self.measurements.add_value("touched features, 1e3", self.local.touched_feature_count / 1e3)
+        self.features = [
+            decode_feature_list(problem, index, buffer)
+            for index, buffer in enumerate(self.local.feature_lists)
+        ]
+        self.controller = create_controller(problem, None)
+        self.shards = [create_shard_state(problem, index, None) for index in range(arguments.shards)]
+        self.payloads: list[bytes] = []
+        self.duals = np.full(arguments.rows, UNSET_DUAL, np.int64)
+
+    def run_round(self) -> None:
+        problem, local, measurements = self.problem, self.local, self.measurements
+        summaries = [shard.summary for shard in self.shards]
+        parameters = plan_step(problem, self.controller, summaries, 1)
+        kind = "sweep" if parameters.is_sweep else "solve"
+        if parameters.reads_model:
+            with measurements.measure_time("solve, worker: apply model"):
+                for index, payload in enumerate(self.payloads):
+                    local.apply_model(index, payload)
+            self._add_byte_count("solve: model", self.payloads)
+        with measurements.measure_time(f"{kind}, worker: whole step", problem.nonzero_count):
+            result = local.run_step(
+                parameters, self.duals, None, self.shards[0].step_index, lambda: False
+            )
+        self._add_byte_count(f"{kind}: update", result.updates)
+        with measurements.measure_time(f"{kind}, worker: encode duals"):
+            encoded = encode_integers(result.duals - (0 if parameters.is_sweep else self.duals))
+        measurements.add_value(f"{kind}: duals, bytes per row", len(encoded) / problem.row_count)
+        self.duals = result.duals
+
+        def sum_update(index: int, repeat_count: int = 1) -> UpdateSum:
+            total = UpdateSum(problem, index, parameters)
+            for _ in range(repeat_count):
+                total.add_update(self.features[index], result.updates[index], 1)
+            return total
+
+        with measurements.measure_time(f"{kind}, shard: add {self.worker_count} updates"):
+            sum_update(0, self.worker_count)
+        self.controller, step = decide_step(
+            problem,
+            self.controller,
+            parameters,
+            summaries,
+            [result.report],
+            [
+                shard.reduce_updates(parameters, sum_update(index))
+                for index, shard in enumerate(self.shards)
+            ],
+            result.block_sums.sum(axis=0),
+            problem.row_count,
+            True,
+        )
+        self.payloads = []
+        for index, base in enumerate(self.shards):
+            total = sum_update(index)
+            with measurements.measure_time(f"{kind}, shard: apply step"):
+                self.shards[index] = shard = base.apply_step(total, step)
+            if index == 0:
+                with measurements.measure_time(f"{kind}, shard: encode state"):
+                    parts = shard.encode_parts()
+                size = len(parts[0]) / problem.shard_size
+                measurements.add_value(f"{kind}: state, bytes per feature", size)
+                with measurements.measure_time(f"{kind}, shard: encode {self.worker_count} models"):
+                    for _ in range(self.worker_count):
+                        shard.encode_model(self.features[0], base)
+            self.payloads.append(shard.encode_model(self.features[index], base))
+
+    def _add_byte_count(self, name: str, payloads: list[bytes]) -> None:
+        size = sum(map(len, payloads)) / self.local.touched_feature_count
+        self.measurements.add_value(f"{name}, bytes per touched feature", size)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--rows", type=int, default=10_000_000)
+    parser.add_argument("--features", type=int, default=50_000_000)
+    parser.add_argument("--shards", type=int, default=48)
+    parser.add_argument("--workers", type=int, default=400)
+    parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--l1")
+    parser.add_argument("--l2", default="10/n")
+    arguments = parser.parse_args()
+    load_kernels()
+    benchmark = KernelBenchmark(arguments)
+    for _ in range(1 + arguments.rounds):
+        benchmark.run_round()
+    with benchmark.measurements.measure_time("worker: remove a block"):
+        benchmark.local.change_blocks({}, [0])
+    benchmark.measurements.print_table()
+
+
+if __name__ == "__main__":
+    main()
