@@ -48,7 +48,7 @@ def view_bytes(buffer: Buffer) -> Bytes:
 
 def encode_integers(values: Integers) -> bytes:
     output = np.empty(1 + MAX_VARINT_SIZE * len(values), np.uint8)
-    size = write_integers(output, 0, np.require(values, np.int64, ["C", "W"]))
+    size = write_integers(output, np.require(values, np.int64, ["C", "W"]))
     return _COUNT.pack(len(values)) + compress_bytes(output[:size])
 
 
@@ -70,7 +70,7 @@ def decode_floats(buffer: Buffer) -> Floats:
     return decompress_bytes(buffer).reshape(8, -1).T.flatten().view(np.float64)
 
 
-@compile_kernel(inline="always")
+@compile_kernel(forceinline=True)
 def write_varint(output: Bytes, cursor: int, value: int) -> int:
     """Write value at cursor and return the next cursor."""
     remainder = np.uint64((value << 1) ^ (value >> 63))
@@ -82,7 +82,8 @@ def write_varint(output: Bytes, cursor: int, value: int) -> int:
     return cursor + 1
 
 
-@compile_kernel(inline="always")
+# Without _nrt=False, Numba counts a reference to content atomically in each call: 3x slower.
+@compile_kernel(forceinline=True, _nrt=False)
 def read_varint(content: Bytes, cursor: int) -> tuple[np.int64, int]:
     """Return the value and the next cursor, which exceeds len(content) if content is truncated."""
     total, shift = np.uint64(0), 0
@@ -97,13 +98,13 @@ def read_varint(content: Bytes, cursor: int) -> tuple[np.int64, int]:
 
 
 @compile_kernel()
-def write_integers(output: Bytes, cursor: int, values: Integers) -> int:
-    """Write an integer sequence at cursor and return the next cursor."""
+def write_integers(output: Bytes, values: Integers) -> int:
+    """Write an integer sequence and return its size in bytes."""
     union = 0
     for index in range(len(values)):
         union |= values[index]
     shift = count_trailing_zeros(union) & 63
-    cursor = write_varint(output, cursor, shift)
+    cursor = write_varint(output, 0, shift)
     for index in range(len(values)):
         cursor = write_varint(output, cursor, values[index] >> shift)
     return cursor

@@ -18,6 +18,7 @@ from dualgap.solver.problem import Problem
 
 LOSS_SUM, DUAL_SUM, DUAL_MAGNITUDE, MARGIN_SENSITIVITY, ROW_RESIDUAL, REPAIRED_RESIDUAL = range(6)
 SUM_COUNT = 6
+_BATCH_SIZE = 64
 
 
 def compute_block_sums(
@@ -66,28 +67,45 @@ def _compute_block_sums(
     stops: Integers,
 ) -> Floats:
     block_sums = np.zeros((len(starts), SUM_COUNT))
+    # Computing a batch of terms vectorizes. Adding them in row order keeps the sums reproducible.
+    terms = np.empty(SUM_COUNT * _BATCH_SIZE)
+    binary_offsets, valued_offsets = matrix.binary_offsets, matrix.valued_offsets
+    scale, positive_shift, negative_shift = repair
+    if loss == SQUARED:
+        negative_shift = positive_shift
     for block in range(len(starts)):
-        sums = block_sums[block]
-        for row in range(starts[block], stops[block]):
-            weight, label, margin = weights[row], labels[row] - center, margins[row] - center
-            is_negative = loss != SQUARED and label < 0
-            shift = repair.negative_shift if is_negative else repair.positive_shift
-            shift *= np.floor(weight * limit_scale) * dual_unit / weight
-            dual = duals[row] * dual_unit / weight
-            repaired = repair.scale * dual + shift
-            loss_value = compute_loss(loss, margins[row], labels[row])
-            repaired_term = compute_dual_term(loss, repaired, label)
-            magnitude, slope = abs(repaired_term), 1.0
-            if loss == SQUARED:
-                size = abs(dual) + abs(shift)
-                magnitude, slope = size * (abs(label) + size), margins[row] - labels[row]
-            term_count = 2.0 + (matrix.binary_offsets[row + 1] - matrix.binary_offsets[row])
-            term_count += matrix.valued_offsets[row + 1] - matrix.valued_offsets[row]
-            residual = loss_value - compute_dual_term(loss, dual, label) + dual * margin
-            sums[LOSS_SUM] += weight * loss_value
-            sums[DUAL_SUM] += weight * repaired_term
-            sums[DUAL_MAGNITUDE] += weight * magnitude
-            sums[MARGIN_SENSITIVITY] += weight * (term_count * slope) ** 2
-            sums[ROW_RESIDUAL] += weight * residual
-            sums[REPAIRED_RESIDUAL] += weight * (loss_value - repaired_term + repaired * margin)
+        for start in range(starts[block], stops[block], _BATCH_SIZE):
+            count = min(_BATCH_SIZE, stops[block] - start)
+            for index in range(count):
+                row, next_row = np.uint64(start + index), np.uint64(start + index + 1)
+                weight, label, margin = weights[row], labels[row], margins[row]
+                dual_scale = dual_unit / weight
+                dual = duals[row] * dual_scale
+                term_count = (binary_offsets[next_row] - binary_offsets[row]) + (
+                    valued_offsets[next_row] - valued_offsets[row]
+                )
+                shift = negative_shift if label < 0 else positive_shift
+                shift *= np.floor(weight * limit_scale) * dual_scale
+                repaired = scale * dual + shift
+                loss_value = compute_loss(loss, margin, label)
+                dual_term = compute_dual_term(loss, dual, label - center)
+                repaired_term = compute_dual_term(loss, repaired, label - center)
+                magnitude, slope = abs(repaired_term), 1.0
+                if loss == SQUARED:
+                    size = abs(dual) + abs(shift)
+                    magnitude, slope = size * (abs(label - center) + size), margin - label
+                sensitivity = (term_count + 2.0) * slope
+                residual = loss_value - dual_term + dual * (margin - center)
+                repaired_residual = loss_value - repaired_term + repaired * (margin - center)
+                terms[LOSS_SUM * _BATCH_SIZE + index] = weight * loss_value
+                terms[DUAL_SUM * _BATCH_SIZE + index] = weight * repaired_term
+                terms[DUAL_MAGNITUDE * _BATCH_SIZE + index] = weight * magnitude
+                terms[MARGIN_SENSITIVITY * _BATCH_SIZE + index] = weight * sensitivity * sensitivity
+                terms[ROW_RESIDUAL * _BATCH_SIZE + index] = weight * residual
+                terms[REPAIRED_RESIDUAL * _BATCH_SIZE + index] = weight * repaired_residual
+            for sum_index in range(SUM_COUNT):
+                total = 0.0
+                for index in range(count):
+                    total += terms[sum_index * _BATCH_SIZE + index]
+                block_sums[block, sum_index] += total
     return block_sums

@@ -17,6 +17,7 @@ import numpy as np
 
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Floats, Integers, Matrix
+from dualgap.solver.intrinsics import prefetch_upcoming
 
 BINARY_LIMB, HIGH_LIMB, LOW_LIMB = range(3)
 LIMB_COUNT = 3
@@ -80,6 +81,7 @@ def add_binary_entries(matrix: Matrix, coefficients: Integers, sums: Integers) -
         coefficient = coefficients[row]
         if coefficient != 0:
             for entry in range(matrix.binary_offsets[row], matrix.binary_offsets[row + 1]):
+                prefetch_upcoming(sums, matrix.binary_indices, entry)
                 sums[matrix.binary_indices[entry]] += coefficient
             if matrix.intercept_index >= 0:
                 sums[matrix.intercept_index] += coefficient
@@ -93,6 +95,7 @@ def add_valued_entries(
     for row in range(len(coefficients)):
         if coefficients[row] != 0:
             for entry in range(matrix.valued_offsets[row], matrix.valued_offsets[row + 1]):
+                prefetch_upcoming(sums, matrix.valued_indices, entry)
                 value = matrix.values[entry]
                 high, low = split_product(
                     coefficients[row], value * value if is_squared else value, scales

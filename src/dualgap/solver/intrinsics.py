@@ -1,18 +1,30 @@
-"""LLVM operations that Numba does not expose. They can be called only from kernels."""
+"""LLVM operations that Numba does not expose, for use in kernels only."""
 
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from dualgap.kernels import compile_kernel
+from dualgap.solver.arrays import Indices
+
+# In entries. A miss with a nested page walk takes as long as hundreds of hits.
+_LOOKAHEAD = np.uint64(384)
+
 
 def _type_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        data = context.make_array(array)(context, builder, arguments[0]).data
-        address = builder.bitcast(builder.gep(data, [arguments[1]]), cgutils.voidptr_t)
+        structure = context.make_array(array)(context, builder, arguments[0])
+        if array.ndim == 1 and array.layout == "C":
+            address = builder.gep(structure.data, [arguments[1]])
+        else:
+            offset = builder.mul(arguments[1], builder.extract_value(structure.strides, 0))
+            address = cgutils.pointer_add(builder, structure.data, offset)
+        address = builder.bitcast(address, cgutils.voidptr_t)
         function_type = ir.FunctionType(ir.VoidType(), [address.type] + 3 * [cgutils.int32_t])
         function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
         # The constants mean: for reading, into every cache level, data cache.
@@ -29,7 +41,7 @@ def _define_unary(signature: Any, build: Callable[[Any, Any], Any]) -> Any:
     return intrinsic(type_operation)
 
 
-# prefetch_element(array, flat_index) never faults, so flat_index may be out of bounds.
+# prefetch_element(array, index) never faults, so index may be out of bounds.
 prefetch_element: Callable[[Any, Any], None] = intrinsic(_type_prefetch)
 count_set_bits: Callable[[Any], int] = _define_unary(
     types.int64(types.int64), lambda builder, value: builder.ctpop(value)
@@ -43,3 +55,10 @@ cast_to_bits: Callable[[float], int] = _define_unary(
 cast_to_float: Callable[[Any], float] = _define_unary(
     types.float64(types.int64), lambda builder, value: builder.bitcast(value, ir.DoubleType())
 )
+
+
+@compile_kernel(forceinline=True)
+def prefetch_upcoming(array: Any, indices: Indices, entry: int) -> None:
+    """Prefetch for a loop that accesses array[indices[entry]] at ascending entries."""
+    upcoming = min(np.uint64(entry) + _LOOKAHEAD, np.uint64(len(indices) - 1))
+    prefetch_element(array, indices[upcoming])

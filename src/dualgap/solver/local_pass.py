@@ -17,21 +17,51 @@ from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Floats, Integers, Matrix, Records, Words
 from dualgap.solver.fixed_point import ProductScales, split_product
 from dualgap.solver.intrinsics import prefetch_element
-from dualgap.solver.losses import SQUARED, compute_coordinate_step, estimate_rounding_residual
+from dualgap.solver.losses import (
+    compute_coordinate_step,
+    compute_dual_limits,
+    compute_matching_margin,
+    estimate_rounding_residual,
+)
 from dualgap.solver.penalty import apply_soft_threshold
 
 # Prefetch distances in rows. Each stage reads what the stage before it has fetched.
-_ROW_DISTANCE, _ENTRY_DISTANCE, _RECORD_DISTANCE = 16, 8, 2
+_ROW_DISTANCE, _ENTRY_DISTANCE, _RECORD_DISTANCE = 64, 28, 12
 # Fewer records stay in the cache, where a prefetch only costs an instruction.
 _MIN_PREFETCHED_RECORD_COUNT = 100_000
 _ONE = np.uint64(1)
+# The base margin, the local change of the margin, and the curvature.
+_RowSums = tuple[float, np.float32, np.float32]
+
+# Steps depend on each other, so the latency of one step limits the pass. All per-row work that does
+# not feed the next step is therefore done in vectorized loops before and after a batch of rows.
+# A batch is one array with these fields at constant offsets, which proves that they do not alias.
+# _DUAL and _STEP are per unit of row weight; _ALPHA_STEP is the rounded step of alpha.
+_BATCH_SIZE, _FIELD_COUNT = 64, 11
+(
+    _LABEL,
+    _WEIGHT,
+    _DUAL,
+    _MATCHING_MARGIN,
+    _MIN_COUNT,
+    _MAX_COUNT,
+    _MARGIN,
+    _CURVATURE,
+    _STEP,
+    _ALPHA_STEP,
+    _RESIDUAL,
+) = range(0, _FIELD_COUNT * _BATCH_SIZE, _BATCH_SIZE)
 
 
 class PassSettings(NamedTuple):
-    """The pass visits runs of run_length consecutive rows. quantum is in units of dual_unit."""
+    """The pass visits runs of run_length consecutive rows. quantum is in units of dual_unit.
+
+    Without takes_steps, the pass only computes the base margins.
+    """
 
     loss: int
     run_length: int
+    takes_steps: bool
     has_thresholds: bool
     quantum: float
     safety_factor: float
@@ -56,70 +86,127 @@ def run_pass(
 
     Return the number of rows, the number of nonzeros and the rounding residual.
     """
-    binary_offsets, binary_indices, valued_offsets, valued_indices, values, intercept = matrix
-    loss, quantum, dual_unit = settings.loss, settings.quantum, settings.dual_unit
     order, row_count = _expand_runs(run_starts, settings.run_length, len(duals))
-    nonzero_count, rounding_residual = np.uint64(0), 0.0
-    for index in range(row_count):
-        row = order[index + _ROW_DISTANCE]
+    batch = np.empty(_FIELD_COUNT * _BATCH_SIZE)
+    nonzero_count, rounding_residual = 0, 0.0
+    for start in range(0, row_count, _BATCH_SIZE):
+        rows, size = order[start:], min(_BATCH_SIZE, row_count - start)
+        _load_batch(settings, rows, size, labels, weights, duals, batch)
+        nonzero_count += _solve_batch(
+            settings, rows, size, batch, matrix, duals, records, valued_sums, base_margins
+        )
+        rounding_residual += _sum_rounding_residuals(settings.loss, size, batch)
+    return row_count, nonzero_count, rounding_residual
+
+
+@compile_kernel()
+def _load_batch(
+    settings: PassSettings,
+    rows: Words,
+    size: int,
+    labels: Floats,
+    weights: Floats,
+    duals: Integers,
+    batch: Floats,
+) -> None:
+    loss, inverse_quantum = settings.loss, 1.0 / settings.quantum
+    for index in range(size):
+        prefetch_element(labels, rows[index + _ROW_DISTANCE])
+        prefetch_element(weights, rows[index + _ROW_DISTANCE])
+        prefetch_element(duals, rows[index + _ROW_DISTANCE])
+        batch[_LABEL + index] = labels[rows[index]]
+        batch[_WEIGHT + index] = weights[rows[index]]
+        batch[_DUAL + index] = duals[rows[index]]
+    for index in range(size):
+        label, weight, dual = batch[_LABEL + index], batch[_WEIGHT + index], batch[_DUAL + index]
+        lower, upper = compute_dual_limits(loss, label, weight, settings.limit_scale)
+        # These are exact, because quantum is a power of two: duals stay feasible for any step.
+        batch[_MIN_COUNT + index] = np.ceil((lower - dual) * inverse_quantum)
+        batch[_MAX_COUNT + index] = np.floor((upper - dual) * inverse_quantum)
+        batch[_DUAL + index] = dual = dual * settings.dual_unit / weight
+        batch[_MATCHING_MARGIN + index] = compute_matching_margin(loss, dual, label)
+
+
+@compile_kernel()
+def _solve_batch(
+    settings: PassSettings,
+    rows: Words,
+    size: int,
+    batch: Floats,
+    matrix: Matrix,
+    duals: Integers,
+    records: Records,
+    valued_sums: Integers,
+    base_margins: Floats,
+) -> int:
+    """Take one coordinate step for each row, and return the number of nonzeros."""
+    binary_offsets, binary_indices, valued_offsets, valued_indices, values, intercept = matrix
+    step_unit = settings.quantum * settings.dual_unit
+    inverse_step_unit = 1.0 / step_unit
+    nonzero_count = np.uint64(0)
+    for index in range(size):
+        row = rows[index + _ROW_DISTANCE]
         prefetch_element(binary_offsets, row + _ONE)
         prefetch_element(valued_offsets, row + _ONE)
-        prefetch_element(labels, row)
-        prefetch_element(weights, row)
-        prefetch_element(duals, row)
         prefetch_element(base_margins, row)
-        row = order[index + _ENTRY_DISTANCE]
-        for distance in (0, 16, 32, 48):
-            prefetch_element(binary_indices, np.int64(binary_offsets[row]) + distance)
+        row = rows[index + _ENTRY_DISTANCE]
+        for line in range(4):
+            prefetch_element(binary_indices, np.int64(binary_offsets[row]) + 16 * line)
         prefetch_element(valued_indices, valued_offsets[row])
         prefetch_element(values, valued_offsets[row])
         prefetch_element(values, valued_offsets[row + _ONE])
         if len(records) >= _MIN_PREFETCHED_RECORD_COUNT:
-            row = order[index + _RECORD_DISTANCE]
+            row = rows[index + _RECORD_DISTANCE]
             for entry in range(binary_offsets[row], binary_offsets[row + _ONE]):
                 prefetch_element(records, binary_indices[entry])
             for entry in range(valued_offsets[row], valued_offsets[row + _ONE]):
                 prefetch_element(records, valued_indices[entry])
 
-        row = order[index]
+        row, weight = rows[index], batch[_WEIGHT + index]
         binary_start, binary_stop = binary_offsets[row], binary_offsets[row + _ONE]
         valued_start, valued_stop = valued_offsets[row], valued_offsets[row + _ONE]
         nonzero_count += (binary_stop - binary_start) + (valued_stop - valued_start)
-        sums = (0.0, 0.0, 0.0)
+        sums = (0.0, np.float32(0.0), np.float32(0.0))
         if intercept >= 0:
-            sums = _add_terms(sums, records[intercept], 1.0, False)
+            sums = _add_binary_entry(sums, records[intercept], False)
         if settings.has_thresholds:
             for entry in range(binary_start, binary_stop):
-                sums = _add_terms(sums, records[binary_indices[entry]], 1.0, True)
+                sums = _add_binary_entry(sums, records[binary_indices[entry]], True)
         else:
             for entry in range(binary_start, binary_stop):
-                sums = _add_terms(sums, records[binary_indices[entry]], 1.0, False)
+                sums = _add_binary_entry(sums, records[binary_indices[entry]], False)
+        base_margin = margin_change = curvature = 0.0
         for entry in range(valued_start, valued_stop):
-            sums = _add_terms(sums, records[valued_indices[entry]], values[entry], True)
-        base_margins[row], margin, curvature = sums
-
-        label, weight, old_dual = labels[row], weights[row], duals[row]
-        # The loss functions take duals per unit of row weight.
-        unit = dual_unit / weight
-        curvature *= weight * settings.safety_factor
-        step = compute_coordinate_step(loss, old_dual * unit, label, margin, curvature)
-        limit = np.floor(weight * settings.limit_scale)
-        lower = -limit if loss == SQUARED else min(0.0, label * limit)
-        upper = limit if loss == SQUARED else max(0.0, label * limit)
-        change = _round_step(step / unit, lower - old_dual, upper - old_dual, quantum)
-        rounding_residual += weight * estimate_rounding_residual(
-            loss,
-            (old_dual + change) * unit,
-            label,
-            margin + curvature * change * unit,
-            curvature,
-            change * unit - step,
-        )
-        if change == 0:
+            record, value = records[valued_indices[entry]], values[entry]
+            base_weight, weight_change = _split_weight(record, settings.has_thresholds)
+            base_margin += value * base_weight
+            margin_change += value * weight_change
+            curvature += value * value * record.gain
+        base_margins[row] = base_margin = base_margin + sums[0]
+        if not settings.takes_steps:
             continue
 
+        margin = base_margin + (margin_change + float(sums[1]))
+        curvature = (curvature + float(sums[2])) * (weight * settings.safety_factor)
+
+        step = compute_coordinate_step(
+            settings.loss,
+            batch[_DUAL + index],
+            batch[_LABEL + index],
+            batch[_MATCHING_MARGIN + index],
+            margin,
+            curvature,
+        )
+        count = 0.0 if np.isnan(step) else np.rint(step * (weight * inverse_step_unit))
+        count = min(batch[_MAX_COUNT + index], max(batch[_MIN_COUNT + index], count))
+        batch[_MARGIN + index], batch[_CURVATURE + index] = margin, curvature
+        batch[_STEP + index], batch[_ALPHA_STEP + index] = step, count * step_unit
+        if count == 0:
+            continue
+
+        old_dual, change = duals[row], int(count * settings.quantum)
         duals[row] = old_dual + change
-        offset_step = change * dual_unit * settings.safety_factor
+        offset_step = count * step_unit * settings.safety_factor
         if intercept >= 0:
             _update_binary_record(records[intercept], change, np.float32(offset_step))
         for entry in range(binary_start, binary_stop):
@@ -131,7 +218,26 @@ def run_pass(
             high, low = split_product(old_dual + change, value, settings.product_scales)
             valued_sums[record_index, 0] += high - old_high
             valued_sums[record_index, 1] += low - old_low
-    return row_count, int(nonzero_count), rounding_residual
+    return int(nonzero_count)
+
+
+@compile_kernel()
+def _sum_rounding_residuals(loss: int, size: int, batch: Floats) -> float:
+    for index in range(size):
+        weight, curvature = batch[_WEIGHT + index], batch[_CURVATURE + index]
+        step = batch[_ALPHA_STEP + index] / weight
+        batch[_RESIDUAL + index] = weight * estimate_rounding_residual(
+            loss,
+            batch[_DUAL + index] + step,
+            batch[_LABEL + index],
+            batch[_MARGIN + index] + curvature * step,
+            curvature,
+            step - batch[_STEP + index],
+        )
+    total = 0.0
+    for index in range(size):
+        total += batch[_RESIDUAL + index]
+    return total
 
 
 @compile_kernel(inline="always")
@@ -147,33 +253,22 @@ def _expand_runs(run_starts: Integers, run_length: int, total_row_count: int) ->
 
 
 @compile_kernel(forceinline=True)
-def _add_terms(
-    sums: tuple[float, float, float], record: Any, value: float, has_threshold: bool
-) -> tuple[float, float, float]:
-    """Add one entry to the base margin, the local margin and the curvature."""
-    base_weight, local_weight = record.point, record.point + record.offset
-    if has_threshold:
-        base_weight = apply_soft_threshold(base_weight, record.threshold)
-        local_weight = apply_soft_threshold(local_weight, record.threshold)
-    return (
-        sums[0] + value * base_weight,
-        sums[1] + value * local_weight,
-        sums[2] + value * value * record.gain,
-    )
+def _split_weight(record: Any, has_threshold: bool) -> tuple[float, np.float32]:
+    """Return the base weight, and the local weight's difference from it."""
+    if not has_threshold:
+        return record.point, record.offset
+    base_weight = apply_soft_threshold(record.point, record.threshold)
+    local_weight = apply_soft_threshold(record.point + record.offset, record.threshold)
+    return base_weight, np.float32(local_weight - base_weight)
+
+
+@compile_kernel(forceinline=True)
+def _add_binary_entry(sums: _RowSums, record: Any, has_threshold: bool) -> _RowSums:
+    base_weight, weight_change = _split_weight(record, has_threshold)
+    return sums[0] + base_weight, sums[1] + weight_change, sums[2] + record.gain
 
 
 @compile_kernel(forceinline=True)
 def _update_binary_record(record: Any, change: int, offset_step: np.float32) -> None:
     record.offset += record.gain * offset_step
     record.change += change
-
-
-@compile_kernel(forceinline=True)
-def _round_step(step: float, lower: float, upper: float, quantum: float) -> int:
-    """Return the multiple of quantum in [lower, upper] that is nearest to step, or 0 for NaN.
-
-    The limits are exact, because quantum is a power of two: duals stay feasible whatever step is.
-    """
-    inverse = 1.0 / quantum
-    count = 0.0 if np.isnan(step) else np.rint(step * inverse)
-    return int(min(np.floor(upper * inverse), max(np.ceil(lower * inverse), count)) * quantum)

@@ -6,17 +6,16 @@ from collections.abc import Callable, Collection, Iterator
 
 import numpy as np
 
-from dualgap.data.rows import Rows, collect_rows, compute_margins, slice_rows
+from dualgap.data.rows import Rows, collect_rows, slice_rows
 from dualgap.errors import InvalidInputError
 from dualgap.solver.arrays import RECORD_TYPE, Buffer, Floats, Integers, Records
 from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums
 from dualgap.solver.feature_lists import encode_feature_list
-from dualgap.solver.local_matrix import LocalMatrix, restore_features
+from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_pass import PassSettings, run_pass
 from dualgap.solver.losses import LOSS_CODES
 from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_model_payload
 from dualgap.solver.parameters import StepParameters, WorkerReport
-from dualgap.solver.penalty import shrink_values
 from dualgap.solver.problem import Problem
 from dualgap.solver.sweep import UNSET_DUAL as UNSET_DUAL
 from dualgap.solver.sweep import (
@@ -30,7 +29,7 @@ from dualgap.solver.updates import extract_section
 _NONZEROS_PER_POLL = 1_000_000
 # Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
 # of a block are correlated, and the local model would follow one block at a time.
-_MAX_RUN_LENGTH = 16
+_MAX_RUN_LENGTH = 64
 _MIN_RUN_COUNT = 8192
 
 
@@ -58,16 +57,16 @@ class LocalProblem:
 
     def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
         """Rebuild the matrix and forget the model. added is emptied, to release its memory."""
+        self._records = _allocate_records(0)
+        old_rows = self._local.release_rows()
         retained = {
-            block_id: slice_rows(self._local.rows, start, stop)
+            block_id: slice_rows(old_rows, start, stop)
             for block_id, (start, stop) in zip(
                 self.block_ids, itertools.pairwise(self.row_offsets.tolist()), strict=True
             )
             if block_id not in removed and block_id not in added
         }
-        self._records = _allocate_records(0)
-        self._model_indices = [NO_BASE] * self._problem.shard_count
-        record_features = self._local.compute_record_features()
+        del old_rows
         # An empty problem holds no memory, and is a consistent state if the rebuild fails.
         self._load_rows([], [], collect_rows([], 0, 0, 0))
         block_ids = sorted([*retained, *added])
@@ -79,7 +78,7 @@ class LocalProblem:
         def pop_blocks() -> Iterator[Rows]:
             for block_id in block_ids:
                 if block_id in retained:
-                    yield restore_features(retained.pop(block_id), record_features)
+                    yield retained.pop(block_id)
                 else:
                     rows = added.pop(block_id)
                     labels = convert_labels(self._problem, rows.labels)
@@ -99,6 +98,7 @@ class LocalProblem:
         self._scale_codes = np.zeros(self.touched_feature_count, np.uint16)
         self._model_indices = [NO_BASE] * self._problem.shard_count
         self._run_length = min(_MAX_RUN_LENGTH, max(1, rows.row_count // _MIN_RUN_COUNT))
+        self._margins = np.zeros(rows.row_count)
         self._resumed_order: Integers | None = None
 
     def apply_model(self, shard_index: int, payload: Buffer) -> None:
@@ -151,8 +151,9 @@ class LocalProblem:
     ) -> Floats:
         """Return the sums of the selected blocks at the applied model, by ascending id."""
         self._validate_step(parameters, duals)
-        margins = self._compute_margins()
-        return self._sum_blocks(parameters, duals, margins, self._find_blocks(selected))
+        block_indices = self._find_blocks(selected)
+        self._compute_margins(parameters, block_indices)
+        return self._sum_blocks(parameters, duals, block_indices)
 
     def _validate_step(self, parameters: StepParameters, duals: Integers) -> None:
         if len(duals) != self.row_offsets[-1]:
@@ -167,14 +168,17 @@ class LocalProblem:
         indices = {block_id: index for index, block_id in enumerate(self.block_ids)}
         return np.array(sorted(indices[block_id] for block_id in selected), np.int64)
 
-    def _compute_margins(self) -> Floats:
-        weights = shrink_values(self._records["point"], self._records["threshold"])
-        intercept_index = self._local.matrix.intercept_index
-        intercept = weights[intercept_index] if intercept_index >= 0 else 0.0
-        return compute_margins(self._local.rows, weights, intercept)
+    def _compute_margins(self, parameters: StepParameters, block_indices: Integers) -> None:
+        """Set the blocks' base margins, with the same bits as a solve step."""
+        unused_duals = np.zeros(len(self._margins), np.int64)
+        for index in block_indices.tolist():
+            start, stop = self.row_offsets[index : index + 2]
+            self._run_pass(
+                parameters, np.arange(start, stop, self._run_length), unused_duals, False
+            )
 
     def _sum_blocks(
-        self, parameters: StepParameters, duals: Integers, margins: Floats, block_indices: Integers
+        self, parameters: StepParameters, duals: Integers, block_indices: Integers
     ) -> Floats:
         return compute_block_sums(
             self._problem,
@@ -183,7 +187,7 @@ class LocalProblem:
             self._local.rows.labels,
             self._local.rows.weights,
             np.require(duals, np.int64, ["C", "W"]),
-            margins,
+            self._margins,
             self.row_offsets[block_indices],
             self.row_offsets[block_indices + 1],
         )
@@ -195,13 +199,15 @@ class LocalProblem:
         is_block_selected = np.zeros(len(self.block_ids), bool)
         is_block_selected[self._find_blocks(selected)] = True
         is_selected = np.repeat(is_block_selected, np.diff(self.row_offsets))
+        if parameters.reads_model:
+            self._compute_margins(parameters, np.flatnonzero(is_block_selected))
+        else:
+            self._margins.fill(problem.constant_margin)
         starting_duals = create_starting_duals(
             problem,
             parameters.quantum,
             duals,
-            self._compute_margins()
-            if parameters.reads_model
-            else np.full(rows.row_count, problem.constant_margin),
+            self._margins,
             rows.labels,
             rows.weights,
         )
@@ -232,11 +238,9 @@ class LocalProblem:
         seed: int,
         should_stop: Callable[[], bool],
     ) -> StepResult:
-        new_duals, margins = duals.astype(np.int64), np.empty(len(duals))
+        new_duals = duals.astype(np.int64)
         try:
-            report, nonzero_count = self._visit_rows(
-                parameters, new_duals, margins, seed, should_stop
-            )
+            report, nonzero_count = self._visit_rows(parameters, new_duals, seed, should_stop)
         finally:
             updates = self._extract_sections()  # This also resets the records for the next step.
         # Rows of all blocks are interleaved, so only a complete pass evaluates any block.
@@ -246,7 +250,7 @@ class LocalProblem:
             updates=updates,
             report=report,
             evaluated_block_ids=self.block_ids[:evaluated_count],
-            block_sums=self._sum_blocks(parameters, duals, margins, np.arange(evaluated_count)),
+            block_sums=self._sum_blocks(parameters, duals, np.arange(evaluated_count)),
             processed_nonzero_count=nonzero_count,
         )
 
@@ -254,22 +258,11 @@ class LocalProblem:
         self,
         parameters: StepParameters,
         duals: Integers,
-        margins: Floats,
         seed: int,
         should_stop: Callable[[], bool],
     ) -> tuple[WorkerReport, int]:
         """Visit each row at most once. Return the report and the number of nonzeros visited."""
-        problem, rows = self._problem, self._local.rows
-        settings = PassSettings(
-            LOSS_CODES[problem.objective.loss],
-            self._run_length,
-            problem.l1 > 0,
-            float(parameters.quantum),
-            parameters.safety_factor,
-            problem.dual_unit,
-            problem.limit_scale,
-            problem.product_scales,
-        )
+        rows = self._local.rows
         order, self._resumed_order = self._resumed_order, None
         if order is None:
             order = np.arange(0, rows.row_count, self._run_length)
@@ -280,19 +273,36 @@ class LocalProblem:
             if start and should_stop():
                 self._resumed_order = np.roll(order, -start)
                 break
-            totals += run_pass(
-                settings,
-                order[start : start + runs_per_poll],
-                self._local.matrix,
-                rows.labels,
-                rows.weights,
-                duals,
-                self._records,
-                self._valued_sums,
-                margins,
-            )
+            totals += self._run_pass(parameters, order[start : start + runs_per_poll], duals, True)
         row_count, nonzero_count, rounding_residual = totals.tolist()
         return WorkerReport(rows.row_count, int(row_count), rounding_residual), int(nonzero_count)
+
+    def _run_pass(
+        self, parameters: StepParameters, run_starts: Integers, duals: Integers, takes_steps: bool
+    ) -> tuple[int, int, float]:
+        problem, rows = self._problem, self._local.rows
+        settings = PassSettings(
+            loss=LOSS_CODES[problem.objective.loss],
+            run_length=self._run_length,
+            takes_steps=takes_steps,
+            has_thresholds=problem.l1 > 0,
+            quantum=float(parameters.quantum),
+            safety_factor=parameters.safety_factor,
+            dual_unit=problem.dual_unit,
+            limit_scale=problem.limit_scale,
+            product_scales=problem.product_scales,
+        )
+        return run_pass(
+            settings,
+            run_starts,
+            self._local.matrix,
+            rows.labels,
+            rows.weights,
+            duals,
+            self._records,
+            self._valued_sums,
+            self._margins,
+        )
 
     def _extract_sections(self) -> list[bytes]:
         local = self._local
@@ -300,7 +310,7 @@ class LocalProblem:
             extract_section(
                 self._records,
                 local.record_indices[start:stop],
-                self._valued_sums[valued_start:valued_stop],
+                self._valued_sums,
                 local.valued_positions[valued_start:valued_stop],
             ).tobytes()
             for (start, stop), (valued_start, valued_stop) in zip(

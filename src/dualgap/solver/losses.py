@@ -10,14 +10,19 @@ The coordinate step maximizes -loss*(-(a + step)) - step * margin - curvature * 
 
 import math
 
+import numpy as np
+
 from dualgap.data.objective import Loss
 from dualgap.kernels import compile_kernel
+from dualgap.solver.elementary import compute_exp, compute_log
 
 LOGISTIC, HINGE, SQUARED = range(3)
 LOSS_CODES: dict[Loss, int] = {"logistic": LOGISTIC, "hinge": HINGE, "squared": SQUARED}
 
 _MAX_NEWTON_ITERATIONS = 400  # Each iteration moves the logit by about 1 or converges.
 _NEWTON_TOLERANCE = 0.2
+# Up to this change of the logit, two terms of the series give the logistic step within 13%.
+_MAX_SERIES_CHANGE = 0.75
 _TINY = 1e-300
 
 
@@ -27,7 +32,7 @@ def compute_loss(loss: int, margin: float, label: float) -> float:
         return 0.5 * (margin - label) ** 2
     if loss == HINGE:
         return max(0.0, 1.0 - label * margin)
-    return max(0.0, -label * margin) + math.log(1.0 + math.exp(-abs(margin)))
+    return max(0.0, -label * margin) + compute_log(1.0 + compute_exp(-abs(margin)))
 
 
 @compile_kernel(forceinline=True)
@@ -37,9 +42,19 @@ def compute_dual_term(loss: int, dual: float, label: float) -> float:
         return value - 0.5 * dual * dual
     if loss == HINGE:
         return value
-    if not 0.0 < value < 1.0:
-        return 0.0
-    return -value * math.log(value) - (1.0 - value) * math.log(1.0 - value)
+    value = min(1.0, max(0.0, value))
+    return -value * compute_log(value) - (1.0 - value) * compute_log(1.0 - value)
+
+
+@compile_kernel(forceinline=True)
+def compute_dual_limits(
+    loss: int, label: float, weight: float, limit_scale: float
+) -> tuple[float, float]:
+    """Return the smallest and the largest integer dual of a row with the given weight."""
+    limit = np.floor(weight * limit_scale)
+    if loss == SQUARED:
+        return -limit, limit
+    return min(0.0, label * limit), max(0.0, label * limit)
 
 
 @compile_kernel(forceinline=True)
@@ -58,32 +73,41 @@ def compute_matching_dual(loss: int, margin: float, label: float) -> float:
 
 
 @compile_kernel(forceinline=True)
-def compute_coordinate_step(
-    loss: int, dual: float, label: float, margin: float, curvature: float
-) -> float:
+def compute_matching_margin(loss: int, dual: float, label: float) -> float:
+    """Return the derivative of the dual term: the margin for which dual is optimal."""
     if loss == SQUARED:
-        return (label - margin - dual) / (1.0 + curvature)
-    start = dual * label
+        return label - dual
     if loss == HINGE:
-        step = (1.0 - margin * label) / max(curvature, 1e-100)
-        return label * min(1.0 - start, max(-start, step))
-    return label * _compute_logistic_step(start, margin * label, curvature)
+        return label
+    return label * compute_log((1.0 - dual * label) / (dual * label + _TINY))
 
 
 @compile_kernel(forceinline=True)
-def _compute_logistic_step(start: float, margin: float, curvature: float) -> float:
-    """Solve logit(start + step) + margin + curvature * step = 0 to a few percent of step."""
+def compute_coordinate_step(
+    loss: int, dual: float, label: float, matching_margin: float, margin: float, curvature: float
+) -> float:
+    if loss == SQUARED:
+        return (matching_margin - margin) / (1.0 + curvature)
+    start, gradient = dual * label, (matching_margin - margin) * label
+    if loss == HINGE:
+        return label * min(1.0 - start, max(-start, gradient / max(curvature, 1e-100)))
+    slope = start * (1.0 - start)
+    damping = 1.0 / (1.0 + curvature * slope)
+    logit_change = gradient * damping
+    if abs(logit_change) < _MAX_SERIES_CHANGE:
+        return label * slope * logit_change * (1.0 + (0.5 - start) * damping * logit_change)
+    return label * _solve_logistic_step(start, margin * label, curvature)
+
+
+@compile_kernel()
+def _solve_logistic_step(start: float, margin: float, curvature: float) -> float:
+    """Solve logit(start + step) + margin + curvature * step = 0."""
     logit = -margin
     value = _compute_sigmoid(logit)
-    middle = 0.5 * (value + start)
-    slope = middle * (1.0 - middle)
-    if abs(value - start) <= slope:
-        # The root lies between start and value, where the sigmoid is nearly linear.
-        return (value - start) / (1.0 + curvature * slope)
     # The equation is convex in the logit on one side of 0 and concave on the other, so Newton's
     # method converges from any start if it is kept on the root's side.
     is_root_negative = margin + curvature * (0.5 - start) > 0.0
-    change = 0.0
+    change = slope = 0.0
     for _ in range(_MAX_NEWTON_ITERATIONS):
         slope = value * (1.0 - value)
         change = -(logit + margin + curvature * (value - start)) / (1.0 + curvature * slope)

@@ -15,14 +15,12 @@ from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Buffer, Bytes, Codes, Floats, Indices, Integers, Records
 from dualgap.solver.codecs import (
     MAX_VARINT_SIZE,
-    compress_bytes,
-    decompress_bytes,
     read_varint,
     view_bytes,
     write_varint,
 )
 from dualgap.solver.feature_lists import FeatureList
-from dualgap.solver.intrinsics import count_trailing_zeros, prefetch_element
+from dualgap.solver.intrinsics import count_trailing_zeros, prefetch_upcoming
 from dualgap.solver.model_function import (
     compute_column_metric,
     convert_from_grid,
@@ -33,7 +31,6 @@ from dualgap.solver.parameters import Metric
 
 NO_BASE = -1
 _HEADER = struct.Struct(f"<ii{len(Metric._fields)}d")
-_PREFETCH_DISTANCE = 24
 _MAX_GAIN = float(np.finfo(np.float32).max)
 
 
@@ -50,11 +47,11 @@ def encode_model_payload(
 ) -> bytes:
     prefix = _HEADER.pack(header.base_index, header.step_index, *header.metric)
     output = np.empty((2 + MAX_VARINT_SIZE) * features.count, np.uint8)
-    if header.base_index != NO_BASE:
-        return prefix + output[: _write_differences(features.words, differences, output, 0)].data
-    _write_scale_codes(features.words, scale_codes, output, features.count)
-    size = _write_differences(features.words, differences, output, 2 * features.count)
-    return prefix + compress_bytes(output[:size])
+    size = 0
+    if header.base_index == NO_BASE:
+        size = 2 * features.count
+        _select_scale_codes(features.words, scale_codes, output[:size].view(np.uint16))
+    return prefix + output[: _write_differences(features.words, differences, output, size)].data
 
 
 def decode_model_payload(payload: Buffer, count: int) -> tuple[ModelHeader, Codes | None, Bytes]:
@@ -63,14 +60,12 @@ def decode_model_payload(payload: Buffer, count: int) -> tuple[ModelHeader, Code
         raise InvalidInputError(f"a model payload of {len(payload)} bytes has no header")
     base_index, step_index, *fields = _HEADER.unpack_from(payload)
     header = ModelHeader(base_index, step_index, Metric(*fields))
-    body = memoryview(payload)[_HEADER.size :]
+    content = view_bytes(payload)[_HEADER.size :]
     if base_index != NO_BASE:
-        return header, None, view_bytes(body)
-    content = decompress_bytes(body)
+        return header, None, content
     if len(content) < 2 * count:
         raise InvalidInputError(f"a model payload has fewer than {count} scale codes")
-    scale_codes = content[:count] | content[count : 2 * count].astype(np.uint16) << np.uint16(8)
-    return header, scale_codes, content[2 * count :]
+    return header, content[: 2 * count].view(np.uint16), content[2 * count :]
 
 
 @compile_kernel()
@@ -101,14 +96,12 @@ def _write_differences(words: Integers, differences: Integers, output: Bytes, cu
 
 
 @compile_kernel()
-def _write_scale_codes(words: Integers, scale_codes: Codes, output: Bytes, count: int) -> None:
-    """Write all low bytes, then all high bytes."""
+def _select_scale_codes(words: Integers, scale_codes: Codes, output: Codes) -> None:
     cursor = 0
     for word_index in range(len(words)):
         word = np.uint64(words[word_index])
         while word:
-            code = scale_codes[64 * word_index + count_trailing_zeros(word)]
-            output[cursor], output[count + cursor] = code & 255, code >> 8
+            output[cursor] = scale_codes[64 * word_index + count_trailing_zeros(word)]
             cursor += 1
             word &= word - np.uint64(1)
 
@@ -129,21 +122,22 @@ def apply_differences(
 
     The column safety factor is S_j / S_kj, where S_kj sums over this worker's rows only.
     """
-    cursor = 0
-    last = len(record_indices) - 1
-    for index in range(len(record_indices)):
-        prefetch_element(records, record_indices[min(index + _PREFETCH_DISTANCE, last)])
-        record = records[record_indices[index]]
-        _, strength, threshold, spacing = compute_column_metric(
+    count = len(record_indices)
+    thresholds, spacings, gains = np.empty(count), np.empty(count), np.empty(count, np.float32)
+    # The divisions and square roots have a loop of their own, which vectorizes.
+    for index in range(count):
+        _, strength, thresholds[index], spacings[index] = compute_column_metric(
             metric, scale_codes[index], has_intercept and index == 0
         )
+        local_scale = max(decode_scale(local_scale_codes[index]), 1e-100)
+        ratio = max(1.0, decode_scale(scale_codes[index]) / local_scale)
+        gains[index] = min((ratio if has_column_safety_factors else 1.0) / strength, _MAX_GAIN)
+    cursor = 0
+    for index in range(count):
+        prefetch_upcoming(records, record_indices, index)
+        record, spacing = records[record_indices[index]], spacings[index]
         difference, cursor = read_varint(content, cursor)
         base = convert_to_grid(0.0 if is_full else record.point, spacing)
         record.point = convert_from_grid(np.int64(np.uint64(base) + np.uint64(difference)), spacing)
-        record.threshold = threshold
-        safety_factor = 1.0
-        if has_column_safety_factors:
-            local_scale = max(decode_scale(local_scale_codes[index]), 1e-100)
-            safety_factor = max(1.0, decode_scale(scale_codes[index]) / local_scale)
-        record.gain = min(safety_factor / strength, _MAX_GAIN)
+        record.threshold, record.gain = thresholds[index], gains[index]
     return cursor

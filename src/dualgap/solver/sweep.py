@@ -23,7 +23,7 @@ from dualgap.solver.fixed_point import (
     add_valued_entries,
     combine_limbs,
 )
-from dualgap.solver.losses import LOSS_CODES, SQUARED, compute_matching_dual
+from dualgap.solver.losses import LOSS_CODES, compute_dual_limits, compute_matching_dual
 from dualgap.solver.problem import Problem
 
 SHARED_CHANNEL, POSITIVE_CHANNEL, NEGATIVE_CHANNEL, SQUARE_CHANNEL = range(4)
@@ -48,10 +48,18 @@ def convert_labels(problem: Problem, labels: Floats) -> Floats:
 
 def compute_dual_range(problem: Problem, labels: Floats, weights: Floats) -> tuple[Floats, Floats]:
     """Return the smallest and the largest integer dual of each row."""
-    limits = np.floor(weights * problem.limit_scale)
-    if problem.class_labels is None:
-        return -limits, limits
-    return np.minimum(labels * limits, 0.0), np.maximum(labels * limits, 0.0)
+    loss = LOSS_CODES[problem.objective.loss]
+    return _compute_dual_range(loss, labels, weights, problem.limit_scale)
+
+
+@compile_kernel()
+def _compute_dual_range(
+    loss: int, labels: Floats, weights: Floats, limit_scale: float
+) -> tuple[Floats, Floats]:
+    lower, upper = np.empty(len(labels)), np.empty(len(labels))
+    for row in range(len(labels)):
+        lower[row], upper[row] = compute_dual_limits(loss, labels[row], weights[row], limit_scale)
+    return lower, upper
 
 
 def create_starting_duals(
@@ -66,21 +74,40 @@ def create_starting_duals(
     loss = problem.objective.loss
     if problem.previous_dual_unit is None and (problem.method == "cocoa+" or loss == "hinge"):
         return np.zeros(len(stored), np.int64)
-    matching = _compute_matching_duals(LOSS_CODES[loss], margins, labels)
-    duals = np.rint(matching * weights / (problem.dual_unit * quantum)) * quantum
-    if problem.previous_dual_unit is not None:
-        converted = stored * (problem.previous_dual_unit / problem.dual_unit)
-        duals = np.where(stored == UNSET_DUAL, duals, converted)
-    lower, upper = compute_dual_range(problem, labels, weights)
-    clipped: Floats = np.minimum(upper, np.maximum(lower, duals))
-    return clipped.astype(np.int64)
+    is_warm = problem.previous_dual_unit is not None
+    return _create_duals(
+        LOSS_CODES[loss],
+        problem.dual_unit,
+        problem.limit_scale,
+        (problem.previous_dual_unit or 0.0) / problem.dual_unit,
+        float(quantum),
+        stored.astype(np.int64) if is_warm else np.full(len(stored), UNSET_DUAL),
+        margins,
+        labels,
+        weights,
+    )
 
 
 @compile_kernel()
-def _compute_matching_duals(loss: int, margins: Floats, labels: Floats) -> Floats:
-    duals = np.empty(len(margins))
-    for row in range(len(margins)):
-        duals[row] = compute_matching_dual(loss, margins[row], labels[row])
+def _create_duals(
+    loss: int,
+    dual_unit: float,
+    limit_scale: float,
+    stored_scale: float,
+    quantum: float,
+    duals: Integers,
+    margins: Floats,
+    labels: Floats,
+    weights: Floats,
+) -> Integers:
+    for row in range(len(duals)):
+        if duals[row] == UNSET_DUAL:
+            alpha = weights[row] * compute_matching_dual(loss, margins[row], labels[row])
+            dual = np.rint(alpha / (dual_unit * quantum)) * quantum
+        else:
+            dual = duals[row] * stored_scale
+        lower, upper = compute_dual_limits(loss, labels[row], weights[row], limit_scale)
+        duals[row] = min(upper, max(lower, dual))
     return duals
 
 
@@ -90,7 +117,7 @@ def generate_coefficients(
     """Yield the rows' coefficients for each channel in order."""
     yield duals
     limits = (weights * problem.limit_scale).astype(np.int64)
-    is_negative = (labels < 0) & (LOSS_CODES[problem.objective.loss] != SQUARED)
+    is_negative = (labels < 0) & (problem.class_labels is not None)
     yield limits * ~is_negative
     yield limits * is_negative
     yield np.ceil(weights * problem.limit_scale).astype(np.int64)

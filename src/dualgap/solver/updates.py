@@ -1,8 +1,8 @@
 """The payload that carries a worker's column sums to a shard, and their exact sum.
 
 A payload has one section per channel. A section is the integer sequence of the binary limbs of all
-touched positions; then (position increment, high limb, low limb) as varints for each position
-with valued entries that changed; then a zero.
+touched positions, or the varint -1 if all are 0; then (position increment, high limb, low limb) as
+varints for each position with valued entries that changed; then a zero.
 """
 
 import numpy as np
@@ -19,12 +19,12 @@ from dualgap.solver.codecs import (
 )
 from dualgap.solver.feature_lists import FeatureList
 from dualgap.solver.fixed_point import BINARY_LIMB, HIGH_LIMB, LIMB_COUNT, LOW_LIMB
-from dualgap.solver.intrinsics import count_trailing_zeros, prefetch_element
+from dualgap.solver.intrinsics import count_trailing_zeros, prefetch_upcoming
 from dualgap.solver.parameters import StepParameters
 from dualgap.solver.problem import Problem
 from dualgap.solver.sweep import CHANNEL_COUNT
 
-_PREFETCH_DISTANCE = 48
+_ALL_ZERO = -1
 
 
 class UpdateSum:
@@ -53,25 +53,31 @@ def extract_section(
     valued_sums: Integers,
     valued_positions: Indices,
 ) -> Bytes:
-    """Encode the sums of one shard and reset them to 0."""
+    """Encode the sums of one shard and reset them to 0. valued_sums is indexed by record."""
+    valued_records = np.empty(len(valued_positions) + 1, np.uint32)
+    valued_count = 0
     changes = np.empty(len(record_indices), np.int64)
-    last = len(record_indices) - 1
     for index in range(len(record_indices)):
-        prefetch_element(records, record_indices[min(index + _PREFETCH_DISTANCE, last)])
+        prefetch_upcoming(records, record_indices, index)
         record = records[record_indices[index]]
         changes[index] = record.change
         record.change = record.offset = 0
+        valued_records[valued_count] = record_indices[index]
+        valued_count += record_indices[index] < len(valued_sums)
     output = np.empty(2 + MAX_VARINT_SIZE * (len(changes) + 3 * len(valued_positions)), np.uint8)
-    cursor = write_integers(output, np.int64(0), changes)  # type: ignore[arg-type]
+    cursor = (
+        write_integers(output, changes) if changes.any() else write_varint(output, 0, _ALL_ZERO)
+    )
     previous_position = -1
     for index in range(len(valued_positions)):
-        high, low = valued_sums[index, 0], valued_sums[index, 1]
+        record_index = valued_records[index]
+        high, low = valued_sums[record_index, 0], valued_sums[record_index, 1]
         if high | low:
             cursor = write_varint(output, cursor, valued_positions[index] - previous_position)
             cursor = write_varint(output, cursor, high)
             cursor = write_varint(output, cursor, low)
             previous_position = valued_positions[index]
-            valued_sums[index, 0] = valued_sums[index, 1] = 0
+            valued_sums[record_index, 0] = valued_sums[record_index, 1] = 0
     output[cursor] = 0
     return output[: cursor + 1]
 
@@ -84,7 +90,7 @@ def _add_sections(content: Bytes, words: Integers, sign: int, limbs: Integers) -
         sums = limbs[channel, BINARY_LIMB]
         shift, cursor = read_varint(content, cursor)
         factor = sign << (shift & 63)
-        for word_index in range(len(words)):
+        for word_index in range(0 if shift == _ALL_ZERO else len(words)):
             word = np.uint64(words[word_index])
             while word:
                 value, cursor = read_varint(content, cursor)
