@@ -53,7 +53,9 @@ class Measurements:
     def print_table(self) -> None:
         print(f"{'':52}{'median':>10}{'min':>10}{'max':>10}")
         for name, values in self._values.items():
-            print(f"{name:52}{statistics.median(values):10.2f}{min(values):10.2f}{max(values):10.2f}")
+            print(
+                f"{name:52}{statistics.median(values):10.2f}{min(values):10.2f}{max(values):10.2f}"
+            )
 
 
 class KernelBenchmark:
@@ -79,7 +81,9 @@ class KernelBenchmark:
             for index, buffer in enumerate(self.local.feature_lists)
         ]
         self.controller = create_controller(problem, None)
-        self.shards = [create_shard_state(problem, index, None) for index in range(arguments.shards)]
+        self.shards = [
+            create_shard_state(problem, index, None) for index in range(arguments.shards)
+        ]
         self.payloads: list[bytes] = []
         self.duals = np.full(arguments.rows, UNSET_DUAL, np.int64)
 
