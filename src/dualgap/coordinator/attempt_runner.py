@@ -57,6 +57,7 @@ class AttemptRunner:
                 incarnation=worker.incarnation,
                 plan=pool.manifest.plan,
                 base=base,
+                round=pool.manifest.round + 1,
                 stamp=stamp,
                 parameters=parameters,
                 shards=self._shards.locations,

@@ -82,8 +82,6 @@ class LeaderLink:
         return nodes
 
     async def run(self) -> None:
-        if self.identity.role != "worker":
-            await self._register_node()
         next_discovery_time = 0.0
         while True:
             if not self._coordinator_addresses or get_loop_time() >= next_discovery_time:
@@ -95,17 +93,11 @@ class LeaderLink:
                     await self._send_heartbeats(redirect_address)
             await asyncio.sleep(MIN_HEARTBEAT_SECONDS / 3)
 
-    async def _register_node(self) -> None:
-        key = get_registration_key(self.identity.role, self.identity.node_id)
-        while True:
-            try:
-                await self._context.metadata.put_value(key, msgspec.msgpack.encode(self.identity))
-                return
-            except UnavailableError as error:
-                logger.warning("registration_failed error=%r", str(error))
-                await asyncio.sleep(MIN_HEARTBEAT_SECONDS)
-
     async def _discover_nodes(self) -> None:
+        if self.identity.role != "worker":
+            # This repeats during every election, because a rolled-back store loses registrations.
+            key = get_registration_key(self.identity.role, self.identity.node_id)
+            await self._context.metadata.put_value(key, msgspec.msgpack.encode(self.identity))
         coordinators = await list_registered_nodes(self._context.metadata, "coordinator")
         self._coordinator_addresses = [node.address for node in coordinators]
         if self.identity.role != "worker" and self._server_set_id is None:

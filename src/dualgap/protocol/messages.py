@@ -75,6 +75,7 @@ class RunAttempt(Request[Ready | TransferFailure], frozen=True):
     incarnation: str
     plan: Digest
     base: Digest
+    round: int
     stamp: int
     parameters: StepParameters
     shards: tuple[tuple[str, ShardReference], ...]

@@ -128,7 +128,8 @@ class WorkerJob:
             is_superseded = self._attempt_id != request.attempt_id
             return is_superseded or timer.get_elapsed_seconds() > request.budget_seconds
 
-        seed = xxhash.xxh32_intdigest(f"{self._context.node_id}/{request.attempt_id}".encode())
+        # The seed depends on no node or job id, so equal assignments give equal models.
+        seed = xxhash.xxh32_intdigest(f"{request.round}/{request.groups[0].block_ids[0]}".encode())
         return self.blocks.local_problem.run_step(
             request.parameters, duals, request.selected_block_ids, seed, should_stop
         )
