@@ -94,6 +94,13 @@ def test_resumed_node_moves_to_another_port_if_its_own_is_in_use(tmp_path):
         assert get_nodes(cluster)["server-0"].address != address
 
 
+def test_copy_of_a_directory_does_not_control_the_original_processes(tmp_path):
+    with LocalCluster.start(None, 1) as cluster:
+        shutil.copy(cluster.directory / LAYOUT_FILE, tmp_path)
+        LocalCluster.open(tmp_path).stop()
+        assert all(node.is_running for node in cluster.nodes)
+
+
 def test_temporary_cluster_starts_inside_an_event_loop_and_deletes_its_data():
     async def run_cluster():
         with LocalCluster.start(None, 1) as cluster:
@@ -124,7 +131,7 @@ def test_failed_start_names_the_cause_and_leaves_no_process(tmp_path):
 
 
 @pytest.mark.skipif(shutil.which("etcd") is None, reason="etcd is not installed")
-def test_etcd_accepts_only_the_node_credential(tmp_path):
+def test_etcd_keeps_its_quorum_after_a_restart_and_accepts_only_the_node_credential(tmp_path):
     directories = create_certificates(tmp_path / "tls")
 
     async def write_value(endpoints, access):
@@ -142,8 +149,11 @@ def test_etcd_accepts_only_the_node_credential(tmp_path):
     ) as cluster:
         expected_roles = ["metadata"] * 3 + ["coordinator"] * 3 + ["server"] * 3 + ["worker"]
         assert [node.role for node in cluster.nodes] == expected_roles
-        members = cluster.nodes[:3]
-        endpoints = [node.url for node in members]
+        endpoints = [node.url for node in cluster.nodes[:3]]
+        cluster.restart_nodes(["metadata-0"])
+        cluster.wait_until_ready()
+        cluster.kill_nodes(["metadata-1"])
+        members = [node for node in cluster.nodes[:3] if node.is_running]
         wait_until(lambda: asyncio.run(write_value(endpoints, Access.NODE)))
         assert not asyncio.run(write_value(endpoints, Access.OPERATOR))
         assert not asyncio.run(write_value(endpoints, Access.READER))

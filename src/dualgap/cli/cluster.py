@@ -10,6 +10,7 @@ from dualgap.cluster.layout import METADATA_KINDS
 from dualgap.cluster.local import LocalCluster, LocalNode
 from dualgap.errors import UnavailableError
 
+REJOIN_TIMEOUT_SECONDS = 60.0
 ACTIONS = {
     "start": "create a cluster or resume the one in --directory, and return when it is ready",
     "status": "list the nodes and their processes",
@@ -73,6 +74,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         cluster = LocalCluster.open(arguments.directory)
     if arguments.action == "restart":
         cluster.restart_nodes(arguments.node_ids)
+        # Without a leader, the nodes may be unable to rejoin until others are restarted too.
+        if _find_leader(cluster) is not None:
+            cluster.wait_until_ready(REJOIN_TIMEOUT_SECONDS, arguments.node_ids)
     urls, nodes = cluster.urls, cluster.nodes
     if arguments.action == "stop":
         cluster.stop()

@@ -21,12 +21,12 @@ from pathlib import Path
 from typing import NoReturn
 
 from dualgap.cluster.layout import (
-    LAYOUT_FILE,
     LOG_DIRECTORY,
     Layout,
     NodeEntry,
     lock_layout,
     read_layout,
+    write_layout,
 )
 from dualgap.cluster.node_process import load_role, raise_open_file_limit, run_node
 from dualgap.cluster.ports import PortReservations
@@ -37,7 +37,6 @@ from dualgap.cluster.processes import (
     kill_process_groups,
 )
 from dualgap.cluster.settings import NodeSettings, format_sqlite_endpoint, get_core_count
-from dualgap.cluster.versioned_files import write_versioned_file
 from dualgap.errors import ConflictError, DualgapError
 
 OWNER_POLL_SECONDS = 0.2
@@ -144,7 +143,7 @@ def run_launcher(directory: Path, node_ids: set[str]) -> None:
         finally:
             for node, pid in zip(nodes, pids, strict=False):
                 node.process = identify_process(pid)
-            write_versioned_file(directory / LAYOUT_FILE, layout)
+            write_layout(directory, layout)
     _report_ready()
     _supervise_nodes(directory, layout, nodes)
 

@@ -13,7 +13,11 @@ from dualgap.cluster.data_directory import open_lock_file
 from dualgap.cluster.ports import LOOPBACK_HOST
 from dualgap.cluster.processes import ProcessIdentity
 from dualgap.cluster.settings import NodeRole, get_core_count
-from dualgap.cluster.versioned_files import VersionedRecord, read_versioned_file
+from dualgap.cluster.versioned_files import (
+    VersionedRecord,
+    read_versioned_file,
+    write_versioned_file,
+)
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
 
 LAYOUT_FILE = "cluster.json"
@@ -45,6 +49,7 @@ class Layout(VersionedRecord):
     import_directory: str | None = None
     owner: ProcessIdentity | None = None
     is_temporary: bool = False
+    directory_inode: int | None = None
 
     def list_nodes(self, role: NodeRole) -> list[NodeEntry]:
         return [node for node in self.nodes if node.role == role]
@@ -53,8 +58,22 @@ class Layout(VersionedRecord):
         return f"{'https' if self.tls_directory else 'http'}://{node.address}"
 
 
-def read_layout(directory: Path) -> Layout:
+def write_layout(directory: Path, layout: Layout) -> None:
+    layout.directory_inode = directory.stat().st_ino
+    write_versioned_file(directory / LAYOUT_FILE, layout)
+
+
+def find_layout(directory: Path) -> Layout | None:
     layout = read_versioned_file(directory / LAYOUT_FILE, Layout)
+    if layout is not None and layout.directory_inode not in (None, directory.stat().st_ino):
+        # The directory is a copy, and the recorded processes belong to the original.
+        for node in layout.nodes:
+            node.process = None
+    return layout
+
+
+def read_layout(directory: Path) -> Layout:
+    layout = find_layout(directory)
     if layout is None:
         raise NotFoundError(f"{directory} is not a cluster directory: it has no {LAYOUT_FILE}")
     return layout

@@ -7,7 +7,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from concurrent.futures import Future
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,9 +17,11 @@ from dualgap.cluster.layout import (
     LAYOUT_FILE,
     LOG_DIRECTORY,
     Layout,
+    find_layout,
     lock_layout,
     plan_layout,
     read_layout,
+    write_layout,
 )
 from dualgap.cluster.processes import (
     ProcessIdentity,
@@ -28,11 +30,10 @@ from dualgap.cluster.processes import (
     kill_process_groups,
 )
 from dualgap.cluster.settings import NODE_ENVIRONMENT, NodeRole
-from dualgap.cluster.status_query import query_status
-from dualgap.cluster.versioned_files import read_versioned_file, write_versioned_file
+from dualgap.cluster.status_query import query_status, require_voting_members
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from dualgap.protocol.api import ClusterStatus
-from dualgap.transport.tls import load_tls
+from dualgap.transport.tls import TlsContext, load_tls
 
 # The first launch after installation compiles the kernels.
 LAUNCH_TIMEOUT_SECONDS = 600.0
@@ -118,10 +119,10 @@ class LocalCluster:
         create_layout(None)  # Refuses invalid arguments before a directory is created.
         cluster = cls(directory or Path(tempfile.mkdtemp(prefix="dualgap-")))
         with lock_layout(cluster.directory):
-            previous = read_versioned_file(cluster.directory / LAYOUT_FILE, Layout)
+            previous = find_layout(cluster.directory)
             layout = create_layout(previous)
             was_running = previous is not None and _retire_layout(previous, layout)
-            write_versioned_file(cluster.directory / LAYOUT_FILE, layout)
+            write_layout(cluster.directory, layout)
         try:
             cluster._launch_nodes(node.node_id for node in layout.nodes)
             cluster.wait_until_ready()
@@ -176,24 +177,25 @@ class LocalCluster:
             for node in layout.list_nodes("coordinator")
             if is_process_running(node.process)
         ]
-        tls = load_tls(Path(layout.tls_directory)) if layout.tls_directory else None
-        return query_status(addresses, tls)
+        return query_status(addresses, _load_node_credential(layout))
 
-    def wait_until_ready(self, timeout: float = READY_TIMEOUT_SECONDS) -> None:
-        """Return when the leader reports every node as live."""
+    def wait_until_ready(
+        self, timeout: float = READY_TIMEOUT_SECONDS, node_ids: Collection[str] | None = None
+    ) -> None:
+        """Return when the nodes (by default all) are live, or in the case of etcd members, vote."""
         deadline = time.monotonic() + timeout
-        pending_nodes = nodes = read_layout(self.directory).nodes
+        layout = read_layout(self.directory)
+        nodes = [node for node in layout.nodes if node_ids is None or node.node_id in node_ids]
+        pending_nodes = nodes
         while True:
             try:
                 live_ids = {node.node_id for node in self.get_status().nodes if node.is_live}
-                pending_nodes = [
-                    node
-                    for node in nodes
-                    if node.role != "metadata" and node.node_id not in live_ids
-                ]
-                if not pending_nodes:
+                pending_nodes = [node for node in nodes if node.node_id not in live_ids]
+                if all(node.role == "metadata" for node in pending_nodes):
+                    endpoints = [layout.format_url(node) for node in pending_nodes]
+                    require_voting_members(endpoints, _load_node_credential(layout))
                     return
-                cause = f"{len(pending_nodes)} nodes are not live, first {pending_nodes[0].node_id}"
+                cause = f"the leader has no heartbeat from {pending_nodes[-1].node_id}"
             except UnavailableError as error:
                 cause = str(error)
             for node in pending_nodes:
@@ -220,7 +222,10 @@ class LocalCluster:
         """
         node_ids = list(node_ids)
         self.kill_nodes(node_ids)
+        killed_processes = {node.process for node in self.nodes if node.node_id in node_ids}
         self._launch_nodes(node_ids)
+        if any(node.process in killed_processes for node in self.nodes):
+            raise self._create_start_error("the launcher has exited without starting the nodes")
 
     def stop(self) -> None:
         """Kill every node. Nothing needs flushing: acknowledged data is already durable."""
@@ -255,6 +260,10 @@ class LocalCluster:
         """Quote the last line of standard error, because temporary logs are about to be deleted."""
         lines = (self._log_directory / LAUNCHER_LOG_FILE).read_text(errors="replace").splitlines()
         return UnavailableError("; ".join([cause, *lines[-1:], f"logs: {self._log_directory}"]))
+
+
+def _load_node_credential(layout: Layout) -> TlsContext | None:
+    return load_tls(Path(layout.tls_directory)) if layout.tls_directory else None
 
 
 def _retire_layout(previous: Layout, layout: Layout) -> bool:
