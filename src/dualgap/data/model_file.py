@@ -7,7 +7,7 @@ import zipfile
 import zlib
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import TYPE_CHECKING, Any, BinaryIO
 
 import msgspec
 import numpy as np
@@ -15,9 +15,11 @@ from numpy.typing import NDArray
 
 from dualgap.data.objective import Objective
 from dualgap.data.output_files import open_output
-from dualgap.data.rows import Rows, compute_margins
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import FormatVersionError, InvalidInputError
+
+if TYPE_CHECKING:
+    from dualgap.data.rows import Rows
 
 FORMAT_VERSION = 1
 
@@ -52,10 +54,12 @@ class Model:
     intercept: float
     metadata: ModelMetadata
 
-    def compute_margins(self, rows: Rows) -> NDArray[np.float64]:
+    def compute_margins(self, rows: "Rows") -> NDArray[np.float64]:
+        from dualgap.data.rows import compute_margins  # Loading a model must not import Numba.
+
         return compute_margins(rows, self.weights, self.intercept)
 
-    def predict(self, rows: Rows) -> NDArray[np.float64]:
+    def predict(self, rows: "Rows") -> NDArray[np.float64]:
         """Return the positive class's probabilities for the logistic loss, else the margins."""
         margins = self.compute_margins(rows)
         return compute_sigmoid(margins) if self.metadata.objective.loss == "logistic" else margins
