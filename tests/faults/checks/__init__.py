@@ -1,0 +1,1 @@
+"""One module per kind of promise. Each compares a history with it."""

@@ -1,0 +1,55 @@
+"""Extracts jobs and versions from responses, and orders them in real time."""
+
+import bisect
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from tests.faults.history import Event, History
+
+Record = dict[str, Any]
+
+
+class HighWaterMark:
+    """The largest value that any completed request had returned, as a function of time.
+
+    A register whose value only increases is linearizable if no request returns less than the mark
+    at its start, so no search over orders is needed.
+    """
+
+    def __init__(self, observations: Iterable[tuple[Event, int]]) -> None:
+        ordered = sorted(observations, key=lambda item: item[0].end)
+        self._end_times = [event.end for event, _ in ordered]
+        self._maxima = list(
+            itertools.accumulate(ordered, lambda best, item: item if item[1] > best[1] else best)
+        )
+
+    def get_mark(self, time: float) -> tuple[Event | None, int]:
+        """Return the largest value observed before time and its event, or (None, 0)."""
+        index = bisect.bisect_left(self._end_times, time)
+        return self._maxima[index - 1] if index else (None, 0)
+
+
+def list_job_observations(history: History) -> Iterator[tuple[Event, Record]]:
+    for event in history.select_successes("submit", "cancel", "job", "jobs"):
+        for job in event.response["jobs"] if event.kind == "jobs" else [event.response]:
+            yield event, job
+
+
+def list_committed_versions(job: Record) -> list[Record]:
+    return [record["version"] for record in job.get("round_history", ()) if record["version"]]
+
+
+def list_version_observations(history: History) -> Iterator[tuple[Event, Record]]:
+    for event in history.select_successes("read", "promote"):
+        yield event, event.response
+    for event, job in list_job_observations(history):
+        for version in list_committed_versions(job):
+            yield event, version
+
+
+def get_job_options(history: History) -> dict[str, Record]:
+    """Return the options by job id: as sent if the history has the submission, else as reported."""
+    options = {job["id"]: job["options"] for _, job in list_job_observations(history)}
+    submissions = history.select_successes("submit")
+    return options | {event.request["job_id"]: event.request for event in submissions}

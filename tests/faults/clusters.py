@@ -1,0 +1,204 @@
+"""Clusters of real processes with three etcd members, started through the CLI."""
+
+import contextlib
+import http.client
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Collection, Iterable, Sequence
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import psutil
+
+from dualgap.cluster.ports import PortReservations
+from dualgap.storage.etcd_gateway import GATEWAY_HOST
+from tests.faults.client import DUALGAP_COMMAND, run_dualgap, wait_until
+from tests.faults.proxy import HOST, ProxyNetwork, Rule
+
+# Makes a child process end with this one, also when a test run is killed.
+BOUND_TO_PARENT = ("setpriv", "--pdeathsig", "KILL")
+
+
+class Cluster:
+    """Each node is a process group, so a signal for a metadata node also reaches its etcd."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.roles: dict[str, str] = {}
+        self.pids: dict[str, int] = {}
+        self.urls: dict[str, str] = {}
+        self.data_directories: dict[str, Path] = {}
+
+    def list_nodes(self, *roles: str) -> list[str]:
+        return [node_id for node_id, role in self.roles.items() if not roles or role in roles]
+
+    def signal_nodes(self, node_ids: Iterable[str], signal_number: int) -> None:
+        for node_id in node_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.pids[node_id], signal_number)
+
+    def pause_nodes(self, node_ids: Iterable[str]) -> None:
+        self.signal_nodes(node_ids, signal.SIGSTOP)
+
+    def resume_nodes(self, node_ids: Iterable[str]) -> None:
+        self.signal_nodes(node_ids, signal.SIGCONT)
+
+    def kill_nodes(self, node_ids: Collection[str]) -> None:
+        """Pause all nodes first, so that none can react to the end of another."""
+        self.pause_nodes(node_ids)
+        self.signal_nodes(node_ids, signal.SIGKILL)
+        for node_id in node_ids:
+            del self.pids[node_id]
+
+    def wait_for_connection(self, client_pid: int, coordinator: str) -> None:
+        process, port = psutil.Process(client_pid), urlsplit(self.urls[coordinator]).port
+        wait_until(
+            lambda: any(item.raddr == (HOST, port) for item in process.net_connections()),
+            f"a connection to {coordinator}",
+        )
+
+
+class LaunchedCluster(Cluster):
+    """A cluster of `dualgap cluster start`, whose nodes connect to each other directly."""
+
+    def __init__(self, directory: Path, worker_count: int) -> None:
+        super().__init__(directory)
+        self.run_launcher("start", "--workers", worker_count, "--metadata", "etcd")
+
+    def run_launcher(self, action: str, *arguments: object) -> None:
+        output = run_dualgap("cluster", action, "--directory", self.directory, "--json", *arguments)
+        for node in json.loads(output)["nodes"]:
+            self.roles[node["id"]] = node["role"]
+            self.data_directories[node["id"]] = Path(node["data_directory"])
+            if node["running"]:
+                self.pids[node["id"]] = node["pid"]
+            if "url" in node:
+                self.urls[node["id"]] = node["url"]
+
+    def start_nodes(self, node_ids: Iterable[str]) -> None:
+        self.run_launcher("restart", *node_ids)
+
+    def close(self) -> None:
+        self.resume_nodes(self.pids)
+        run_dualgap("cluster", "stop", "--directory", self.directory)
+
+
+class ProxiedCluster(Cluster):
+    """Role commands behind proxies. urls bypass them, so clients reach an isolated coordinator.
+
+    The Raft traffic between etcd members is not proxied.
+    """
+
+    def __init__(self, directory: Path, worker_count: int, server_count: int) -> None:
+        super().__init__(directory)
+        self.network = ProxyNetwork(self.pids)
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._reservations = PortReservations()
+        self._arguments: dict[str, list[str]] = {}
+        counts = {"metadata": 3, "coordinator": 3, "server": server_count, "worker": worker_count}
+        for role, count in counts.items():
+            self.roles.update((f"{role}-{index}", role) for index in range(count))
+        self._ports = ports = {
+            node_id: self._reservations.reserve_unused_port() for node_id in self.roles
+        }
+        proxies = {node_id: self.network.add_proxy(node_id, ports[node_id]) for node_id in ports}
+        members = self.list_nodes("metadata")
+        peer_ports = ",".join(str(self._reservations.reserve_unused_port()) for _ in members)
+        for node_id, role in self.roles.items():
+            self.data_directories[node_id] = directory / node_id
+            advertised = ports if role == "metadata" else proxies
+            endpoints = ",".join(f"http://{HOST}:{advertised[member]}" for member in members)
+            self._arguments[node_id] = [
+                role,
+                f"--node-id={node_id}",
+                f"--data-directory={directory / node_id}",
+                f"--listen={HOST}:{ports[node_id]}",
+                f"--advertise={HOST}:{advertised[node_id]}",
+                f"--metadata-endpoints={endpoints}",
+                *([f"--peer-ports={peer_ports}"] if role == "metadata" else []),
+            ]
+            if role == "coordinator":
+                self.urls[node_id] = f"http://{HOST}:{ports[node_id]}"
+        directory.mkdir(parents=True, exist_ok=True)
+        self.start_nodes(self.list_nodes())
+
+    def start_nodes(self, node_ids: Collection[str], command_prefix: Sequence[str] = ()) -> None:
+        """Call this from the main thread: a node is killed when the thread that started it ends."""
+        for node_id in node_ids:
+            with open(self.directory / f"{node_id}.log", "ab") as log:
+                self.processes[node_id] = subprocess.Popen(
+                    [
+                        *BOUND_TO_PARENT,
+                        *command_prefix,
+                        *DUALGAP_COMMAND,
+                        *self._arguments[node_id],
+                    ],
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    process_group=0,
+                )
+            self.pids[node_id] = self.processes[node_id].pid
+        wait_until(lambda: all(map(self._is_listening, node_ids)), f"the start of {node_ids}")
+
+    def _is_listening(self, node_id: str) -> bool:
+        assert self.processes[node_id].poll() is None, f"{node_id} exited; see {self.directory}"
+        with socket.socket() as connection:
+            return connection.connect_ex((HOST, self._ports[node_id])) == 0
+
+    def wait_for_voting_member(self, node_id: str) -> None:
+        """Wait until an etcd member serves linearizable reads, which a learner refuses."""
+
+        def is_voting() -> bool:
+            connection = http.client.HTTPConnection(HOST, self._ports[node_id], timeout=2)
+            with contextlib.closing(connection), contextlib.suppress(OSError):
+                connection.request(
+                    "POST", "/v3/kv/range", '{"key": "AA=="}', {"Host": GATEWAY_HOST}
+                )
+                return connection.getresponse().status == 200
+            return False
+
+        wait_until(is_voting, f"the promotion of {node_id}")
+
+    def kill_nodes(self, node_ids: Collection[str]) -> None:
+        super().kill_nodes(node_ids)
+        for node_id in node_ids:
+            self.processes.pop(node_id).wait()
+
+    def copy_disk(self, node_id: str, destination: Path) -> Path:
+        self.pause_nodes([node_id])
+        os.waitid(os.P_PID, self.pids[node_id], os.WSTOPPED)
+        shutil.copytree(self.data_directories[node_id], destination)
+        self.resume_nodes([node_id])
+        return destination
+
+    def replace_disk(self, node_id: str, source: Path | None = None) -> None:
+        """Give a stopped node a copy of source, or an empty disk."""
+        shutil.rmtree(self.data_directories[node_id])
+        if source is not None:
+            shutil.copytree(source, self.data_directories[node_id])
+
+    def isolate_nodes(self, node_ids: Collection[str]) -> tuple[Rule, Rule]:
+        others = self.roles.keys() - set(node_ids)
+        add_rule = self.network.add_rule
+        return add_rule(Rule(node_ids, others)), add_rule(Rule(others, node_ids))
+
+    def wait_for_message(self, pattern: bytes, receivers: Collection[str] = ()) -> str:
+        """Return the first of receivers, by default the servers, that is sent such a message."""
+        rules = {
+            node_id: self.network.add_rule(Rule(self.roles, [node_id], pattern, is_blocking=False))
+            for node_id in receivers or self.list_nodes("server")
+        }
+        matches = wait_until(
+            lambda: [key for key in rules if rules[key].match_count], repr(pattern)
+        )
+        self.network.remove_rules(*rules.values())
+        return matches[0]
+
+    def close(self) -> None:
+        self.kill_nodes(list(self.pids))
+        self.network.close()

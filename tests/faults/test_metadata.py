@@ -1,0 +1,30 @@
+"""etcd members and holders of the high-water mark that return with an old or empty disk."""
+
+from tests.faults.messages import MARK_UPDATE
+
+
+def test_old_disks_cannot_roll_back_reads(open_proxied_scenario, tmp_path):
+    """A member with an old disk and one that missed the last commits form etcd's only quorum."""
+    with open_proxied_scenario() as scenario, scenario.run_endless_job():
+        cluster = scenario.cluster
+        restored, lagging, current = cluster.list_nodes("metadata")
+        holder = cluster.wait_for_message(MARK_UPDATE)
+        old_disks = {key: cluster.copy_disk(key, tmp_path / key) for key in (restored, holder)}
+        cluster.kill_nodes([lagging])
+        scenario.wait_for_rounds(10)
+        cluster.kill_nodes([restored, current, holder])
+        for coordinator in cluster.urls:
+            scenario.wait_for_refusal(coordinator)
+        for node_id, old_disk in old_disks.items():
+            cluster.replace_disk(node_id, old_disk)
+        cluster.start_nodes([restored, lagging, holder])
+        scenario.wait_for_rounds()
+
+        # The third member returns with an empty disk, and must then be able to replace another.
+        cluster.replace_disk(current)
+        cluster.start_nodes([current])
+        cluster.wait_for_voting_member(current)
+        cluster.pause_nodes([restored])
+        scenario.wait_for_rounds()
+        cluster.resume_nodes([restored])
+        cluster.wait_for_voting_member(restored)
