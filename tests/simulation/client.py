@@ -33,7 +33,7 @@ class CheckedClient:
 
     def __init__(self, cluster, history):
         self.network = MemoryNetwork(cluster.bus, cluster.scheduler.control_loop, CLIENT_ADDRESS)
-        self.addresses = [machine.node_id for machine in cluster.list_machines("coordinator")]
+        self.addresses = [machine.address for machine in cluster.list_machines("coordinator")]
         self.reply_count = 0
         self._history = history
         self._counter = itertools.count()

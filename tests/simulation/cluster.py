@@ -28,11 +28,11 @@ class DownloadModel(Request[bytes], frozen=True):
 
 
 class Machine:
-    """node_id is also the address. disks[0] holds a server's blobs or a worker's cache."""
+    """A replaced machine gets a new node_id. disks[0] holds a server's blobs or a worker's cache."""
 
     def __init__(self, cluster, role, index):
         self.role = role
-        self.node_id = f"{role}-{index}"
+        self.address = self.node_id = f"{role}-{index}"
         self.disks = [MemoryDisk() for _ in range(DISK_COUNTS[role])]
         self.loop = None
         self.node = None
@@ -49,7 +49,7 @@ class Machine:
             for disk in self.disks:
                 disk.lose_power(self._cluster.random)
         else:
-            self._cluster.bus.close_endpoint(self.node_id)
+            self._cluster.bus.close_endpoint(self.address)
             for disk in self.disks:
                 asyncio.get_running_loop().call_later(WRITEBACK_SECONDS, disk.flush_page_cache)
 
@@ -59,7 +59,7 @@ class Machine:
         if self._outage_count:
             return
         cluster = self._cluster
-        cluster.bus.close_endpoint(self.node_id)
+        cluster.bus.close_endpoint(self.address)
         self._start_count += 1
         clock_rate = cluster.scenario.max_clock_rate ** cluster.random.uniform(-1, 1)
         clock_offset = cluster.random.uniform(0, 1000)
@@ -68,11 +68,11 @@ class Machine:
 
     async def _run_node(self, loop):
         cluster, router = self._cluster, Router()
-        network = MemoryNetwork(cluster.bus, loop, self.node_id, router)
+        network = MemoryNetwork(cluster.bus, loop, self.address, router)
         replica_count = cluster.scenario.replica_count
         context = NodeContext(
             node_id=self.node_id,
-            address=self.node_id,
+            address=self.address,
             zone=self._zone,
             incarnation=str(self._start_count),
             network=network,
@@ -108,7 +108,7 @@ class Cluster:
             for role, count in zip(NODE_CLASSES, counts, strict=True)
             for index in range(count)
         ]
-        self.machines = {machine.node_id: machine for machine in machines}
+        self.machines = {machine.address: machine for machine in machines}
 
     def list_machines(self, role):
         return [machine for machine in self.machines.values() if machine.role == role]

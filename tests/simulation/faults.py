@@ -38,7 +38,7 @@ class FaultInjector:
     async def _run_sequence(self, faults):
         for fault in faults:
             machine = self._select_machine(fault.target, await self._wait_for_trigger(fault))
-            logger.info("fault_started fault=%s machine=%s", fault, machine.node_id)
+            logger.info("fault_started fault=%s machine=%s", fault, machine.address)
             self.fault_counts[fault.kind] += 1
             await getattr(self, f"_inject_{fault.kind}")(fault, machine)
             logger.info("fault_ended kind=%s", fault.kind)
@@ -82,7 +82,7 @@ class FaultInjector:
             and replicas.is_repair_complete(machine, state.references, state.root.horizon)
         ):
             self._damaged_server = machine
-        logger.info("server_damaged machine=%s", self._damaged_server.node_id)
+        logger.info("server_damaged machine=%s", self._damaged_server.address)
         return self._damaged_server
 
     async def _apply_rule(self, rule, seconds):
@@ -139,7 +139,7 @@ class FaultInjector:
         await self._apply_rule(block_message, seconds)
 
     async def _inject_partition(self, fault, machine):
-        side = [machine.node_id]
+        side = [machine.address]
         side += self._random.sample(self._addresses, self._random.choice([0, 0, 1, 3]))
         others = [address for address in self._addresses if address not in side]
         await self._block_links(side, others, fault.seconds)
@@ -148,7 +148,7 @@ class FaultInjector:
         """Separate machine from one address, or from every node of one role."""
         prefix = self._random.choice([*self._addresses, *["coordinator", "server", "worker"] * 2])
         targets = [address for address in self._addresses if address.startswith(prefix)]
-        await self._block_links([machine.node_id], targets, fault.seconds)
+        await self._block_links([machine.address], targets, fault.seconds)
 
     async def _inject_pause(self, fault, machine):
         loop = machine.loop
@@ -205,6 +205,20 @@ class FaultInjector:
         machine = self._select_damaged_server(machine)
         await self._restart_machines([machine], fault.seconds, snapshots=[{}, {}])
 
+    async def _inject_replacement(self, fault, machine):
+        """Start an empty server with a new node id at the address of the old one."""
+        machine = self._select_damaged_server(machine)
+        machine.node_id = f"{machine.address}.{self.fault_counts[fault.kind]}"
+        await self._restart_machines([machine], fault.seconds, snapshots=[{}, {}])
+
+    async def _inject_server_loss(self, fault, machine):
+        """Destroy one server permanently, if the others can hold all replicas."""
+        scenario = self._cluster.scenario
+        if scenario.server_count > scenario.replica_count and self.fault_counts[fault.kind] == 1:
+            machine = self._select_damaged_server(machine)
+            machine.begin_outage(loses_power=True)
+            await self._restart_machines([machine], fault.seconds, snapshots=[{}, {}])
+
     async def _inject_old_disk(self, fault, machine):
         snapshots = {
             server: [disk.create_snapshot() for disk in server.disks]
@@ -251,9 +265,10 @@ class FaultInjector:
         self._cluster.metadata.discard_revisions(self._random.choice([1, 2, 4, 10, 1000]))
 
     async def _inject_drain(self, fault, machine):
-        await self._client.send_change(DrainNode(machine.node_id))
+        node_id = machine.node_id
+        await self._client.send_change(DrainNode(node_id))
         await asyncio.sleep(fault.seconds)
-        await self._client.send_change(DrainNode(machine.node_id, is_draining=False))
+        await self._client.send_change(DrainNode(node_id, is_draining=False))
 
 
 @contextlib.contextmanager

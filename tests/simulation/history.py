@@ -1,6 +1,6 @@
 """Follows the root pointer in the metadata store, and checks each commit as it happens."""
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from dualgap.protocol import api
 from dualgap.storage.records import decode_record
@@ -101,18 +101,25 @@ class History:
         for name, identity in sorted(previous.partitions ^ state.partitions):
             is_added = (name, identity) in state.partitions
             self._require_request(api.AddPartitions if is_added else api.DeleteDataset, name)
+        for job in state.root.jobs:
+            old_job = previous.find_job(job.options.job_id)
+            if old_job is None:
+                self._require_request(api.SubmitJob, job.options)
+            elif job.state == "cancelled" and old_job.is_active:
+                self._require_request(api.CancelJob, job.options.job_id)
         trained_models = [job.options.model for job in previous.root.jobs if job.is_active]
         for model in state.root.models:
             versions = state.list_versions(model)
             if versions != previous.list_versions(model) and model not in trained_models:
                 self._require_request(api.PromoteVersion if versions else api.DeleteModel, model)
 
-    def _require_request(self, request_type, name):
+    def _require_request(self, request_type, target):
+        """target is the value of the request's first field."""
         requests = [request for request in self.open_requests if type(request) is request_type]
         require_property(
-            any(name == (getattr(item, "dataset", None) or item.model) for item in requests),
+            any(astuple(request)[0] == target for request in requests),
             "history",
-            f"{request_type.__name__} took effect on {name!r} although no such request is open",
+            f"{request_type.__name__} took effect on {target!r} although no such request is open",
         )
 
     def _check_jobs(self, previous, state):

@@ -9,15 +9,26 @@ FAULT_KINDS = (
     *("full_disk", "cache_damage", "drain"),
 )
 # With one replica, the design promises nothing about these.
-REPLICATED_FAULT_KINDS = ("old_disk", "empty_disk", "corruption", "rollback")
+REPLICATED_FAULT_KINDS = (
+    "old_disk",
+    "empty_disk",
+    "replacement",
+    "server_loss",
+    "corruption",
+    "rollback",
+)
 ROUND_REQUESTS = (
     *("LoadBlocks", "RunAttempt", "PullModel", "PushUpdate", "PutBlob", "SumUpdates"),
     *("ApplyStep", "SwapRoot", "RaiseMark"),
 )
+COMMIT_REQUESTS = ("PutBlob", "SwapRoot", "RaiseMark")
 OTHER_REQUESTS = (
     *("ReadRoot", "ReadExtents", "ListBlobs", "DeleteBlobs", "ReplicateBlobs", "AddPartitions"),
     *("ForwardedRequest", "Heartbeat"),
 )
+SHORT_FAULT_SECONDS = (0.002, 0.02, 0.1)
+# Below the absence limit, below the lease, beyond the lease, and beyond the retry limits.
+FAULT_SECONDS = (0.05, 0.3, 1.0, 3.0) * 4 + (0.3, 12.0)
 # Safety must hold for any value of these constants. Small values make a few seconds and a hundred
 # rows reach garbage collection, compaction, several shards, snapshots and archiving.
 CONSTANT_CHOICES = {
@@ -89,6 +100,8 @@ def generate_scenario(seed, fault_kinds=None):
     possible_kinds = FAULT_KINDS + REPLICATED_FAULT_KINDS * is_replicated
     kinds = fault_kinds or generator.sample(possible_kinds, generator.randint(1, 4))
     optional_activities = ("edit_datasets", "race_jobs", "edit_models")
+    # Some seeds have many short faults, which overlap each other's recovery.
+    max_fault_count, durations = choose([(3, FAULT_SECONDS)] * 4 + [(12, SHORT_FAULT_SECONDS)])
     return Scenario(
         seed=seed,
         replica_count=3 if is_replicated else 1,
@@ -100,29 +113,30 @@ def generate_scenario(seed, fault_kinds=None):
         blocking_seconds=choose([0.0005, 0.003, 0.01]),
         max_clock_rate=choose([1.0, 1.0, 1.3]),
         activities=("train", *(name for name in optional_activities if generator.random() < 0.35)),
-        job_count=choose([1, 1, 2]),
+        job_count=choose([1, 2]),
         loss=choose(["logistic", "logistic", "hinge", "squared"]),
-        target_gap=choose([0.1, 0.03, 0.01, 0.001]),
+        target_gap=choose([0.2, 0.1, 0.03, 0.003]),
         max_rounds=choose([3, 5, 8]),
         job_timeout=choose([None] * 9 + [1.0]),
         read_seconds=choose([0.3, 1.0, 2.0]),
         constants={name: choose(values) for name, values in CONSTANT_CHOICES.items()},
         fault_sequences=tuple(
-            tuple(_generate_fault(generator, kinds) for _ in range(generator.randint(1, 3)))
+            tuple(
+                _generate_fault(generator, kinds, durations)
+                for _ in range(generator.randint(1, max_fault_count))
+            )
             for _ in range(generator.randint(1, 3))
         ),
     )
 
 
-def _generate_fault(generator, kinds):
+def _generate_fault(generator, kinds, durations):
     choose = generator.choice
     return Fault(
         kind=choose(kinds),
-        trigger=choose(ROUND_REQUESTS * 3 + OTHER_REQUESTS) + choose(["", "Reply"]),
+        trigger=choose(ROUND_REQUESTS * 3 + COMMIT_REQUESTS * 4 + OTHER_REQUESTS)
+        + choose(["", "Reply"]),
         trigger_count=choose([1, 1, 2, 3, 5, 8]),
         target=choose(["sender", "receiver", "leader", "server", "worker"]),
-        # Below the absence limit, below the lease, beyond the lease, and beyond the retry limits.
-        seconds=round(
-            choose([0.05, 0.3, 1.0, 3.0] * 4 + [0.3, 9.0]) * generator.uniform(0.5, 1), 3
-        ),
+        seconds=round(choose(durations) * generator.uniform(0.5, 1), 3),
     )

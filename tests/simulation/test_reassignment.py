@@ -26,16 +26,16 @@ def kill_machine(cluster, machine):
 
 
 def drop_outgoing_messages(cluster, machine):
-    cluster.bus.rules.append(lambda source, target, _: LOST if source == machine.node_id else 0)
+    cluster.bus.rules.append(lambda source, target, _: LOST if source == machine.address else 0)
 
 
 def drop_incoming_messages(cluster, machine):
-    cluster.bus.rules.append(lambda source, target, _: LOST if target == machine.node_id else 0)
+    cluster.bus.rules.append(lambda source, target, _: LOST if target == machine.address else 0)
 
 
 def drop_messages_to_servers(cluster, machine):
     cluster.bus.rules.append(
-        lambda source, target, _: LOST if source == machine.node_id and "server" in target else 0
+        lambda source, target, _: LOST if source == machine.address and "server" in target else 0
     )
 
 
@@ -103,7 +103,7 @@ def run_worker_fault(apply_fault, seed):
     """Return the times until the reload and until the next round, in round deadlines."""
     experiment = FaultExperiment(seed, WORKER_COUNT)
     absent = experiment.cluster.list_machines("worker")[:ABSENT_COUNT]
-    absent_ids = [machine.node_id for machine in absent]
+    absent_ids = [machine.address for machine in absent]
 
     def get_reload_seconds():
         groups = [group for group in experiment.groups if group.worker_id in absent_ids]

@@ -56,7 +56,7 @@ class Workload:
             reply = await self._client.call_coordinator(request, address, READ_TIMEOUT)
             if isinstance(reply, Version) and random.random() < 0.1:
                 server = random.choice(self._cluster.list_machines("server"))
-                await self._client.download_version(server.node_id, reply)
+                await self._client.download_version(server.address, reply)
 
     async def _wait_random_time(self):
         """Wait for up to a few rounds."""
@@ -117,7 +117,7 @@ class Workload:
         )
 
     async def _run_job(self, options):
-        job = await self._client.send_request(api.SubmitJob(options))
+        job = await self._client.send_change(api.SubmitJob(options))
         while not isinstance(job, DualgapError) and job.is_active:
             request = api.GetJob(options.job_id, job.round_count + 3, CALL_TIMEOUT / 2)
             job = (await self._client.send_request(request)).job
@@ -137,7 +137,7 @@ class Workload:
             await self._wait_random_time()
             jobs = await self._client.send_request(api.ListJobs())
             job_ids = [options.job_id, *(job.options.job_id for job in jobs if job.is_active)]
-            await self._client.send_request(api.CancelJob(self._random.choice(job_ids)))
+            await self._client.send_change(api.CancelJob(self._random.choice(job_ids)))
 
         await self._wait_random_time()
         await gather_results([self._run_job(options), self._run_job(options), cancel_job()])

@@ -15,7 +15,7 @@ MAX_WAIT_SECONDS = 5.0
 
 
 class Change(Request[Reply], frozen=True, kw_only=True):
-    """A request whose delayed copy could undo a later one. All copies have the same request_id."""
+    """A request whose delayed copy must have no effect. All copies have the same request_id."""
 
     request_id: str = ""
 
@@ -107,7 +107,7 @@ class DeleteDataset(Change[None], frozen=True):
     identities: tuple[str, ...] | None = None
 
 
-class SubmitJob(Request[Job], frozen=True):
+class SubmitJob(Change[Job], frozen=True):
     """Queue a job, or return the job that has the same id and options."""
 
     options: JobOptions
@@ -134,7 +134,7 @@ class ListJobs(Request[tuple[Job, ...]], frozen=True):
     pass
 
 
-class CancelJob(Request[Job], frozen=True):
+class CancelJob(Change[Job], frozen=True):
     job_id: str
 
 
