@@ -75,8 +75,12 @@ def test_deletion_frees_every_unreferenced_blob_on_full_servers():
             server.disks[0].free_byte_count = byte_count
 
     def is_collected():
-        references = history.states[-1].references
-        return all(get_index_entries(server).keys() <= references.keys() for server in servers)
+        """The commit of a horizon leaves the previous root behind, until the next change."""
+        expected = {
+            *history.states[-1].references,
+            *(state.digest for state in history.states[-3:]),
+        }
+        return all(get_index_entries(server).keys() <= expected for server in servers)
 
     async def fill_disks():
         await wait_until(lambda: history.rounds.models)
