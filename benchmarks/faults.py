@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import json
 import os
+import secrets
 import shutil
 import statistics
 import tempfile
@@ -19,14 +20,16 @@ from tests.faults.client import run_dualgap
 from tests.faults.clusters import LaunchedCluster, ProxiedCluster
 from tests.faults.history import History, load_history
 from tests.faults.injection import measure_directory_size
-from tests.faults.scenario import COLLECTION_SECONDS, Scenario
+from tests.faults.random_faults import inject_random_faults
+from tests.faults.scenario import COLLECTION_SECONDS, DATASET, Scenario
 
 WINDOW_ROUND_COUNT = 10
+RANDOM_FAULT_SECONDS = 240
 NODE_FAULTS = ("leader_kill", "server_kill", "server_pause")
 
 
 def print_result(name: str, fields: dict[str, object]) -> None:
-    fields = fields | {"load_average": os.getloadavg()[0]}
+    fields = dict(fields) | {"load_average": os.getloadavg()[0]}
     values = (
         f"{key}={value:.2f}" if isinstance(value, float) else f"{key}={value}"
         for key, value in fields.items()
@@ -87,6 +90,14 @@ def run_twenty_jobs(scenario: Scenario) -> None:
             print_result("idle_disk_use", {"jobs": number} | measure_roles())
 
 
+def fail_random_nodes(scenario: Scenario) -> None:
+    seed = secrets.randbelow(10**6)
+    print_result("random", {"seed": seed})
+    seconds = inject_random_faults(scenario, seed, RANDOM_FAULT_SECONDS)
+    summary = {"median_recovery": statistics.median(seconds), "max_recovery": max(seconds)}
+    print_result("random", {"fault_sets": len(seconds)} | summary)
+
+
 def measure_stalls(history: History) -> Iterator[tuple[str, dict[str, object]]]:
     """A version's commit time is the time at which a reader first received it or a later one."""
     commit_times: list[float] = []
@@ -115,27 +126,30 @@ CASES = {
     "pause": pause_workers,
     "partition": isolate_workers,
     "failover": fail_leader_and_servers,
+    "random": fail_random_nodes,
     "disk": run_twenty_jobs,
 }
 
 
 def run_case(name: str, data_directory: Path, directory: Path, worker_count: int) -> None:
     """Use a new cluster, so that no worker has cached another's blocks."""
-    if name == "partition":
-        cluster = ProxiedCluster(directory / "cluster", worker_count, max(3, worker_count // 8))
+    if name in ("partition", "random"):
+        cluster = ProxiedCluster(directory / "cluster", worker_count, max(4, worker_count // 8))
     else:
         cluster = LaunchedCluster(directory / "cluster", worker_count)
     with contextlib.closing(cluster):
         scenario = Scenario(cluster, data_directory, directory / "history", "clicks")
         scenario.wait_for_live_nodes()
         scenario.import_dataset()
-        with scenario.run_readers("--download-interval=5"):
+        load = [f"--train={DATASET}={data_directory}"] if name == "random" else []
+        with scenario.run_readers("--download-interval=5", *load):
             CASES[name](scenario)
     report = scenario.check_history(use_optimum=False)
     for fields in report.measurements.get("reassignments", ()):
         print_result(name, fields)
     for kind, fields in measure_stalls(load_history(directory / "history")):
         print_result(kind, fields)
+    print_result("checked", report.counts)
     if report.violations:
         raise SystemExit(f"{directory} has violations: {json.dumps(report.violations, indent=1)}")
     shutil.rmtree(directory)

@@ -145,8 +145,12 @@ class ProxiedCluster(Cluster):
             self.pids[node_id] = self.processes[node_id].pid
         wait_until(lambda: all(map(self._is_listening, node_ids)), f"the start of {node_ids}")
 
+    def require_running_nodes(self) -> None:
+        for node_id, process in self.processes.items():
+            assert process.poll() is None, f"{node_id} exited; its log is in {self.directory}"
+
     def _is_listening(self, node_id: str) -> bool:
-        assert self.processes[node_id].poll() is None, f"{node_id} exited; see {self.directory}"
+        self.require_running_nodes()
         with socket.socket() as connection:
             return connection.connect_ex((HOST, self._ports[node_id])) == 0
 
@@ -182,8 +186,9 @@ class ProxiedCluster(Cluster):
         if source is not None:
             shutil.copytree(source, self.data_directories[node_id])
 
-    def isolate_nodes(self, node_ids: Collection[str]) -> tuple[Rule, Rule]:
-        others = self.roles.keys() - set(node_ids)
+    def isolate_nodes(self, node_ids: Collection[str], *roles: str) -> tuple[Rule, Rule]:
+        """Cut nodes off from the nodes of roles, by default from all others."""
+        others = set(self.list_nodes(*roles)) - set(node_ids)
         add_rule = self.network.add_rule
         return add_rule(Rule(node_ids, others)), add_rule(Rule(others, node_ids))
 

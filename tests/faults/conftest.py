@@ -67,8 +67,7 @@ def open_proxied_scenario(reusable_clusters, click_directory, tmp_path, tmp_path
                 yield scenario
                 assert not cluster.network.rules
                 scenario.certify_model()
-                exited = [key for key, item in cluster.processes.items() if item.poll() is not None]
-                assert not exited, f"nodes {exited} crashed"
+                cluster.require_running_nodes()
         except BaseException:
             cluster.close()
             raise

@@ -159,6 +159,7 @@ class Scenario:
             )
 
         wait_until(has_gap, "a version that the surviving workers evaluated completely")
+        self.client.get_status()  # The checker needs a sample of this state.
 
     @contextlib.contextmanager
     def record_fault(self, kind: str, node_ids: Collection[str]) -> Iterator[None]:

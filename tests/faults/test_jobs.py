@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.faults.client import DUALGAP_COMMAND, PROGRESS_TIMEOUT, require_success, wait_until
 from tests.faults.clusters import BOUND_TO_PARENT
+from tests.faults.messages import DATASET_DELETION
+from tests.faults.proxy import Capture
 from tests.faults.reference import list_partitions
 from tests.faults.scenario import CERTIFIABLE_OPTIONS, DATASET
 
@@ -102,3 +104,21 @@ def test_submissions_cancellations_and_certificates_race(open_proxied_scenario):
             statuses += executor.map(submit_and_cancel, clients, job_ids, delays, is_warm)
         assert {200, 409} == set(statuses)
         scenario.audit_head()
+
+
+def test_request_delayed_by_a_follower_cannot_undo_later_ones(
+    open_proxied_scenario, click_directory
+):
+    """A follower delays a deletion, which the client repeats elsewhere before it imports again."""
+    paths = list_partitions(click_directory)[:1]
+    with open_proxied_scenario() as scenario, scenario.run_endless_job():
+        cluster, leader = scenario.cluster, scenario.get_leader()
+        follower = min(cluster.urls.keys() - {leader})
+        scenario.client = client = scenario.create_client(leader)
+        require_success(client.import_files("hourly", paths))
+        capture = Capture(DATASET_DELETION, [follower], is_removing=True)
+        with cluster.network.capture_requests(capture):
+            require_success(scenario.create_client(follower).delete_dataset("hourly"))
+        require_success(client.import_files("hourly", paths))
+        assert cluster.network.replay_requests(list(capture.requests), PROGRESS_TIMEOUT)
+        require_success(client.read_dataset("hourly"))

@@ -63,7 +63,7 @@ def test_slow_and_then_full_server_is_skipped(open_proxied_scenario, click_direc
         )
         require_success(client.import_files("full-disk", list_partitions(click_directory)[:2]))
         scenario.wait_for_rounds(10)
-        assert cluster.processes[server].poll() is None
+        cluster.require_running_nodes()
         # The restart unmounts the full disk, so the server returns with its old one.
         cluster.kill_nodes([server])
         cluster.start_nodes([server])

@@ -24,15 +24,17 @@ def test_blocks_of_paused_workers_move_within_two_deadlines(open_launched_scenar
 
 
 def test_blocks_of_isolated_workers_move_within_two_deadlines(open_proxied_scenario):
+    """Workers are cut off from all nodes, from the servers only, and from the coordinators only."""
     with open_proxied_scenario() as scenario, scenario.run_endless_job():
         cluster = scenario.cluster
-        isolated = cluster.list_nodes("worker")[:2]
-        scenario.wait_for_complete_round([])
-        with scenario.record_fault("worker_outage", isolated):
-            rules = cluster.isolate_nodes(isolated)
-        scenario.wait_for_complete_round(isolated)
-        cluster.network.remove_rules(*rules)
-        scenario.wait_for_all_workers()
+        for index, roles in enumerate([(), ("server",), ("coordinator",)]):
+            isolated = cluster.list_nodes("worker")[2 * index : 2 * index + 2]
+            scenario.wait_for_complete_round([])
+            with scenario.record_fault("worker_outage", isolated):
+                rules = cluster.isolate_nodes(isolated, *roles)
+            scenario.wait_for_complete_round(isolated)
+            cluster.network.remove_rules(*rules)
+            scenario.wait_for_all_workers()
 
 
 def test_lost_announcements_and_late_slices_have_no_effect(open_proxied_scenario):

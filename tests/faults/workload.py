@@ -10,9 +10,9 @@ from pathlib import Path
 from tests.faults.client import RecordedClient, require_success
 
 JOB_OPTIONS = (
-    {"l2": "10/n", "gap": 1e-6},
+    {"l2": "10/n", "gap": 1e-5},
     {"l2": "100/n", "gap": 1e-6, "warm_start": True},
-    {"l1": "4/n", "l2": "0.1/n", "gap": 1e-5},
+    {"l1": "4/n", "l2": "0.1/n", "gap": 1e-4},
     {"l2": "10/n", "method": "cocoa+", "max_rounds": 40},
 )
 
