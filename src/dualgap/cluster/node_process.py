@@ -14,6 +14,7 @@ from typing import Any
 
 import uvloop
 
+from dualgap.cluster.allocator import configure_allocator
 from dualgap.cluster.data_directory import open_data_directory
 from dualgap.cluster.etcd_supervisor import EtcdSettings, supervise_etcd
 from dualgap.cluster.logs import configure_logging
@@ -92,6 +93,7 @@ def run_node(
 ) -> None:
     """Run one node on the main thread until SIGTERM or SIGINT."""
     raise_open_file_limit()
+    configure_allocator()
     with open_data_directory(settings) as node_id:
         configure_logging(node_id, log_path)
         serve_role = load_role(settings.role)

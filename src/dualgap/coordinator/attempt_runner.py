@@ -46,7 +46,8 @@ class AttemptRunner:
         }
         groups = select_groups(pool.manifest.groups, owners)
         attempt = Attempt(self._term.create_id(), base, groups, pacing.get_deadline_seconds())
-        budget_seconds, timeout = pacing.get_budget_seconds(), pacing.get_transfer_timeout()
+        budget_seconds = pacing.get_budget_seconds(attempt.compute_blocks_per_worker())
+        timeout = pacing.get_transfer_timeout()
         start_time = self._term.membership.time
         failures: dict[str, TransferFailure] = {}
         tasks = []

@@ -98,7 +98,7 @@ class WorkerPool:
         if max(self._error_counts.values(), default=0) >= MAX_ERRORS_PER_WORKER:
             raise NotCertifiedError(f"repeated error on {self.last_error}")
         self._pacing.heartbeat_seconds = membership.get_heartbeat_seconds()
-        membership.absence_seconds = self._pacing.get_deadline_seconds() / 2
+        membership.absence_seconds = self._pacing.get_absence_seconds()
         available = membership.list_available_nodes("worker")
         for worker_id, identity in list(self.workers.items()):
             if available.get(worker_id) is not identity:

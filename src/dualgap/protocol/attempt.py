@@ -29,6 +29,10 @@ class Attempt:
         self.pending_workers = dict.fromkeys(groups)
         self.included: dict[str, Ready] = {}
 
+    def compute_blocks_per_worker(self) -> float:
+        counts = (len(group.block_ids) for groups in self.groups.values() for group in groups)
+        return sum(counts) / max(1, len(self.groups))
+
     def accept_report(self, worker_id: str, ready: Ready, elapsed_seconds: float) -> bool:
         """Include the report unless it is late, a duplicate, or computed from another state."""
         if not (self.is_report_current(worker_id, ready) and self.has_base_duals(worker_id, ready)):

@@ -41,5 +41,6 @@ def update_pacing(
             pass_seconds[worker_id] = ready.phase_seconds["pass"] / completed_fraction
     load_seconds = (ready.phase_seconds["load"] for ready in attempt.included.values())
     pacing.rebuild_seconds = max(pacing.rebuild_seconds, statistics.median(load_seconds))
-    pacing.record_passes(pass_seconds, is_sweep)
+    if not is_sweep:
+        pacing.record_passes(pass_seconds, attempt.compute_blocks_per_worker())
     return pacing.update_speeds(pass_seconds, loads)

@@ -7,6 +7,8 @@ from collections.abc import Mapping
 MIN_DEADLINE_SECONDS = 1.0
 # A node is absent after half a deadline, which must span several heartbeats.
 HEARTBEATS_PER_DEADLINE = 6
+# Heartbeats continue during a pass, so long rounds do not need a longer timeout than this.
+MAX_ABSENCE_SECONDS = 4.0
 # The share of its own load that each survivor receives when 30% of the workers fail.
 RELOAD_FRACTION = 0.3 / 0.7
 MIN_LOAD_BYTES_PER_SECOND = 1e6
@@ -27,7 +29,7 @@ class Pacing:
         self.load_seconds = 0.0
         self.rebuild_seconds = 0.0
         self._round_seconds = deque([initial_deadline_seconds / 3], maxlen=5)
-        self._pass_seconds: float | None = None
+        self._seconds_per_block: float | None = None
         self._timeout_factor = 1
         self._last_ratios: dict[str, float] = {}
 
@@ -41,16 +43,20 @@ class Pacing:
             reload_seconds + round_seconds,
         )
 
+    def get_absence_seconds(self) -> float:
+        limit = max(MAX_ABSENCE_SECONDS, HEARTBEATS_PER_DEADLINE * self.heartbeat_seconds)
+        return min(self.get_deadline_seconds() / 2, limit)
+
     def get_transfer_timeout(self) -> float:
         return 4 * self.get_deadline_seconds() * self._timeout_factor
 
     def get_load_timeout(self, byte_count: int) -> float:
         return 2 * self.get_transfer_timeout() + byte_count / MIN_LOAD_BYTES_PER_SECOND
 
-    def get_budget_seconds(self) -> float:
-        if self._pass_seconds is None:
+    def get_budget_seconds(self, blocks_per_worker: float) -> float:
+        if self._seconds_per_block is None:
             return self.get_deadline_seconds() / 2
-        return BUDGET_FACTOR * self._pass_seconds + NOISE_SECONDS
+        return BUDGET_FACTOR * self._seconds_per_block * blocks_per_worker + NOISE_SECONDS
 
     def record_round(self, seconds: float) -> None:
         self._round_seconds.append(seconds)
@@ -61,11 +67,12 @@ class Pacing:
         if seconds >= self.get_transfer_timeout():
             self._timeout_factor = min(16, 2 * self._timeout_factor)
 
-    def record_passes(self, pass_seconds: Mapping[str, float], is_sweep: bool) -> None:
+    def record_passes(self, pass_seconds: Mapping[str, float], blocks_per_worker: float) -> None:
         """Record for each worker the time that a complete pass took, or would have taken."""
-        if pass_seconds and not is_sweep:
+        if pass_seconds:
             ordered = sorted(pass_seconds.values())
-            self._pass_seconds = ordered[int(BUDGET_QUANTILE * (len(ordered) - 1))]
+            seconds = ordered[int(BUDGET_QUANTILE * (len(ordered) - 1))]
+            self._seconds_per_block = seconds / blocks_per_worker
 
     def update_speeds(self, pass_seconds: Mapping[str, float], loads: Mapping[str, int]) -> bool:
         """Adjust the speed of workers that were slow, or fast, in two consecutive rounds.

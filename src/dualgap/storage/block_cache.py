@@ -27,6 +27,7 @@ class BlockCache:
 
     def __init__(self, disk: Disk, blobs: BlobClient) -> None:
         self.capacity = DEFAULT_CAPACITY
+        self._reserved_size = 0
         self._disk = disk
         self._blobs = blobs
         self._store: PackStore | None = None
@@ -35,6 +36,10 @@ class BlockCache:
         self._writes = TaskSet()
         self._request_count = 0
         self._last_request_indices: dict[Digest, int] = {}
+
+    def reserve_capacity(self, byte_count: int) -> None:
+        """Set capacity to the largest byte_count of all calls so far."""
+        self.capacity = self._reserved_size = max(self._reserved_size, byte_count)
 
     async def get_ranges(self, ranges: Sequence[BlobRange], timeout: float) -> list[Buffer]:
         self._request_count += 1

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from dualgap.concurrency import gather_results, map_concurrently, run_blocking
+from dualgap.concurrency import gather_results, map_concurrently, run_blocking, run_computation
 from dualgap.data.rows import Rows
 from dualgap.errors import UnavailableError
 from dualgap.node.committed_state import decode_rows
@@ -20,6 +20,8 @@ from dualgap.storage.digests import Digest
 READ_TIMEOUT = 60.0
 READ_BATCH_BYTES = 64 * 2**20
 CONCURRENT_READ_BATCHES = 2
+# The disk cache holds this many times the blocks of the worker's largest job.
+CACHED_JOB_COUNT = 3
 
 
 class BlockSet:
@@ -44,6 +46,8 @@ class BlockSet:
             self._epoch = request.attempt_id[0]
             self._unassigned_rows.clear()
         self._blocks.update((block.block_id, block) for block in request.blocks)
+        byte_count = sum(block.reference.location.length for block in self._blocks.values())
+        self._block_cache.reserve_capacity(CACHED_JOB_COUNT * byte_count)
         block_ids = [block.block_id for block in request.blocks]
         await gather_results([self._load_rows(block_ids), self._load_duals(request.groups)])
 
@@ -65,9 +69,8 @@ class BlockSet:
         """Return the duals of the assigned blocks in exactly the states that groups name."""
         await self._load_duals(groups)
         states = {block_id: group.state for group in groups for block_id in group.block_ids}
-        return np.concatenate(
-            [self._duals[block_id][states[block_id]] for block_id in self.local_problem.block_ids]
-        )
+        parts = [self._duals[block][states[block]] for block in self.local_problem.block_ids]
+        return await run_computation(sum(map(len, parts)), lambda: np.concatenate(parts))
 
     def stage_duals(self, groups: Sequence[DualGroup], staged: DualGroup, duals: Duals) -> None:
         """Keep the two states that the next attempt can name: that of groups, and staged."""
