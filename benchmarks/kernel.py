@@ -64,6 +64,11 @@ class KernelBenchmark:
         self.worker_count = arguments.workers
         settings = GeneratorSettings(arguments.rows, arguments.features, BLOCK_COUNT)
         blocks = {index: generate_partition(settings, index) for index in range(BLOCK_COUNT)}
+        if arguments.uniform_stride:
+            generator = np.random.default_rng(0)
+            for rows in blocks.values():
+                indices = rows.binary_indices[:: arguments.uniform_stride]
+                indices[:] = generator.integers(0, arguments.features, len(indices))
         summary = merge_summaries(summarize_rows(rows) for rows in blocks.values())
         objective = resolve_objective("logistic", arguments.l1, arguments.l2, True, arguments.rows)
         self.problem = problem = create_problem(
@@ -158,6 +163,12 @@ def main() -> None:
     parser.add_argument("--shards", type=int, default=48)
     parser.add_argument("--workers", type=int, default=400)
     parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument(
+        "--uniform-stride",
+        type=int,
+        metavar="N",
+        help="make every Nth binary entry a uniformly random feature; 8 touches two thirds of all",
+    )
     parser.add_argument("--l1")
     parser.add_argument("--l2", default="10/n")
     arguments = parser.parse_args()
