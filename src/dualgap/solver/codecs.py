@@ -82,7 +82,7 @@ def write_varint(output: Bytes, cursor: int, value: int) -> int:
     return cursor + 1
 
 
-# Without _nrt=False, Numba counts a reference to content atomically in each call: 3x slower.
+# Without _nrt=False, Numba counts a reference to content atomically in each call: 7x slower.
 @compile_kernel(forceinline=True, _nrt=False)
 def read_varint(content: Bytes, cursor: int) -> tuple[np.int64, int]:
     """Return the value and the next cursor, which exceeds len(content) if content is truncated."""
