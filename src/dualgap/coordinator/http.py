@@ -1,12 +1,15 @@
 """The HTTP API, served by every coordinator."""
 
 import itertools
+import re
 import uuid
 from typing import Any
 
 import msgspec
 from aiohttp import web
 
+from dualgap.coordinator.dashboard.routes import add_dashboard_routes
+from dualgap.coordinator.metrics import Metrics
 from dualgap.coordinator.node import Coordinator
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api
@@ -15,18 +18,42 @@ from dualgap.protocol.views import describe_job, describe_job_status
 from dualgap.transport.calls import Access
 from dualgap.transport.http import require_access
 
+METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+# Responses call the job id "id", and the CLI's option is --dataset.
+JOB_FIELD_ALIASES = {"id": "job_id", "dataset": "datasets"}
+# JSON integers are unbounded, but those of stored records are not.
+MAX_INTEGER = 2**63 - 1
+
 
 def create_json_response(content: Any) -> web.Response:
-    return web.Response(
-        body=msgspec.json.encode(content),
-        content_type="application/json",
-        headers={"Cache-Control": "no-store"},
-    )
+    return web.json_response(body=msgspec.json.encode(content))
+
+
+def parse_job_options(body: bytes) -> JobOptions:
+    """Decode the body of POST /v1/jobs. Without an id, a unique one is generated."""
+    try:
+        fields = msgspec.json.decode(body, type=dict[str, Any])
+        return msgspec.convert(_normalize_job_fields(fields), JobOptions)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"invalid job: {error}") from error
+
+
+def _normalize_job_fields(fields: dict[str, Any]) -> dict[str, Any]:
+    normalized: dict[str, Any] = {"job_id": uuid.uuid4().hex}
+    for key, value in fields.items():
+        name = JOB_FIELD_ALIASES.get(key, key)
+        if name != key and name in fields:
+            raise InvalidInputError(f"invalid job: give either {key!r} or {name!r}, not both")
+        if isinstance(value, int) and abs(value) > MAX_INTEGER:
+            raise InvalidInputError(f"invalid job: {key}={value} is not a 64-bit integer")
+        normalized[name] = [value] if name == "datasets" and isinstance(value, str) else value
+    return normalized
 
 
 class HttpApi:
-    def __init__(self, coordinator: Coordinator) -> None:
+    def __init__(self, coordinator: Coordinator, metrics: Metrics) -> None:
         self._coordinator = coordinator
+        self._metrics = metrics
         self._redirect_counter = itertools.count()
 
     async def get_version(self, request: web.Request) -> web.Response:
@@ -45,17 +72,16 @@ class HttpApi:
 
     async def submit_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.OPERATOR)
-        try:
-            fields = msgspec.json.decode(await request.read(), type=dict[str, Any])
-            options = msgspec.convert({"job_id": uuid.uuid4().hex} | fields, JobOptions)
-        except msgspec.DecodeError as error:
-            raise InvalidInputError(f"invalid job: {error}") from error
+        options = parse_job_options(await request.read())
         await self._coordinator.call_leader(api.SubmitJob(options))
         return await self._describe_job(options.job_id)
 
     async def get_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.READER)
-        return await self._describe_job(request.match_info["id"])
+        after_round = request.query.get("after_round", "0")
+        if not re.fullmatch(r"[0-9]{1,18}", after_round):
+            raise InvalidInputError(f"after_round={after_round!r} must be a round number or 0")
+        return await self._describe_job(request.match_info["id"], int(after_round))
 
     async def cancel_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.OPERATOR)
@@ -71,20 +97,31 @@ class HttpApi:
         require_access(request, Access.READER)
         return create_json_response(await self._coordinator.call_leader(api.GetStatus()))
 
+    async def get_metrics(self, request: web.Request) -> web.Response:
+        require_access(request, Access.READER)
+        body = await self._metrics.encode_metrics()
+        return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
+
     async def _read_version(self, request: web.Request) -> Version:
         require_access(request, Access.READER)
         path = request.match_info
-        return await self._coordinator.reader.get_version(
+        return await self._metrics.measure_version_read(
             api.GetVersion(path["name"], path["selector"])
         )
 
-    async def _describe_job(self, job_id: str) -> web.Response:
-        status = await self._coordinator.call_leader(api.GetJob(job_id))
+    async def _describe_job(self, job_id: str, after_round: int = 0) -> web.Response:
+        status = await self._coordinator.call_leader(api.GetJob(job_id, after_round))
         return create_json_response(describe_job_status(status))
 
 
 def add_routes(application: web.Application, coordinator: Coordinator) -> None:
-    handlers = HttpApi(coordinator)
+    metrics = Metrics(coordinator)
+    # Client and ModelReader read versions through binary calls, which must be measured too.
+    coordinator.context.router.add_handler(
+        api.GetVersion, metrics.measure_version_read, Access.READER
+    )
+    add_dashboard_routes(application, coordinator)
+    handlers = HttpApi(coordinator, metrics)
     application.add_routes(
         [
             web.get("/v1/models/{name}/versions/{selector}", handlers.get_version),
@@ -94,5 +131,6 @@ def add_routes(application: web.Application, coordinator: Coordinator) -> None:
             web.get("/v1/jobs/{id}", handlers.get_job),
             web.delete("/v1/jobs/{id}", handlers.cancel_job),
             web.get("/v1/status", handlers.get_status),
+            web.get("/metrics", handlers.get_metrics),
         ]
     )

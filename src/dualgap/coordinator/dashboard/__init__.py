@@ -1,0 +1,1 @@
+"""The dashboard page: static files, and the route that they poll."""
