@@ -1,20 +1,25 @@
 import asyncio
 import math
 import shutil
+import subprocess
+import sys
+from contextlib import ExitStack
+from itertools import chain
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from dualgap import ReadOptions, create_job_options
+from dualgap import Client, LocalCluster, ReadOptions, create_job_options
 from dualgap.client import imports, local_sources
 from dualgap.client.connection import Connection
+from dualgap.cluster.settings import format_sqlite_endpoint
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dualgap.node import importer, segments
 from dualgap.protocol import api
 from dualgap.protocol.import_planning import SourceDescription, plan_partitions
-from tests.client.problems import create_problem, write_partitions
+from tests.client.problems import create_problem, wait_until, write_libsvm, write_partitions
 
 
 def count_rows(client, dataset):
@@ -160,3 +165,24 @@ def test_workers_read_only_their_import_directory(
         with pytest.raises(PermissionDeniedError, match="import directory"):
             shared_client.import_files(unique_name, path, on_workers=True)
     assert unique_name not in shared_client.list_datasets()
+
+
+def test_workers_import_their_own_files(tmp_path):
+    """Equal names with different content are distinct partitions, and copies count once."""
+    with LocalCluster.start(tmp_path / "cluster", 1) as cluster, ExitStack() as stack:
+        for index in range(2):
+            directory = tmp_path / f"disk-{index}"
+            write_libsvm(directory / "logs" / "local", *create_problem(100, seed=index))
+            write_libsvm(directory / "logs" / "copied", *create_problem(50))
+            options = {
+                "--data-directory": tmp_path / f"worker-{index}",
+                "--import-directory": directory,
+                "--listen": "127.0.0.1:0",
+                "--metadata-endpoints": format_sqlite_endpoint(cluster.directory),
+            }
+            command = [sys.executable, "-m", "dualgap", "worker", *chain(*options.items())]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        client = stack.enter_context(Client(cluster.urls, retry_timeout=60))
+        wait_until(lambda: [node.role for node in client.get_status().nodes].count("worker") == 3)
+        client.import_files("logs", "logs", on_workers=True)
+        assert count_rows(client, "logs") == [50, 100, 100]

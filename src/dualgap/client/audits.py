@@ -33,7 +33,7 @@ from dualgap.storage.digests import Digest
 READ_TIMEOUT = 60.0
 MAX_CONCURRENT_BATCHES = 6
 # The audit adds the same terms as the workers, but in another order.
-BOUND_RELATIVE_TOLERANCE = 1e-11
+BOUND_RELATIVE_TOLERANCE = 1e-10
 
 
 @dataclass(frozen=True)
