@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -60,3 +61,10 @@ def test_sliding_window_from_raw_logs_to_rollback(shared_cluster, shared_client,
 
         run_program(launcher, "promote", "--model", "ctr", "--from", "ctr:1")
         wait_until(lambda: score_requests() == first | {"version": 3})
+
+
+def test_python_page_runs():
+    page = (EXAMPLES.parent / "docs" / "python.md").read_text()
+    blocks = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
+    assert blocks
+    subprocess.run([sys.executable, "-W", "error", "-c", "\n".join(blocks)], check=True)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from dualgap import Client, LocalCluster, ReadOptions, create_job_options
 from dualgap.client import imports, local_sources
 from dualgap.client.connection import Connection
+from dualgap.cluster.ports import PortReservations
 from dualgap.cluster.settings import format_sqlite_endpoint
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
@@ -123,13 +124,14 @@ def test_next_submission_deletes_abandoned_dataset(shared_client, tmp_path, uniq
     first, second = write_partitions(tmp_path, 2)
     names, send_write = shared_client.list_datasets().keys(), Connection.send_write
 
-    async def drop_submission(connection, request):
-        if isinstance(request, api.SubmitJob):
-            raise UnavailableError("dropped")
-        return await send_write(connection, request)
+    async def fail_after_import(connection, request):
+        reply = await send_write(connection, request)
+        if isinstance(request, api.AddPartitions):
+            raise UnavailableError("the client stops after its import")
+        return reply
 
     with pytest.MonkeyPatch.context() as patch, pytest.raises(UnavailableError):
-        patch.setattr(Connection, "send_write", drop_submission)
+        patch.setattr(Connection, "send_write", fail_after_import)
         shared_client.submit_job(create_job_options(unique_name, []), first)
     assert len(shared_client.list_datasets().keys() - names) == 1
     shared_client.submit_job(create_job_options(unique_name, [], unique_name), second)
@@ -169,6 +171,7 @@ def test_workers_read_only_their_import_directory(
 
 def test_workers_import_their_own_files(tmp_path):
     """Equal names with different content are distinct partitions, and copies count once."""
+    reservations = PortReservations()
     with LocalCluster.start(tmp_path / "cluster", 1) as cluster, ExitStack() as stack:
         for index in range(2):
             directory = tmp_path / f"disk-{index}"
@@ -177,7 +180,7 @@ def test_workers_import_their_own_files(tmp_path):
             options = {
                 "--data-directory": tmp_path / f"worker-{index}",
                 "--import-directory": directory,
-                "--listen": "127.0.0.1:0",
+                "--listen": f"127.0.0.1:{reservations.reserve_unused_port()}",
                 "--metadata-endpoints": format_sqlite_endpoint(cluster.directory),
             }
             command = [sys.executable, "-m", "dualgap", "worker", *chain(*options.items())]

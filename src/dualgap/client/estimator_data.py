@@ -30,3 +30,17 @@ def merge_duplicate_rows(
     is_first[candidates] = np.diff(differences.indptr) > 0
     starts = np.flatnonzero(is_first)
     return matrix[order[starts]], labels[starts], np.add.reduceat(weights[order], starts)
+
+
+def center_dense_columns(matrix: scipy.sparse.csr_array, weights: Floats) -> Floats:
+    """Subtract its mean from each column that every row stores, in place, and return the shifts.
+
+    With an unpenalized intercept this only changes variables: the intercept of the original
+    matrix is that of the centered one minus shifts . w. Columns far from 0 are nearly collinear
+    with the intercept, which slows the solver.
+    """
+    matrix.sum_duplicates()
+    is_dense = np.bincount(matrix.indices, minlength=matrix.shape[1]) == matrix.shape[0]
+    shifts: Floats = is_dense * (weights @ matrix) / weights.sum()
+    matrix.data -= shifts[matrix.indices]
+    return shifts

@@ -11,7 +11,7 @@ from typing import Any, ClassVar, Self
 import numpy as np
 
 from dualgap.client.client import AnyPath, Client
-from dualgap.client.estimator_data import Floats, merge_duplicate_rows
+from dualgap.client.estimator_data import Floats, center_dense_columns, merge_duplicate_rows
 from dualgap.client.jobs import get_certified_version
 from dualgap.client.matrix_jobs import train_on_matrix
 from dualgap.client.temporary_cluster import SharedCluster, choose_worker_count
@@ -64,6 +64,9 @@ class _LinearModel(BaseEstimator, ABC):  # type: ignore[misc]
         matrix, y = validate_data(self, X, y, accept_sparse="csr", dtype=np.float64)
         labels, weights = self._encode_targets(y, _validate_weights(sample_weight, len(y)))
         matrix, labels, weights = merge_duplicate_rows(matrix, labels, weights)
+        shifts = np.zeros(matrix.shape[1])
+        if self.fit_intercept:
+            shifts = center_dense_columns(matrix, weights)
         l1, l2 = self._compute_penalties(float(weights.sum()))
         with self._open_client(matrix.nnz) as client:
             job, model = train_on_matrix(
@@ -78,7 +81,7 @@ class _LinearModel(BaseEstimator, ABC):  # type: ignore[misc]
                 gap=self._compute_target_gap(labels, weights),
                 max_rounds=self.max_iter,
             )
-        self._store_coefficients(model.weights, model.intercept)
+        self._store_coefficients(model.weights, model.intercept - float(shifts @ model.weights))
         certificate = model.metadata.certificate
         self.dual_gap_ = certificate.gap if certificate else math.inf
         self.n_iter_ = job.round_count

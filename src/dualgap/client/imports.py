@@ -19,7 +19,6 @@ from dualgap.protocol.api import (
     CloseImport,
     DeleteDataset,
     GetDataset,
-    GetJob,
     ImportLease,
     ListDatasets,
     OpenImport,
@@ -111,12 +110,18 @@ async def submit_with_sources(
     prefix = f"{TEMPORARY_DATASET_PREFIX}.{compute_digest(options.model.encode())[:16]}."
     dataset = prefix + compute_digest(identities.encode())[:16]
     options = replace(options, datasets=(*options.datasets, dataset))
-    if not await _has_job(connection, options.job_id):
+
+    async def import_and_submit() -> Job:
+        # Before any file is parsed, this attaches to a known job or refuses invalid options.
+        with suppress(NotFoundError):
+            return await connection.send_write(SubmitJob(options))
         await import_sources(
             connection, dataset, sources, negative_sampling_rate, options.expected_partitions
         )
+        return await connection.send_write(SubmitJob(options))
+
     try:
-        job = await connection.send_write(SubmitJob(options))
+        job = await import_and_submit()
     except InvalidInputError:
         await delete_if_present(connection, DeleteDataset(dataset))
         raise
@@ -129,14 +134,6 @@ async def submit_with_sources(
 async def delete_if_present(connection: Connection, request: DeleteDataset) -> None:
     with suppress(NotFoundError):  # A retry finds nothing if the first reply was lost.
         await connection.send_write(request)
-
-
-async def _has_job(connection: Connection, job_id: str) -> bool:
-    try:
-        await connection.send_read(GetJob(job_id))
-    except NotFoundError:
-        return False
-    return True
 
 
 async def _get_compatible_dataset(

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from dualgap.data.objective import resolve_objective
 from dualgap.errors import InvalidInputError, NotCertifiedError
 from dualgap.protocol.records import Job, JobOptions, Version
 
@@ -23,11 +24,15 @@ def create_job_options(
         name: value.item() if hasattr(value, "item") else value for name, value in options.items()
     }
     try:
-        return msgspec.convert(
+        result = msgspec.convert(
             {"job_id": job_id, "model": model, "datasets": names, **fields}, JobOptions
         )
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid job options: {error}") from error
+    # The cluster parses penalties only once it knows n, which can be after a long import.
+    l1, l2 = (None if value is None else str(value) for value in (result.l1, result.l2))
+    resolve_objective(result.loss, l1, l2, result.fit_intercept, weight_sum=1.0)
+    return result
 
 
 def get_certified_version(job: Job) -> Version:
