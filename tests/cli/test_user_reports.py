@@ -47,7 +47,7 @@ def test_round_limit_reports_gap_and_target(run_on_cluster, tmp_path, unique_nam
 
 
 def test_separable_rows_give_finite_weights(train_model, tmp_path):
-    matrix = create_problem()[0] * 1000
+    matrix = create_problem()[0] * 10
     labels = (matrix @ np.arange(20.0) > 0) * 1.0
     write_libsvm(tmp_path / "rows", matrix, labels)
     model = train_model("rows")

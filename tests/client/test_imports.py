@@ -99,12 +99,16 @@ def test_rows_in_many_segments_are_trained(shared_client, unique_name, monkeypat
 
 
 def test_expired_lease_repeats_writes(shared_client, tmp_path, unique_name, monkeypatch):
-    send_read, write_count = Connection.send_read, 0
+    send_read, write_count, has_expired = Connection.send_read, 0, False
 
     async def expire_first_lease(connection, request, *arguments):
+        nonlocal has_expired
         reply = await send_read(connection, request, *arguments)
         is_renewal = isinstance(request, api.OpenImport) and request.stamp is not None
-        return replace(reply, stamp=reply.stamp + 1) if is_renewal and write_count == 1 else reply
+        if is_renewal and write_count == 1 and not has_expired:
+            has_expired = True
+            return replace(reply, stamp=reply.stamp + 1)
+        return reply
 
     async def stall_first_write(*arguments):
         nonlocal write_count
