@@ -28,7 +28,7 @@ class DownloadModel(Request[bytes], frozen=True):
 
 
 class Machine:
-    """A replaced machine gets a new node_id. disks[0] holds a server's blobs or a worker's cache."""
+    """A replacement gets a new node_id. disks[0] holds a server's blobs or a worker's cache."""
 
     def __init__(self, cluster, role, index):
         self.role = role

@@ -262,7 +262,10 @@ class FaultInjector:
             disk.free_byte_count, disk.rejects_writes = DEFAULT_FREE_BYTE_COUNT, False
 
     async def _inject_rollback(self, fault, machine):
+        """Roll the metadata store back, at times together with the loss of one mark."""
         self._cluster.metadata.discard_revisions(self._random.choice([1, 2, 4, 10, 1000]))
+        if self._random.random() < 0.3:
+            await self._inject_empty_disk(fault, machine)
 
     async def _inject_drain(self, fault, machine):
         node_id = machine.node_id

@@ -41,6 +41,7 @@ class MarkClient:
     def __init__(self, blobs: BlobClient) -> None:
         self._blobs = blobs
         self._calls = TaskSet()
+        self._peek_counts: dict[str, int] = {}
 
     def resolve_address(self, holder: MarkHolder) -> str:
         for server in self._blobs.server_set.servers:
@@ -52,7 +53,18 @@ class MarkClient:
         """Return record once it is marked, or else a record that supersedes it.
 
         That is the newest mark of a majority, or a marked record of the same revision.
+
+        A holder can vote, lose its disk, and catch up from a peer that receives record only later.
+        That peer's peek_count has then changed, and the votes are collected a second time. The
+        peer now has record, so no later catch-up can miss it.
         """
+        known_counts = dict(self._peek_counts)
+        mark, replies = await self._collect_votes(record)
+        if any(known_counts.get(reply.node_id) != reply.peek_count for reply in replies):
+            mark, _ = await self._collect_votes(record)
+        return mark
+
+    async def _collect_votes(self, record: RootRecord) -> tuple[RootRecord, Iterable[MarkReply]]:
         calls: CompletionQueue[MarkReply] = CompletionQueue(self._calls)
         network, request = self._blobs.network, RaiseMark(record)
         holders = {
@@ -70,11 +82,12 @@ class MarkClient:
             except UnavailableError as error:
                 cause = str(error)
                 continue
+            self._peek_counts[reply.node_id] = reply.peek_count
             if _is_marked(reply.mark, replies):
-                return reply.mark
+                return reply.mark, replies.values()
             newest = select_newest(reply.mark for reply in replies.values())
             if newest.revision > record.revision and _has_quorum(record, replies):
-                return newest
+                return newest, replies.values()
         raise UnavailableError(
             f"no majority of mark holders confirmed sequence={record.pointer.sequence}: {cause}"
         )

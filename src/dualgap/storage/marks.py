@@ -74,6 +74,7 @@ class MarkService:
         self._client = MarkClient(blobs)
         self._mark = INITIAL_RECORD
         self._newest_requested = INITIAL_RECORD
+        self._peek_count = 0
         self._loaded = asyncio.Event()
         self._requested = asyncio.Event()
         self._caught_up = asyncio.Event()
@@ -147,8 +148,9 @@ class MarkService:
                 ) from None
         if request.record.revision > self._mark.revision:
             await self._writes.submit_item(request.record)
-        return MarkReply(self._node_id, self._mark)
+        return MarkReply(self._node_id, self._mark, self._peek_count)
 
     async def _peek_mark(self, request: PeekMark) -> MarkReply:
         await self._loaded.wait()
-        return MarkReply(self._node_id, self._mark)
+        self._peek_count += 1
+        return MarkReply(self._node_id, self._mark, self._peek_count)

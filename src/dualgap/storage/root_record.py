@@ -48,8 +48,11 @@ INITIAL_RECORD = RootRecord(0, INITIAL_POINTER, INITIAL_POINTER, ())
 
 
 class MarkReply(msgspec.Struct, frozen=True):
+    """peek_count is the number of PeekMark requests that the server has answered."""
+
     node_id: str
     mark: RootRecord
+    peek_count: int
 
 
 class RaiseMark(Request[MarkReply], frozen=True):

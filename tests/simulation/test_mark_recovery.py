@@ -1,0 +1,59 @@
+"""A schedule that is too specific for random seeds to find."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from dualgap.errors import UnavailableError
+from dualgap.protocol import api
+from tests.simulation.network import LOST
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Fault, Scenario
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_vote_of_a_holder_that_then_lost_its_disk_does_not_count(seed):
+    """server-0 marks a root, loses its disk while the store is rolled back, and catches up before
+    server-1 receives that root. The late vote of server-1 must not complete a majority.
+    """
+    rollback = Fault("rollback", "SwapRoot", 1, "server", 0.0)  # inject_faults performs it.
+    simulation = Simulation(
+        Scenario(seed, activities=(), read_seconds=1000.0, fault_sequences=((rollback,),))
+    )
+    cluster, client = simulation.cluster, simulation.client
+
+    async def read_datasets(address):
+        with contextlib.suppress(UnavailableError):
+            await client.call_coordinator(api.ListDatasets(), address)
+
+    async def inject_faults():
+        await wait_until(lambda: simulation.history.states[-1].datasets)
+        await asyncio.sleep(0.1)
+        (leader,) = (machine.address for machine in cluster.list_leaders())
+        follower = next(address for address in client.addresses if address != leader)
+        delays = {}
+
+        def delay_marks(value):
+            cluster.metadata.root_observers.remove(delay_marks)
+            delays[leader, "server-1", "RaiseMark"] = 0.5
+            delays[leader, "server-2", "RaiseMark"] = LOST
+            delays[follower, "server-1", "RaiseMark"] = LOST
+
+        cluster.bus.rules.append(lambda *message: delays.get(message, 0.0))
+        cluster.metadata.root_observers.append(delay_marks)
+        cluster.metadata.compact_revisions()
+        deletion = asyncio.create_task(client.send_change(api.DeleteDataset("window")))
+        await asyncio.sleep(0.2)
+        cluster.metadata.discard_revisions(1000)
+        holder = cluster.machines["server-0"]
+        holder.begin_outage(loses_power=True)
+        holder.disks[1].restore_snapshot({})
+        holder.end_outage()
+        await read_datasets(follower)
+        assert not deletion.done()
+        await deletion
+        await read_datasets(follower)
+        delays.clear()
+
+    simulation.run_scenario(inject_faults)
