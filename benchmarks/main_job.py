@@ -1,0 +1,133 @@
+"""Time one job on a new local cluster, with its phases and the memory of all nodes.
+
+dualgap generate DATA --rows 4000000 --features 50000 --partitions 400 --seed 11
+python -m benchmarks.main_job DATA --workers 400 --memory
+"""
+
+import argparse
+import contextlib
+import json
+import statistics
+import tempfile
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+from pathlib import Path
+
+import psutil
+
+from dualgap import Client
+from dualgap.cluster.certificates import create_certificates
+from dualgap.cluster.local import LocalCluster
+from dualgap.protocol.records import RoundRecord
+
+DATASET = JOB_ID = MODEL = "benchmark"
+MEMORY_SAMPLE_SECONDS = 0.5
+
+
+def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--workers", type=int, required=True)
+    parser.add_argument("--servers", type=int)
+    parser.add_argument("--metadata", choices=("sqlite", "etcd"))
+    parser.add_argument("--tls", action="store_true", help="use mutual TLS on every connection")
+
+
+@contextlib.contextmanager
+def start_cluster(arguments: argparse.Namespace) -> Iterator[tuple[LocalCluster, Client]]:
+    with tempfile.TemporaryDirectory() as directory:
+        tls_directory = Path(directory, "tls") if arguments.tls else None
+        if tls_directory:
+            create_certificates(tls_directory)
+        options = {"metadata": arguments.metadata, "tls_directory": tls_directory}
+        with (
+            LocalCluster.start(None, arguments.workers, arguments.servers, **options) as cluster,
+            Client(cluster.urls, tls_directory=tls_directory) as client,
+        ):
+            yield cluster, client
+
+
+def get_cpu_seconds(cluster: LocalCluster) -> dict[str, float]:
+    """Return the user and system time of each role since the start."""
+    seconds: dict[str, float] = {}
+    for node in cluster.nodes:
+        times = psutil.Process(node.pid).cpu_times()
+        seconds[node.role] = seconds.get(node.role, 0.0) + times.user + times.system
+    return seconds
+
+
+def measure_peak_memory(cluster: LocalCluster, stop_event: threading.Event) -> int:
+    """Return the largest sample of the nodes' total proportional set size (PSS), in bytes."""
+    processes = [psutil.Process(node.pid) for node in cluster.nodes]
+    processes.append(processes[0].parent())
+    byte_count = 0
+    while not stop_event.wait(MEMORY_SAMPLE_SECONDS):
+        byte_count = max(byte_count, sum(process.memory_full_info().pss for process in processes))
+    return byte_count
+
+
+def summarize_rounds(rounds: Sequence[RoundRecord]) -> dict[str, object]:
+    """The first round loads the blocks and sweeps them, so medians exclude it."""
+    first, *others = rounds
+    seconds = [end.elapsed_seconds - start.elapsed_seconds for start, end in pairwise(rounds)]
+    return {
+        "median_round_seconds": round(statistics.median(seconds), 3),
+        "max_round_seconds": round(max(seconds), 3),
+        "min_included_workers": min(record.included_workers for record in rounds),
+        "first_round_ms": compute_median_phases([first]),
+        "median_round_ms": compute_median_phases(others),
+    }
+
+
+def compute_median_phases(rounds: Sequence[RoundRecord]) -> dict[str, float]:
+    return {
+        name: round(1000 * statistics.median(item.phase_seconds[name] for item in rounds), 1)
+        for name in rounds[0].phase_seconds
+    }
+
+
+def run_job(cluster: LocalCluster, client: Client, data: Path) -> dict[str, object]:
+    start_time = time.perf_counter()
+    client.import_files(DATASET, data)
+    import_seconds = time.perf_counter() - start_time
+    initial_cpu_seconds = get_cpu_seconds(cluster)
+    version = client.train_model(MODEL, DATASET, job_id=JOB_ID, l2="10/n")
+    status = client.get_job(JOB_ID)
+    return {
+        "rounds": status.job.round_count,
+        "gap": round(version.gap, 7),
+        "import_seconds": round(import_seconds, 2),
+        "train_seconds": round(status.job.elapsed_seconds, 2),
+        "sent_megabytes": round(status.job.sent_byte_count / 1e6),
+        "cpu_seconds": {
+            role: round(seconds - initial_cpu_seconds[role], 2)
+            for role, seconds in get_cpu_seconds(cluster).items()
+        },
+        **summarize_rounds(status.rounds),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data", type=Path, help="a directory of partitions")
+    parser.add_argument("--memory", action="store_true", help="sample PSS, which slows the job")
+    add_cluster_arguments(parser)
+    arguments = parser.parse_args()
+    start_time = time.perf_counter()
+    with start_cluster(arguments) as (cluster, client), ThreadPoolExecutor(1) as executor:
+        result = {"start_seconds": round(time.perf_counter() - start_time, 2)}
+        stop_event = threading.Event()
+        if arguments.memory:
+            peak_memory = executor.submit(measure_peak_memory, cluster, stop_event)
+        try:
+            result |= run_job(cluster, client, arguments.data)
+        finally:
+            stop_event.set()
+        if arguments.memory:
+            result["peak_pss_gigabytes"] = round(peak_memory.result() / 1e9, 2)
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+"""Compares dualgap with other solvers on one machine."""

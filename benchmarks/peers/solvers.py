@@ -1,0 +1,170 @@
+"""The peers. Each function loads the task's files and returns a Trainer.
+
+Libraries are imported on use, so that a peer's start-up time includes only its own.
+"""
+
+import os
+import re
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.peers.objective import Objective
+from benchmarks.peers.task import CORE_COUNT, L2_SUM, Part, Task, Trainer
+
+LBFGS_HISTORY_SIZE = 30
+
+
+def prepare_snapml(task: Task) -> Trainer:
+    """Dual coordinate ascent. The effort is the number of epochs."""
+    import snapml
+
+    ((matrix, labels),) = task.load_parts(1, np.float32)
+
+    def train_model(effort: int) -> np.ndarray:
+        model = snapml.LogisticRegression(
+            max_iter=effort, regularizer=L2_SUM, tol=0.0, n_jobs=CORE_COUNT
+        )
+        return model.fit(matrix, labels).coef_.ravel()
+
+    return train_model
+
+
+def prepare_liblinear(task: Task) -> Trainer:
+    """The parallel Newton method. It has no iteration limit, so the effort sets its tolerance."""
+    from liblinear import liblinearutil
+
+    ((matrix, labels),) = task.load_parts(1, np.float32)
+    problem = liblinearutil.problem(labels, matrix)
+
+    def train_model(effort: int) -> np.ndarray:
+        options = f"-q -s 0 -m {CORE_COUNT} -c {1 / L2_SUM} -e {2 ** (-effort / 2)}"
+        model = liblinearutil.train(problem, options)
+        return np.array(model.get_decfun(model.get_labels().index(1))[0])
+
+    return train_model
+
+
+def prepare_lbfgs(task: Task) -> Trainer:
+    """SciPy's L-BFGS-B, with its sparse products on all cores."""
+    return _create_lbfgs_trainer(Objective(task.load_parts(CORE_COUNT, np.float64)))
+
+
+def prepare_fused_lbfgs(task: Task) -> Trainer:
+    from benchmarks.peers.fused_loss import compute_fused_loss
+
+    parts = task.load_parts(CORE_COUNT, np.float32)
+    matrix, labels = parts[0]
+    compute_fused_loss((matrix[:1], labels[:1]), np.zeros(task.feature_count))  # Loads the kernel.
+    return _create_lbfgs_trainer(Objective(parts, compute_fused_loss))
+
+
+def _create_lbfgs_trainer(objective: Objective) -> Trainer:
+    """Start at the best constant model, as dualgap does, and scale by its Hessian diagonal.
+
+    The effort is the number of iterations.
+    """
+    from scipy import optimize, sparse
+    from threadpoolctl import threadpool_limits
+
+    threadpool_limits(1, "blas")  # Idle BLAS threads would spin while the gradient is computed.
+
+    def sum_squares(part: Part) -> np.ndarray:
+        matrix, labels = part
+        squares = sparse.csr_matrix((matrix.data**2, matrix.indices, matrix.indptr), matrix.shape)
+        return squares.T @ np.ones(len(labels), matrix.dtype)
+
+    def train_model(effort: int) -> np.ndarray:
+        rate = sum((labels > 0).sum() for _, labels in objective.parts) / objective.row_count
+        diagonal = rate * (1 - rate) * sum(objective.executor.map(sum_squares, objective.parts))
+        scales = np.sqrt(objective.row_count / (diagonal + L2_SUM))
+        start = np.zeros(len(scales))
+        start[0] = np.log(rate / (1 - rate)) / scales[0]
+
+        def evaluate_point(point: np.ndarray) -> tuple[float, np.ndarray]:
+            value, gradient = objective.evaluate_weights(scales * point)
+            return value, scales * gradient
+
+        options = {"maxiter": effort, "maxcor": LBFGS_HISTORY_SIZE, "ftol": 0, "gtol": 0}
+        result = optimize.minimize(
+            evaluate_point, start, jac=True, method="L-BFGS-B", options=options
+        )
+        return scales * result.x
+
+    return train_model
+
+
+def prepare_spark(task: Task) -> Trainer:
+    """MLlib's L-BFGS in local mode. The effort is the number of iterations.
+
+    Spark gives a constant column the weight 0, so its intercept becomes the weight of column 0.
+    """
+    os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
+    from pyspark.ml.classification import LogisticRegression
+    from pyspark.sql import SparkSession
+
+    settings = {
+        "spark.master": f"local[{CORE_COUNT}]",
+        "spark.driver.host": "127.0.0.1",
+        "spark.driver.memory": "20g",
+        "spark.local.dir": str(task.scratch_directory),
+        "spark.ui.enabled": "false",
+        "spark.ui.showConsoleProgress": "false",
+    }
+    session = SparkSession.builder.config(map=settings).getOrCreate()
+    reader = session.read.format("libsvm").option("numFeatures", task.feature_count)
+    frame = reader.load(str(task.data_directory)).coalesce(CORE_COUNT).cache()
+    l2 = L2_SUM / frame.count()
+
+    def train_model(effort: int) -> np.ndarray:
+        estimator = LogisticRegression(maxIter=effort, regParam=l2, tol=0, standardization=False)
+        model = estimator.fit(frame)
+        weights = model.coefficients.toArray().copy()
+        weights[0] += model.intercept
+        return weights
+
+    return train_model
+
+
+def prepare_vowpal_wabbit(task: Task) -> Trainer:
+    """Its preconditioned L-BFGS on a cache file. The effort is the number of passes."""
+    from vowpalwabbit import Workspace
+
+    text_path, cache_path, model_path = (
+        task.scratch_directory / name for name in ("rows.vw", "rows.cache", "model.txt")
+    )
+    with ProcessPoolExecutor(CORE_COUNT) as executor, text_path.open("wb") as stream:
+        stream.writelines(executor.map(_convert_to_vowpal_wabbit, task.list_files()))
+    common_options = ["--quiet", "--noconstant", "--holdout_off", "--loss_function", "logistic"]
+    common_options += ["-b", task.feature_count.bit_length(), "--cache_file", cache_path]
+
+    def run_workspace(*options: object) -> None:
+        Workspace(arg_list=list(map(str, [*common_options, *options]))).finish()
+
+    run_workspace("--data", text_path, "--noop")
+
+    def train_model(effort: int) -> np.ndarray:
+        options = ["--bfgs", "--l2", L2_SUM, "--termination", 0, "--passes", max(2, effort)]
+        run_workspace(*options, "--predict_only_model", "--readable_model", model_path)
+        weights = np.zeros(task.feature_count)
+        for index, value in re.findall(r"^(\d+):(\S+)", model_path.read_text(), re.MULTILINE):
+            weights[int(index) - 1] = float(value)
+        return weights
+
+    return train_model
+
+
+def _convert_to_vowpal_wabbit(path: Path) -> bytes:
+    return (b"\n" + path.read_bytes()).replace(b"\n0 ", b"\n-1 | ").replace(b"\n1 ", b"\n1 | ")[1:]
+
+
+PEERS = {
+    "snapml": prepare_snapml,
+    "liblinear": prepare_liblinear,
+    "lbfgs": prepare_lbfgs,
+    "lbfgs-fused": prepare_fused_lbfgs,
+    "spark": prepare_spark,
+    "vowpal-wabbit": prepare_vowpal_wabbit,
+}
+TEXT_ONLY_PEERS = ("spark", "vowpal-wabbit")
