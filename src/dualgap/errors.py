@@ -21,6 +21,10 @@ class NotFoundError(InvalidInputError):
     http_status = 404
 
 
+class MissingBlobError(NotFoundError):
+    """None of the servers that the reader knows has a blob."""
+
+
 class ConflictError(InvalidInputError):
     """The request contradicts stored state, such as a second job on one model."""
 

@@ -89,7 +89,6 @@ class Simulation:
         for machine in cluster.machines.values():
             machine.end_outage()
         await require_progress("the first election", wait_until(cluster.list_leaders))
-        cluster.metadata.compact_revisions()
         async with asyncio.TaskGroup() as tasks:
             polls = map(self._workload.poll_coordinator, client.addresses)
             readers = [tasks.create_task(poll) for poll in polls]

@@ -64,10 +64,11 @@ class JobQueue:
         try:
             self.runner = await create_job_runner(self._term, job)
             await self.runner.run_job()
-        except UnavailableError as error:
-            logger.warning("job_start_delayed job=%s error=%r", job.options.job_id, str(error))
         except DualgapError as error:
-            await self._fail_job(job, str(error))
+            if self._term.is_error_transient(error):
+                logger.warning("job_start_delayed job=%s error=%r", job.options.job_id, str(error))
+            else:
+                await self._fail_job(job, str(error))
         except Exception as error:
             # Otherwise the job would stop every leader in turn and block the queue.
             logger.exception("job_crashed job=%s", job.options.job_id)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from dualgap.concurrency import start_shared_task
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
-from dualgap.errors import InvalidInputError, NotFoundError
+from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT, read_manifest
 from dualgap.protocol import api, transitions
 from dualgap.protocol.manifest import Manifest, inherit_groups
@@ -70,6 +70,8 @@ class Operations:
         try:
             return await handler(request)
         except InvalidInputError as error:
+            if self._term.is_error_transient(error):
+                raise UnavailableError(str(error)) from error
             body = encode_error(error)
             await self._writer.commit_change(
                 lambda root: transitions.record_response(root, request.request_id, ERROR, body)

@@ -5,6 +5,7 @@ import logging
 from dualgap.concurrency import TaskCache
 from dualgap.coordinator.reads import StateReader
 from dualgap.coordinator.root_writer import RootWriter
+from dualgap.errors import DualgapError, MissingBlobError, UnavailableError
 from dualgap.node.committed_state import read_blocks
 from dualgap.node.context import NodeContext
 from dualgap.protocol import transitions
@@ -16,6 +17,8 @@ from dualgap.storage.blob_client import BlobClient
 logger = logging.getLogger(__name__)
 # The interval at which the leader checks heartbeats and deadlines.
 TICK_SECONDS = 0.05
+# A server whose registration was lost in a rollback has this long to reach a new leader.
+SERVER_DISCOVERY_SECONDS = 30.0
 
 
 class Term:
@@ -35,6 +38,12 @@ class Term:
         """Return an id that is larger than every id of this and of earlier leaders."""
         self._id_counter += 1
         return self.writer.root.epoch, self._id_counter
+
+    def is_error_transient(self, error: DualgapError) -> bool:
+        """A missing blob may be on a server that a new leader does not know yet."""
+        if isinstance(error, MissingBlobError):
+            return self.membership.time < SERVER_DISCOVERY_SECONDS
+        return isinstance(error, UnavailableError)
 
     def get_elapsed_seconds(self, job: Job) -> float:
         """Return the time since submission. It excludes time without a leader."""

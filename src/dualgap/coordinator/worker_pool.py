@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from dualgap.concurrency import Notifier
 from dualgap.coordinator.term import TICK_SECONDS, Term
-from dualgap.errors import DualgapError, NotCertifiedError, UnavailableError
+from dualgap.errors import DualgapError, NotCertifiedError
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Block, Manifest, Plan, select_groups
 from dualgap.protocol.messages import LoadBlocks
@@ -76,7 +76,7 @@ class WorkerPool:
     def record_error(self, node_id: str, error: DualgapError) -> None:
         """Note a failed call. Errors that a retry does not clear eventually fail the job."""
         self.last_error = f"{node_id}: {error}"
-        if not isinstance(error, UnavailableError):
+        if not self._term.is_error_transient(error):
             self._error_counts[node_id] = self._error_counts.get(node_id, 0) + 1
 
     def evict_worker(self, worker_id: str, reason: str) -> None:

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 import msgspec
 
-from dualgap.concurrency import get_loop_time
+from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.protocol.api import Role
@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
 HEARTBEAT_TIMEOUT = 1.0
 DISCOVERY_SECONDS = 0.5
+REGISTRATION_SECONDS = 10.0
 # A node releases a job's memory when no job is active and it has had no work for this long.
 IDLE_SECONDS = 5.0
 
@@ -82,6 +83,20 @@ class LeaderLink:
         return nodes
 
     async def run(self) -> None:
+        await gather_results([self._renew_registration(), self._follow_leaders()])
+
+    async def _renew_registration(self) -> None:
+        """A rolled-back store can lose a registration without causing an election."""
+        while self.identity.role != "worker":
+            await asyncio.sleep(REGISTRATION_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._register_node()
+
+    async def _register_node(self) -> None:
+        key = get_registration_key(self.identity.role, self.identity.node_id)
+        await self._context.metadata.put_value(key, msgspec.msgpack.encode(self.identity))
+
+    async def _follow_leaders(self) -> None:
         next_discovery_time = 0.0
         while True:
             if not self._coordinator_addresses or get_loop_time() >= next_discovery_time:
@@ -96,8 +111,7 @@ class LeaderLink:
     async def _discover_nodes(self) -> None:
         if self.identity.role != "worker":
             # This repeats during every election, because a rolled-back store loses registrations.
-            key = get_registration_key(self.identity.role, self.identity.node_id)
-            await self._context.metadata.put_value(key, msgspec.msgpack.encode(self.identity))
+            await self._register_node()
         coordinators = await list_registered_nodes(self._context.metadata, "coordinator")
         self._coordinator_addresses = [node.address for node in coordinators]
         if self.identity.role != "worker" and self._server_set_id is None:

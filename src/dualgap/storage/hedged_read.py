@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Iterator, Sequence
 
 from dualgap.concurrency import gather_results, get_loop_time
-from dualgap.errors import NotFoundError, UnavailableError
+from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
     UNKNOWN_LENGTH,
@@ -71,7 +71,7 @@ class HedgedRead:
             cause = "no reachable server has an intact copy"
         for item in self._select_unread(ranges):
             if item.blob in self._absent_blobs:
-                raise NotFoundError(f"no server stores blob {item.blob}")
+                raise MissingBlobError(f"no server stores blob {item.blob}")
             raise UnavailableError(f"cannot read blob {item.blob}: {cause}")
         return [self._contents[item.digest] for item in ranges]
 
