@@ -55,7 +55,7 @@ def test_separable_rows_give_finite_weights(train_model, tmp_path, scale):
     write_libsvm(tmp_path / "rows", matrix, labels)
     model = train_model("rows --max-rounds 300")
     assert np.isfinite(model.weights).all()
-    assert ((matrix @ model.weights + model.intercept > 0) == labels).all()
+    assert_optimal_for(model, matrix, labels)
 
 
 @pytest.mark.parametrize("classes", [(0, 1), (-1, 1), (1, 2)])

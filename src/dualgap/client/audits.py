@@ -2,6 +2,7 @@
 
 import math
 import threading
+from contextlib import nullcontext
 from dataclasses import dataclass
 
 import numpy as np
@@ -32,6 +33,8 @@ from dualgap.storage.digests import Digest
 
 READ_TIMEOUT = 60.0
 MAX_CONCURRENT_BATCHES = 6
+# In a batch of more blocks they are so small that decoding threads would mostly wait for the GIL.
+MAX_PARALLEL_BLOCK_COUNT = 32
 # The audit adds the same terms as the workers, but in another order.
 BOUND_RELATIVE_TOLERANCE = 1e-10
 
@@ -169,8 +172,7 @@ async def _recompute_state(connection: Connection, state: _CommittedState) -> Au
         duals = await read_duals(blobs, batch_groups[str(index)], blocks, READ_TIMEOUT)
 
         def add_blocks() -> None:
-            # Threads that decode small blocks at the same time mostly wait for the GIL.
-            with decoding_lock:
+            with decoding_lock if len(batch) > MAX_PARALLEL_BLOCK_COUNT else nullcontext():
                 rows = decode_batch(batch, contents, problem.class_labels)
             auditor.add_block(rows, np.concatenate([duals[block.block_id] for block in batch]))
 

@@ -65,7 +65,7 @@ class Connection:
         )
 
     async def send_write(self, request: Request[Reply]) -> Reply:
-        """Callers read first, so that a paused coordinator is not left with a change to apply."""
+        """Retried and hedged copies share a request id, so the leader applies only one."""
         if isinstance(request, Change):
             request = replace(request, request_id=secrets.token_hex(8))
         return await retry_unavailable(

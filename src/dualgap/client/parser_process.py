@@ -12,6 +12,7 @@ import signal
 import socket
 import sys
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -33,6 +34,8 @@ class _Parser:
 
     def __init__(self) -> None:
         self._segments: Iterator[Segment] = iter(())
+        self._executor = ThreadPoolExecutor(1)
+        self._next_segment: Future[Segment | None] = Future()
         self._router = Router()
         self._router.add_handler(messages.ChangeDirectory, self._change_directory)
         self._router.add_handler(messages.ListFiles, self._list_files)
@@ -63,9 +66,17 @@ class _Parser:
         self._segments = encode_file(
             Path(file.name), file, request.options, request.rows_per_block, request.thread_count
         )
+        self._prefetch_segment()
 
     async def _read_segment(self, request: messages.ReadSegment) -> Segment | None:
-        return next(self._segments, None)
+        segment = self._next_segment.result()
+        self._prefetch_segment()
+        return segment
+
+    def _prefetch_segment(self) -> None:
+        """Keep the file's threads busy while a reply is sent."""
+        segments = self._segments
+        self._next_segment = self._executor.submit(lambda: next(segments, None))
 
 
 def run_fork_server() -> None:
