@@ -82,8 +82,7 @@ def test_both_methods_report_true_gaps_and_anchored_certifies(loss, l1, l2, fit_
     optimum = compute_optimum(rows, objective)
     anchored = create_simulation(rows, objective)
     record = train_and_check_bounds(anchored, rows, optimum, 3000)
-    # Hinge with L1 alone is a linear program, on which convergence is sublinear.
-    assert record.gap <= (1e-3 if loss == "hinge" and not l2 else 1e-4)
+    assert record.gap <= 1e-4
     assert optimum <= record.bounds.primal + 1e-6, "the reference solver did not converge"
     weights, intercept = anchored.get_model(record.base)
     assert (intercept != 0) == fit_intercept

@@ -54,6 +54,7 @@ def test_load_kernels_runs_a_whole_step():
 
 
 def test_repeated_attempt_gives_the_same_result(simulation):
+    simulation.reassign_blocks(len(simulation.workers), seed=0)  # A step consumes local momentum.
     parameters, worker = prepare_step(simulation), simulation.workers[0]
     original = worker.duals.copy()
     first, second = (

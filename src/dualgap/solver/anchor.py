@@ -1,23 +1,100 @@
 """The anchor step: a proximal point step with momentum that restarts per feature.
 
-Audits replay it, so it uses only elementwise IEEE arithmetic.
+Audits replay it, so it uses only IEEE arithmetic.
 """
 
 from typing import NamedTuple
 
-from dualgap.solver.arrays import Floats
-from dualgap.solver.parameters import ShardStep
+import numpy as np
+
+from dualgap.kernels import compile_kernel
+from dualgap.solver.arrays import Bytes, ColumnCodes, Floats
+from dualgap.solver.model_function import compute_column_metric, compute_weight
+from dualgap.solver.parameters import AnchorRule, Metric
+from dualgap.solver.penalty import apply_soft_threshold
+
+_MAX_STREAK = 255
 
 
 class Anchor(NamedTuple):
-    """center is c of the model function. solution is the previous step's unquantized weights."""
+    """center is c of the model function, and solution the last step's weights without momentum.
+
+    streaks counts the consecutive steps in which a feature's momentum did not overshoot.
+    """
 
     center: Floats
     solution: Floats
+    streaks: Bytes
 
 
-def move_anchor(anchor: Anchor, solution: Floats, step: ShardStep) -> Anchor:
-    """Return the next anchor. solution combines the new v with the old center and metric."""
-    change = solution - anchor.solution
-    keeps_direction = (solution - anchor.center) * change > 0
-    return Anchor(solution + step.momentum * change * keeps_direction, solution)
+@compile_kernel()
+def create_anchor(
+    rule: AnchorRule,
+    metric: Metric,
+    codes: ColumnCodes,
+    has_intercept: bool,
+    shared: Floats,
+    weights: Floats,
+) -> Anchor:
+    """Return the anchor whose model is a damped proximal gradient step from weights.
+
+    With center = weights, the step would be v_j / rho_j, which overshoots on frequent features.
+    """
+    center = np.empty(len(weights))
+    for position in range(len(weights)):
+        column = compute_column_metric(metric, codes[position], has_intercept and position == 0)
+        start, damping = weights[position], rule.initial_damping * column.hessian
+        shifted = shared[position] + (column.rho + damping) * start
+        weight = apply_soft_threshold(shifted, column.l1) / (column.strength + damping)
+        center[position] = start + (damping * (start - weight) / column.rho if damping else 0.0)
+    return Anchor(center, weights, np.zeros(len(weights), np.uint8))
+
+
+@compile_kernel()
+def solve_anchored_problem(
+    metric: Metric, codes: ColumnCodes, has_intercept: bool, shared: Floats, center: Floats
+) -> Floats:
+    """Return the unquantized weights for the new v and the old anchor."""
+    solution = np.empty(len(shared))
+    for position in range(len(shared)):
+        column = compute_column_metric(metric, codes[position], has_intercept and position == 0)
+        solution[position] = compute_weight(column, shared[position], center[position])
+    return solution
+
+
+@compile_kernel()
+def measure_step(
+    metric: Metric,
+    codes: ColumnCodes,
+    has_intercept: bool,
+    anchor: Anchor,
+    base_weights: Floats,
+    solution: Floats,
+) -> tuple[float, float, float]:
+    """Return movement, margin_norm and anchor_distance of ShardReduction."""
+    movement = margin_norm = anchor_distance = 0.0
+    for position in range(len(solution)):
+        is_intercept = has_intercept and position == 0
+        rho = compute_column_metric(metric, codes[position], is_intercept).rho
+        movement += rho * (solution[position] - anchor.solution[position]) ** 2
+        margin_norm += 0.0 if is_intercept else np.sqrt(rho) * abs(solution[position])
+        anchor_distance += rho * (base_weights[position] - anchor.center[position]) ** 2
+    return movement, margin_norm, anchor_distance
+
+
+@compile_kernel()
+def move_anchor(rule: AnchorRule, has_intercept: bool, anchor: Anchor, solution: Floats) -> Anchor:
+    """Return the next anchor. solution is the result of solve_anchored_problem."""
+    center, streaks = np.empty(len(solution)), np.empty(len(solution), np.uint8)
+    for position in range(len(solution)):
+        weight = solution[position]
+        change = weight - anchor.solution[position]
+        keeps_direction = (weight - anchor.center[position]) * change > 0
+        streak = min(np.int64(anchor.streaks[position]) + 1, _MAX_STREAK) * keeps_direction
+        momentum = rule.base_momentum + rule.streak_momentum * min(1.0, streak / rule.streak_length)
+        momentum += rule.growth_momentum if weight * change > 0 else -rule.growth_momentum
+        if has_intercept and position == 0:
+            momentum = rule.intercept_momentum
+        center[position] = weight + momentum * change * keeps_direction
+        streaks[position] = streak
+    return Anchor(center, solution, streaks)

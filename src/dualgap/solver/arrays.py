@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 Buffer = bytes | memoryview
 Bytes = NDArray[np.uint8]
 Codes = NDArray[np.uint16]
+ColumnCodes = NDArray[np.uint32]
 Indices = NDArray[np.uint32]
 Words = NDArray[np.uint64]
 Integers = NDArray[np.int64]
@@ -15,10 +16,18 @@ Floats = NDArray[np.float64]
 Records = NDArray[np.void]
 
 # All that the pass needs for one feature, in half a cache line. The base weight is
-# soft(point, threshold) and the local weight is soft(point + offset, threshold). change is the
-# exact change of the binary limb of v. offset and change are 0 between steps.
+# soft(point, threshold), and the local weight soft(point + offset + progress * slope, threshold).
+# change is the exact change of the binary limb of v. offset and change are 0 between steps.
+# From the end of a step until the next model arrives, slope holds the step's offset / gain.
 RECORD_TYPE = np.dtype(
-    [("point", "f8"), ("threshold", "f8"), ("change", "i8"), ("offset", "f4"), ("gain", "f4")],
+    [
+        ("point", "f8"),
+        ("change", "i8"),
+        ("threshold", "f4"),
+        ("slope", "f4"),
+        ("offset", "f4"),
+        ("gain", "f4"),
+    ],
     align=True,
 )
 

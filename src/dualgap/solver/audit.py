@@ -8,7 +8,7 @@ import numpy as np
 
 from dualgap.data.rows import Rows, compute_margins
 from dualgap.errors import InvalidInputError
-from dualgap.solver.arrays import Floats, Integers, Matrix
+from dualgap.solver.arrays import Bytes, Floats, Integers, Matrix
 from dualgap.solver.certificate import (
     Bounds,
     choose_dual_repair,
@@ -130,8 +130,9 @@ class Auditor:
             shard_index,
             stored.step_index,
             limbs[:1],
-            ShardStatistics(compute_statistics(problem, limbs)),
+            ShardStatistics(problem, compute_statistics(problem, limbs)),
             stored.anchor,
+            stored.drifts,
             stored.metric,
             choose_intercept_repair(problem, *intercept_sums.tolist()),
         )
@@ -156,8 +157,8 @@ def verify_step(previous: ShardState, current: ShardState, step: ShardStep) -> b
     )
 
 
-def _have_equal_bits(left: Sequence[Floats], right: Sequence[Floats]) -> bool:
+def _have_equal_bits(left: Sequence[Floats | Bytes], right: Sequence[Floats | Bytes]) -> bool:
     return all(
-        np.array_equal(first.view(np.int64), second.view(np.int64))
+        np.array_equal(first.view(np.uint8), second.view(np.uint8))
         for first, second in zip(left, right, strict=True)
     )

@@ -1,6 +1,7 @@
 """The leader's choices for each step: proximal weights, momentum and quantization.
 
 No choice made here can make a certificate false; a bad one only costs rounds.
+docs/algorithm.md explains each rule.
 """
 
 import math
@@ -14,8 +15,9 @@ from dualgap.errors import NotCertifiedError
 from dualgap.solver.arrays import Floats
 from dualgap.solver.certificate import choose_dual_repair, choose_intercept_repair, estimate_gap
 from dualgap.solver.evaluation import ROW_RESIDUAL
-from dualgap.solver.fixed_point import floor_to_power_of_two
 from dualgap.solver.parameters import (
+    AnchorMode,
+    AnchorRule,
     Metric,
     ShardReduction,
     ShardStep,
@@ -23,34 +25,49 @@ from dualgap.solver.parameters import (
     StepParameters,
     WorkerReport,
 )
+from dualgap.solver.precision import (
+    Precision,
+    choose_resolutions,
+    choose_sweep_quantum,
+    convert_quantum,
+    create_precision,
+    refine_precision,
+)
 from dualgap.solver.problem import Problem
+from dualgap.solver.safeguard import Safeguard, observe_progress
+from dualgap.solver.tuning import TUNINGS
 
-_TAU = 6.0
-_FLOORS = {"logistic": 3.0, "hinge": 30.0, "squared": 3.0}
-_MOMENTA = {"logistic": 0.8, "hinge": 0.5, "squared": 0.8}
-_MIN_CAP_FACTOR = 0.6
-_QUANTUM_SHARE = 0.1
-_MAX_ROUNDING_SHARE = 0.05
-_MODEL_RESOLUTION = 0.03
-_STARTING_DUAL_BITS = 10
+# The gain of the rho controller halves in this many steps, so that a delayed response cannot
+# sustain an oscillation.
+_GAIN_HALF_LIFE = 50
+_MIN_GAIN_FACTOR = 0.1
+_MAX_RESIDUAL_IMBALANCE = 3.0
+# Beyond this imbalance, rho is far too small, and it rises faster than max_increase.
+_RECOVERY_IMBALANCE, _MAX_RECOVERY = 3.0, 2.0
+_MAX_RHO_RANGE = 1e12
+# A job with fewer nonzeros repeats its pass, because a round's fixed cost exceeds that of a pass.
+_MIN_NONZEROS_PER_ROUND = 1_000_000
+_ROW_COST_IN_NONZEROS = 20
+_MAX_PASS_COUNT = 256
+_MULTIPASS_COLUMN_WEIGHT = 1.0
 
 
 class ControllerState(msgspec.Struct, frozen=True):
-    """gap is the smallest estimate so far, and quantum the dual step grid in units of alpha.
+    """step_count counts solve steps. The rho scales are set when the sweep completes.
 
-    row_norm is the mean of |x_i|^2. cap, quantum and row_norm are set when the sweep completes.
+    residual_imbalance is the part of the rho controller's input that needs evaluated blocks.
     """
 
-    gap: float
-    cap: float = 0.0
-    quantum: float = 0.0
-    row_norm: float = 0.0
+    step_count: int = 0
+    rho_scale: float = 0.0
+    initial_rho_scale: float = 0.0
+    residual_imbalance: float = 0.0
+    precision: Precision = Precision()
+    safeguard: Safeguard = Safeguard()
 
 
 def create_controller(problem: Problem, previous: ControllerState | None) -> ControllerState:
-    if previous is None:
-        return ControllerState(gap=0.1 * problem.constant_loss)
-    return ControllerState(gap=0.01 * problem.constant_loss, cap=previous.cap)
+    return ControllerState(rho_scale=previous.rho_scale if previous else 0.0)
 
 
 def plan_step(
@@ -61,18 +78,21 @@ def plan_step(
 ) -> StepParameters:
     """Return the parameters of the step whose base has summaries (empty before any commit)."""
     if not summaries or not summaries[0].is_model:
-        dual_size = math.sqrt(problem.constant_loss * problem.curvature) * _get_mean_weight(problem)
         return StepParameters(
             is_sweep=True,
             reads_model=problem.previous_dual_unit is not None,
-            quantum=_convert_quantum(problem, dual_size / 2**_STARTING_DUAL_BITS),
+            quantum=choose_sweep_quantum(problem),
         )
     safety_factor = float(max(worker_count, 1)) if problem.method == "cocoa+" else 1.0
+    relaxation = 1 - TUNINGS[problem.objective.loss].curvature_factor
+    pass_count = _count_passes(problem)
     return StepParameters(
         is_sweep=False,
         reads_model=True,
-        quantum=_convert_quantum(problem, controller.quantum / safety_factor),
+        quantum=convert_quantum(problem, controller.precision.quantum / safety_factor),
         safety_factor=safety_factor,
+        curvature_factor=1 - relaxation * _get_acceleration(problem, controller) / pass_count,
+        pass_count=pass_count,
         repair=choose_dual_repair(problem, summaries),
     )
 
@@ -89,21 +109,38 @@ def decide_step(
     is_sweep_complete: bool,
 ) -> tuple[ControllerState, ShardStep]:
     """Return the next state and the step for every shard. Sequences are in shard order."""
+    mode = AnchorMode.EXTRAPOLATE
     if parameters.is_sweep:
         if not is_sweep_complete:
             return controller, ShardStep(metric=None)
         controller = _start_solving(problem, controller, reductions)
     else:
         _require_finite_values(summaries, base_sums)
+        dual_movement = _sum_dual_movements(problem, parameters, reports)
+        primal_movement = math.fsum(reduction.movement for reduction in reductions)
+        row_residual = math.inf
         if evaluated_row_count:
-            gap = estimate_gap(problem, summaries, base_sums, evaluated_row_count)
-            evaluated_weight = evaluated_row_count * _get_mean_weight(problem)
-            row_residual = float(base_sums[ROW_RESIDUAL]) / evaluated_weight
-            controller = _adapt_cap(problem, controller, reports, gap, row_residual)
-        controller = _adapt_quantum(problem, controller, reports)
+            row_residual = float(base_sums[ROW_RESIDUAL]) * problem.row_count / evaluated_row_count
+            controller = _observe_gap(
+                problem,
+                controller,
+                estimate_gap(problem, summaries, base_sums, evaluated_row_count),
+                row_residual / problem.weight_sum,
+                (dual_movement + primal_movement) / problem.weight_sum,
+                sum(report.rounding_residual for report in reports) / problem.weight_sum,
+            )
+        if controller.safeguard.is_fallback:
+            # The row residual is the gap of the anchored problem.
+            distance = math.fsum(reduction.anchor_distance for reduction in reductions)
+            mode = AnchorMode.MOVE_TO_BASE if 4 * row_residual <= distance else AnchorMode.HOLD
+        else:
+            controller = _adapt_rho(problem, controller, reports, dual_movement, primal_movement)
+        controller = replace(controller, step_count=controller.step_count + 1)
     return controller, ShardStep(
-        metric=_create_metric(problem, controller),
-        momentum=_MOMENTA[problem.objective.loss] if problem.method == "anchored" else 0.0,
+        metric=_create_metric(problem, controller, reductions),
+        mode=mode,
+        rule=_create_anchor_rule(problem, controller),
+        included_share=max(1, sum(report.row_count for report in reports)) / problem.row_count,
         repair=choose_intercept_repair(problem, *reductions[0].intercept_sums),
     )
 
@@ -117,97 +154,142 @@ def _require_finite_values(summaries: Sequence[ShardSummary], base_sums: Floats)
         )
 
 
-def _get_mean_weight(problem: Problem) -> float:
-    return problem.weight_sum / problem.row_count
+def _count_passes(problem: Problem) -> int:
+    cost = problem.nonzero_count + _ROW_COST_IN_NONZEROS * problem.row_count
+    return min(_MAX_PASS_COUNT, max(1, _MIN_NONZEROS_PER_ROUND // cost))
 
 
-def _get_min_cap(problem: Problem) -> float:
-    return max(problem.l2, 0.1 * _get_mean_weight(problem))
+def _get_acceleration(problem: Problem, controller: ControllerState) -> float:
+    if problem.method == "cocoa+" or controller.safeguard.is_fallback:
+        return 0.0
+    return controller.safeguard.acceleration
 
 
 def _start_solving(
     problem: Problem, controller: ControllerState, reductions: Sequence[ShardReduction]
 ) -> ControllerState:
-    cap = _TAU * problem.curvature * max(reduction.max_square_sum for reduction in reductions)
-    if controller.cap:
-        cap = min(cap, 10 * controller.cap)
-    square_sum = math.fsum(reduction.total_square_sum for reduction in reductions)
-    controller = replace(
-        controller,
-        cap=max(cap, _get_min_cap(problem)),
-        row_norm=max(square_sum / problem.weight_sum, 1e-100),
+    tuning = TUNINGS[problem.objective.loss]
+    totals = [reduction.columns for reduction in reductions]
+    column_count = max(1, sum(total.column_count for total in totals))
+    ratio_sum = math.fsum(total.ratio_sum for total in totals) or 1.0
+    initial = tuning.initial_rho * ratio_sum / math.sqrt(column_count * problem.row_count)
+    rho_scale = min(initial, tuning.warm_rho * controller.rho_scale) or initial
+    return ControllerState(
+        rho_scale=rho_scale,
+        initial_rho_scale=initial,
+        precision=create_precision(problem, math.fsum(total.square_sum for total in totals)),
     )
-    return replace(controller, quantum=_compute_max_quantum(problem, controller))
 
 
-def _adapt_cap(
+def _sum_dual_movements(
+    problem: Problem, parameters: StepParameters, reports: Sequence[WorkerReport]
+) -> float:
+    tuning = TUNINGS[problem.objective.loss]
+    weight = tuning.column_weight
+    if parameters.pass_count > 1:
+        # The rows' movement covers only the last pass.
+        weight = _MULTIPASS_COLUMN_WEIGHT * tuning.movement_ratio
+    # Rounding suppresses steps. Without its term, a coarse quantum would drive rho to 0.
+    return sum(
+        report.row_movement + weight * report.column_movement + report.rounding_residual
+        for report in reports
+    )
+
+
+def _observe_gap(
+    problem: Problem,
+    controller: ControllerState,
+    gap: float,
+    row_residual: float,
+    movement: float,
+    rounding_residual: float,
+) -> ControllerState:
+    """Record the estimates for the base. All arguments are in mean-loss units."""
+    tuning = TUNINGS[problem.objective.loss]
+    min_gap = 1e-16 * problem.constant_loss
+    gap, row_residual = max(gap, min_gap), max(row_residual, min_gap)
+    log_ratio = math.log(row_residual) - math.log(max(gap - row_residual, min_gap))
+    limit = _MAX_RESIDUAL_IMBALANCE
+    is_finishing = log_ratio < 0 and row_residual < tuning.finish_share * problem.target_gap
+    return replace(
+        controller,
+        residual_imbalance=tuning.residual_weight * min(limit, max(-limit, log_ratio))
+        - tuning.finish_bias * is_finishing,
+        precision=refine_precision(
+            problem, controller.precision, gap, row_residual + movement, rounding_residual
+        ),
+        safeguard=observe_progress(controller.safeguard, gap, movement),
+    )
+
+
+def _adapt_rho(
     problem: Problem,
     controller: ControllerState,
     reports: Sequence[WorkerReport],
-    gap: float,
-    row_residual: float,
+    dual_movement: float,
+    primal_movement: float,
 ) -> ControllerState:
-    """Lower cap while the features' part of the gap exceeds the rows' part."""
-    min_gap = 1e-16 * problem.constant_loss
-    balance = max(row_residual, min_gap) / max(gap - row_residual, min_gap)
-    pass_fraction = sum(report.processed_row_count for report in reports) / problem.row_count
-    factor = min(1.0, max(_MIN_CAP_FACTOR, balance**0.25)) ** pass_fraction**4
-    return replace(
-        controller,
-        cap=max(_get_min_cap(problem), controller.cap * factor),
-        gap=min(controller.gap, max(gap, min_gap)),
+    """Balance the movements: a larger rho lengthens the dual steps and shortens the primal ones."""
+    tuning = TUNINGS[problem.objective.loss]
+    min_movement = 1e-30 * problem.constant_loss * problem.weight_sum
+    imbalance = (
+        math.log(dual_movement + min_movement)
+        - math.log(tuning.movement_ratio * primal_movement + min_movement)
+        + controller.residual_imbalance
+    )
+    change = min(tuning.max_increase, max(-tuning.max_decrease, tuning.gain * imbalance))
+    change += tuning.gain * min(_MAX_RECOVERY, max(0.0, imbalance - _RECOVERY_IMBALANCE))
+    change *= max(_MIN_GAIN_FACTOR, 1 / (1 + controller.step_count / _GAIN_HALF_LIFE))
+    # Rows that missed this step converge only slowly once rho is small, so wait for them.
+    change *= (sum(report.processed_row_count for report in reports) / problem.row_count) ** 4
+    ratio = controller.rho_scale * math.exp(change) / controller.initial_rho_scale
+    ratio = min(_MAX_RHO_RANGE, max(1 / _MAX_RHO_RANGE, ratio))
+    return replace(controller, rho_scale=ratio * controller.initial_rho_scale)
+
+
+def _create_anchor_rule(problem: Problem, controller: ControllerState) -> AnchorRule:
+    if problem.method == "cocoa+":
+        return AnchorRule()
+    tuning = TUNINGS[problem.objective.loss]
+    acceleration = _get_acceleration(problem, controller) * (controller.step_count > 1)
+    return AnchorRule(
+        initial_damping=tuning.initial_damping,
+        base_momentum=acceleration * tuning.base_momentum,
+        streak_momentum=acceleration * tuning.streak_momentum,
+        streak_length=tuning.streak_length,
+        growth_momentum=acceleration * tuning.growth_momentum * (problem.l1 > 0),
+        intercept_momentum=acceleration * tuning.intercept_momentum,
     )
 
 
-def _adapt_quantum(
-    problem: Problem, controller: ControllerState, reports: Sequence[WorkerReport]
-) -> ControllerState:
-    """Refine the quantum with the gap, and whenever rounding accounts for too much of the gap."""
-    quantum = controller.quantum
-    residual = sum(report.rounding_residual for report in reports) / problem.weight_sum
-    if residual > _MAX_ROUNDING_SHARE * controller.gap:
-        quantum *= max(1 / 16, min(0.5, math.sqrt(_MAX_ROUNDING_SHARE * controller.gap / residual)))
-    return replace(controller, quantum=min(quantum, _compute_max_quantum(problem, controller)))
-
-
-def _compute_l1_tolerance(problem: Problem, gap: float) -> float:
-    """Return the error in v_j that costs about gap when the duals are scaled to |v_j| <= l1."""
-    return problem.l1 * gap / problem.constant_loss
-
-
-def _compute_max_quantum(problem: Problem, controller: ControllerState) -> float:
-    """Bound the cost of rounding noise both in the rows' dual terms and in g*(v)."""
-    budget = _QUANTUM_SHARE * controller.gap * _get_mean_weight(problem)
-    row_limit = math.sqrt(budget * _get_mean_weight(problem) * problem.curvature)
-    tolerance = max(math.sqrt(budget * problem.l2), _compute_l1_tolerance(problem, controller.gap))
-    return min(row_limit, tolerance / math.sqrt(controller.row_norm))
-
-
-def _convert_quantum(problem: Problem, quantum: float) -> int:
-    return int(floor_to_power_of_two(min(max(quantum / problem.dual_unit, 1.0), 2.0**50)))
-
-
-def _create_metric(problem: Problem, controller: ControllerState) -> Metric:
+def _create_metric(
+    problem: Problem, controller: ControllerState, reductions: Sequence[ShardReduction]
+) -> Metric:
     if problem.method == "cocoa+":
         # |w|_1 <= constant_loss / l1, so this l2 moves the optimum by less than the target gap.
         l2 = problem.l2 or (
             problem.target_gap * (problem.l1 / problem.constant_loss) ** 2 / problem.weight_sum
         )
         return Metric(l1=problem.l1, l2=l2, min_intercept_rho=l2)
-    resolution = _MODEL_RESOLUTION * math.sqrt(
-        controller.gap * problem.weight_sum / (problem.feature_count + 1)
-    )
+    tuning = TUNINGS[problem.objective.loss]
+    l1_margin = 0.0
+    margin_norm = math.fsum(reduction.margin_norm for reduction in reductions)
+    if margin_norm and not controller.safeguard.is_fallback:
+        l1_margin = tuning.margin_share * problem.target_gap * problem.weight_sum / margin_norm
+    primal_resolution, dual_resolution = choose_resolutions(problem, controller.precision)
     return Metric(
         l1=problem.l1,
         l2=problem.l2,
+        l1_margin=l1_margin,
         curvature=problem.curvature,
-        tau=_TAU,
-        cap=controller.cap,
-        floor=_FLOORS[problem.objective.loss] * math.sqrt(_get_min_cap(problem)),
+        rho_scale=controller.rho_scale,
+        rho_exponent=tuning.rho_exponent,
+        magnitude_exponent=tuning.magnitude_exponent,
+        intercept_factor=tuning.intercept_factor,
         min_intercept_rho=0.0,
-        primal_resolution=resolution,
-        dual_resolution=max(
-            resolution * math.sqrt(problem.l2),
-            _MODEL_RESOLUTION * _compute_l1_tolerance(problem, controller.gap),
-        ),
+        primal_resolution=primal_resolution,
+        dual_resolution=dual_resolution,
+        local_momentum=_get_acceleration(problem, controller) * (controller.step_count > 0),
+        linear_friction=tuning.linear_friction,
+        root_friction=tuning.root_friction,
     )

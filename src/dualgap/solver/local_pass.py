@@ -2,11 +2,12 @@
 
 For row i, with each feature's record as in arrays.py,
 
-    margin    = sum_j x_ij * soft(point_j + offset_j, threshold_j)
+    margin    = sum_j x_ij * soft(point_j + offset_j + progress * slope_j, threshold_j)
     curvature = sum_j x_ij^2 * gain_j,      gain_j = sigma_j / (l2 + rho_j)
 
-where offset_j is gain_j times this worker's own change of v_j so far. The step is rounded to a
-multiple of the quantum. The same loads give the margin of the base model.
+where offset_j is gain_j times this worker's own change of v_j so far, and progress rises from 0
+to 1 during the pass (see local_momentum.py). The step is rounded to a multiple of the quantum.
+The same loads give the margin of the base model.
 """
 
 from typing import Any, NamedTuple
@@ -56,7 +57,8 @@ _BATCH_SIZE, _FIELD_COUNT = 64, 11
 class PassSettings(NamedTuple):
     """The pass visits runs of run_length consecutive rows. quantum is in units of dual_unit.
 
-    Without takes_steps, the pass only computes the base margins.
+    Without takes_steps, the pass only computes the base margins. progress starts at
+    initial_progress and rises by row_progress with each row.
     """
 
     loss: int
@@ -65,6 +67,9 @@ class PassSettings(NamedTuple):
     has_thresholds: bool
     quantum: float
     safety_factor: float
+    curvature_factor: float
+    initial_progress: float
+    row_progress: float
     dual_unit: float
     limit_scale: float
     product_scales: ProductScales
@@ -81,22 +86,27 @@ def run_pass(
     records: Records,
     valued_sums: Integers,
     base_margins: Floats,
-) -> tuple[int, int, float]:
+) -> tuple[int, int, float, float]:
     """Update duals, the records' changes, valued_sums and base_margins for the given runs.
 
-    Return the number of rows, the number of nonzeros and the rounding residual.
+    Return the number of rows, the number of nonzeros, the rounding residual and the row movement.
     """
     order, row_count = _expand_runs(run_starts, settings.run_length, len(duals))
     batch = np.empty(_FIELD_COUNT * _BATCH_SIZE)
-    nonzero_count, rounding_residual = 0, 0.0
+    nonzero_count, rounding_residual, movement = 0, 0.0, 0.0
     for start in range(0, row_count, _BATCH_SIZE):
         rows, size = order[start:], min(_BATCH_SIZE, row_count - start)
         _load_batch(settings, rows, size, labels, weights, duals, batch)
+        progress = settings.initial_progress + start * settings.row_progress
         nonzero_count += _solve_batch(
-            settings, rows, size, batch, matrix, duals, records, valued_sums, base_margins
+            settings, rows, size, progress, batch, matrix, duals, records, valued_sums, base_margins
         )
         rounding_residual += _sum_rounding_residuals(settings.loss, size, batch)
-    return row_count, nonzero_count, rounding_residual
+        for index in range(size):
+            movement += (
+                batch[_CURVATURE + index] * batch[_ALPHA_STEP + index] ** 2 / batch[_WEIGHT + index]
+            )
+    return row_count, nonzero_count, rounding_residual, movement / settings.curvature_factor
 
 
 @compile_kernel()
@@ -132,6 +142,7 @@ def _solve_batch(
     settings: PassSettings,
     rows: Words,
     size: int,
+    batch_progress: float,
     batch: Floats,
     matrix: Matrix,
     duals: Integers,
@@ -143,6 +154,7 @@ def _solve_batch(
     binary_offsets, binary_indices, valued_offsets, valued_indices, values, intercept = matrix
     step_unit = settings.quantum * settings.dual_unit
     inverse_step_unit = 1.0 / step_unit
+    curvature_factor = settings.safety_factor * settings.curvature_factor
     nonzero_count = np.uint64(0)
     for index in range(size):
         row = rows[index + _ROW_DISTANCE]
@@ -166,19 +178,20 @@ def _solve_batch(
         binary_start, binary_stop = binary_offsets[row], binary_offsets[row + _ONE]
         valued_start, valued_stop = valued_offsets[row], valued_offsets[row + _ONE]
         nonzero_count += (binary_stop - binary_start) + (valued_stop - valued_start)
+        progress = np.float32(batch_progress + (index + 1) * settings.row_progress)
         sums = (0.0, np.float32(0.0), np.float32(0.0))
         if intercept >= 0:
-            sums = _add_binary_entry(sums, records[intercept], False)
+            sums = _add_binary_entry(sums, records[intercept], progress, False)
         if settings.has_thresholds:
             for entry in range(binary_start, binary_stop):
-                sums = _add_binary_entry(sums, records[binary_indices[entry]], True)
+                sums = _add_binary_entry(sums, records[binary_indices[entry]], progress, True)
         else:
             for entry in range(binary_start, binary_stop):
-                sums = _add_binary_entry(sums, records[binary_indices[entry]], False)
+                sums = _add_binary_entry(sums, records[binary_indices[entry]], progress, False)
         base_margin = margin_change = curvature = 0.0
         for entry in range(valued_start, valued_stop):
             record, value = records[valued_indices[entry]], values[entry]
-            base_weight, weight_change = _split_weight(record, settings.has_thresholds)
+            base_weight, weight_change = _split_weight(record, progress, settings.has_thresholds)
             base_margin += value * base_weight
             margin_change += value * weight_change
             curvature += value * value * record.gain
@@ -187,7 +200,7 @@ def _solve_batch(
             continue
 
         margin = base_margin + (margin_change + float(sums[1]))
-        curvature = (curvature + float(sums[2])) * (weight * settings.safety_factor)
+        curvature = (curvature + float(sums[2])) * (weight * curvature_factor)
 
         step = compute_coordinate_step(
             settings.loss,
@@ -253,18 +266,23 @@ def _expand_runs(run_starts: Integers, run_length: int, total_row_count: int) ->
 
 
 @compile_kernel(forceinline=True)
-def _split_weight(record: Any, has_threshold: bool) -> tuple[float, np.float32]:
+def _split_weight(
+    record: Any, progress: np.float32, has_threshold: bool
+) -> tuple[float, np.float32]:
     """Return the base weight, and the local weight's difference from it."""
+    offset = record.offset + progress * record.slope
     if not has_threshold:
-        return record.point, record.offset
+        return record.point, offset
     base_weight = apply_soft_threshold(record.point, record.threshold)
-    local_weight = apply_soft_threshold(record.point + record.offset, record.threshold)
+    local_weight = apply_soft_threshold(record.point + offset, record.threshold)
     return base_weight, np.float32(local_weight - base_weight)
 
 
 @compile_kernel(forceinline=True)
-def _add_binary_entry(sums: _RowSums, record: Any, has_threshold: bool) -> _RowSums:
-    base_weight, weight_change = _split_weight(record, has_threshold)
+def _add_binary_entry(
+    sums: _RowSums, record: Any, progress: np.float32, has_threshold: bool
+) -> _RowSums:
+    base_weight, weight_change = _split_weight(record, progress, has_threshold)
     return sums[0] + base_weight, sums[1] + weight_change, sums[2] + record.gain
 
 

@@ -1,10 +1,13 @@
 """A worker's subproblem: its blocks, its slice of the model, and its part of each step."""
 
 import dataclasses
+import enum
 import itertools
 from collections.abc import Callable, Collection, Iterator
 
 import numpy as np
+import xxhash
+from msgspec.structs import replace
 
 from dualgap.data.rows import Rows, collect_rows, slice_rows
 from dualgap.errors import InvalidInputError
@@ -31,6 +34,14 @@ _NONZEROS_PER_POLL = 1_000_000
 # of a block are correlated, and the local model would follow one block at a time.
 _MAX_RUN_LENGTH = 64
 _MIN_RUN_COUNT = 8192
+
+
+class _SlopeState(enum.Enum):
+    """PENDING: the records hold the last step's changes, which the next model turns into slopes."""
+
+    INVALID = enum.auto()
+    PENDING = enum.auto()
+    VALID = enum.auto()
 
 
 @dataclasses.dataclass
@@ -95,32 +106,39 @@ class LocalProblem:
         self.touched_feature_count = len(self._local.record_indices)
         self._records = _allocate_records(self.touched_feature_count)
         self._valued_sums = np.zeros((self._local.valued_offsets[-1], 2), np.int64)
-        self._scale_codes = np.zeros(self.touched_feature_count, np.uint16)
+        self._codes = np.zeros(self.touched_feature_count, np.uint32)
         self._model_indices = [NO_BASE] * self._problem.shard_count
         self._run_length = min(_MAX_RUN_LENGTH, max(1, rows.row_count // _MIN_RUN_COUNT))
         self._margins = np.zeros(rows.row_count)
         self._resumed_order: Integers | None = None
+        # The slopes are valid if the last step was committed, and every shard has advanced once.
+        self._stepped_checksum: int | None = None
+        self._slope_states = [_SlopeState.INVALID] * self._problem.shard_count
 
     def apply_model(self, shard_index: int, payload: Buffer) -> None:
         """Apply the result of ShardState.encode_model."""
         local = self._local
         ranks = slice(*local.shard_offsets[shard_index : shard_index + 2])
-        header, scale_codes, content = decode_model_payload(payload, ranks.stop - ranks.start)
-        if scale_codes is not None:
-            self._scale_codes[ranks] = scale_codes
+        header, codes, content = decode_model_payload(payload, ranks.stop - ranks.start)
+        if codes is not None:
+            self._codes[ranks] = codes
         elif header.base_index != self._model_indices[shard_index]:
             raise InvalidInputError(
                 f"the model of shard {shard_index} is a difference from step {header.base_index}, "
                 f"but the applied model is of step {self._model_indices[shard_index]}"
             )
         self._model_indices[shard_index] = NO_BASE
+        is_valid = header.has_drifts and self._slope_states[shard_index] == _SlopeState.PENDING
+        self._slope_states[shard_index] = _SlopeState.VALID if is_valid else _SlopeState.INVALID
         byte_count = apply_differences(
             content,
             header.metric,
-            scale_codes is not None,
+            codes is not None,
+            header.has_drifts,
+            is_valid,
             shard_index == 0 and local.matrix.intercept_index >= 0,
             self._problem.method == "anchored",
-            self._scale_codes[ranks],
+            self._codes[ranks],
             local.scale_codes[ranks],
             local.record_indices[ranks],
             self._records,
@@ -217,11 +235,11 @@ class LocalProblem:
         ):
             sums = self._records["change"], self._valued_sums
             add_channel(problem, channel, self._local.matrix, coefficients * is_selected, *sums)
-            sections.append(self._extract_sections())
+            sections.append(self._extract_sections()[0])
         return StepResult(
             duals=np.where(is_selected, starting_duals, duals) if is_selected.any() else None,
             updates=[b"".join(shard_sections) for shard_sections in zip(*sections, strict=True)],
-            report=WorkerReport(rows.row_count, int(np.count_nonzero(is_selected)), 0.0),
+            report=WorkerReport(rows.row_count, int(np.count_nonzero(is_selected))),
             evaluated_block_ids=[],
             block_sums=np.zeros((0, SUM_COUNT)),
             processed_nonzero_count=int(self._count_block_nonzeros()[is_block_selected].sum()),
@@ -239,16 +257,25 @@ class LocalProblem:
         should_stop: Callable[[], bool],
     ) -> StepResult:
         new_duals = duals.astype(np.int64)
+        has_slopes = self._stepped_checksum == _compute_checksum(new_duals) and all(
+            state == _SlopeState.VALID for state in self._slope_states
+        )
+        self._stepped_checksum = None
         try:
-            report, nonzero_count = self._visit_rows(parameters, new_duals, seed, should_stop)
+            report, nonzero_count = self._visit_rows(
+                parameters, new_duals, has_slopes, seed, should_stop
+            )
         finally:
-            updates = self._extract_sections()  # This also resets the records for the next step.
+            # This also resets the records for the next step.
+            updates, column_movement = self._extract_sections()
+        self._stepped_checksum = _compute_checksum(new_duals)
+        self._slope_states = [_SlopeState.PENDING] * self._problem.shard_count
         # Rows of all blocks are interleaved, so only a complete pass evaluates any block.
         evaluated_count = len(self.block_ids) * (report.processed_row_count == len(duals))
         return StepResult(
             duals=new_duals,
             updates=updates,
-            report=report,
+            report=replace(report, column_movement=column_movement),
             evaluated_block_ids=self.block_ids[:evaluated_count],
             block_sums=self._sum_blocks(parameters, duals, np.arange(evaluated_count)),
             processed_nonzero_count=nonzero_count,
@@ -258,28 +285,43 @@ class LocalProblem:
         self,
         parameters: StepParameters,
         duals: Integers,
+        has_slopes: bool,
         seed: int,
         should_stop: Callable[[], bool],
     ) -> tuple[WorkerReport, int]:
-        """Visit each row at most once. Return the report and the number of nonzeros visited."""
-        rows = self._local.rows
+        """Return the report and the number of distinct nonzeros visited."""
+        rows, generator = self._local.rows, np.random.default_rng(seed % 2**64)
         order, self._resumed_order = self._resumed_order, None
         if order is None:
             order = np.arange(0, rows.row_count, self._run_length)
-            np.random.default_rng(seed % 2**64).shuffle(order)
+            generator.shuffle(order)
         runs_per_poll = 1 + _NONZEROS_PER_POLL * len(order) // max(1, rows.nonzero_count)
-        totals = np.zeros(3)
+        row_progress = has_slopes / max(1, rows.row_count)
+        totals = np.zeros(4)
         for start in range(0, len(order), runs_per_poll):
             if start and should_stop():
                 self._resumed_order = np.roll(order, -start)
                 break
-            totals += self._run_pass(parameters, order[start : start + runs_per_poll], duals, True)
-        row_count, nonzero_count, rounding_residual = totals.tolist()
-        return WorkerReport(rows.row_count, int(row_count), rounding_residual), int(nonzero_count)
+            runs = order[start : start + runs_per_poll]
+            totals += self._run_pass(
+                parameters, runs, duals, True, float(totals[0]) * row_progress, row_progress
+            )
+        # Only jobs far smaller than _NONZEROS_PER_POLL have several passes.
+        for _ in range(1, parameters.pass_count):
+            generator.shuffle(order)
+            totals[:] = self._run_pass(parameters, order, duals, True, float(has_slopes))
+        row_count, nonzero_count, *residuals = totals.tolist()
+        return WorkerReport(rows.row_count, int(row_count), *residuals), int(nonzero_count)
 
     def _run_pass(
-        self, parameters: StepParameters, run_starts: Integers, duals: Integers, takes_steps: bool
-    ) -> tuple[int, int, float]:
+        self,
+        parameters: StepParameters,
+        run_starts: Integers,
+        duals: Integers,
+        takes_steps: bool,
+        initial_progress: float = 0.0,
+        row_progress: float = 0.0,
+    ) -> tuple[int, int, float, float]:
         problem, rows = self._problem, self._local.rows
         settings = PassSettings(
             loss=LOSS_CODES[problem.objective.loss],
@@ -288,6 +330,9 @@ class LocalProblem:
             has_thresholds=problem.l1 > 0,
             quantum=float(parameters.quantum),
             safety_factor=parameters.safety_factor,
+            curvature_factor=parameters.curvature_factor,
+            initial_progress=initial_progress,
+            row_progress=row_progress,
             dual_unit=problem.dual_unit,
             limit_scale=problem.limit_scale,
             product_scales=problem.product_scales,
@@ -304,21 +349,27 @@ class LocalProblem:
             self._margins,
         )
 
-    def _extract_sections(self) -> list[bytes]:
+    def _extract_sections(self) -> tuple[list[bytes], float]:
+        """Return the update for each shard, and the column movement."""
         local = self._local
-        return [
+        results = [
             extract_section(
                 self._records,
                 local.record_indices[start:stop],
                 self._valued_sums,
                 local.valued_positions[valued_start:valued_stop],
-            ).tobytes()
+            )
             for (start, stop), (valued_start, valued_stop) in zip(
                 itertools.pairwise(local.shard_offsets),
                 itertools.pairwise(local.valued_offsets),
                 strict=True,
             )
         ]
+        return [section.tobytes() for section, _ in results], sum(part for _, part in results)
+
+
+def _compute_checksum(duals: Integers) -> int:
+    return xxhash.xxh3_64_intdigest(duals.data)
 
 
 def _measure_rows(rows: Rows) -> tuple[int, int, int]:

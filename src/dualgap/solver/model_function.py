@@ -1,20 +1,23 @@
 """The model as a function of v, the anchor c, the column statistics and a Metric.
 
     H_j      = curvature * S_j,   S_j = sum_i weight_i * x_ij^2, rounded up to a 16-bit code
-    1/rho_j  = 1/(tau * H_j) + 1/(cap + floor * sqrt(H_j))
+    M_j      = the mean of x_ij^2 over the column's entries, rounded to a power of two
+    rho_j    = rho_scale * H_j^rho_exponent * M_j^magnitude_exponent
+    l1_j     = l1 - min(l1 / 2, l1_margin * sqrt(rho_j))
     point_j  = (v_j + rho_j * c_j) / (l2 + rho_j), rounded to a power-of-two grid
-    w_j      = soft(point_j, l1 / (l2 + rho_j))
+    w_j      = soft(point_j, l1_j / (l2 + rho_j))
 
 The intercept has l1 = l2 = 0. This module uses only IEEE + - * / and sqrt, without fastmath or
 fused multiply-add, so servers, workers and audits get the same bits on every CPU.
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Codes, Floats
+from dualgap.solver.arrays import Codes, ColumnCodes, Floats
 from dualgap.solver.intrinsics import cast_to_bits, cast_to_float
 from dualgap.solver.parameters import Metric
 from dualgap.solver.penalty import apply_soft_threshold
@@ -23,6 +26,20 @@ _CODE_SHIFT = 48  # A scale code is the exponent and the top 4 mantissa bits of 
 _EXPONENT_MASK = 0x7FF << 52
 _MIN_HESSIAN = 1e-100
 _MAX_GRID_INDEX = 2.0**61
+_ONE_BITS = 1023 << 52
+_MAGNITUDE_BIAS = 128
+MAX_FLOAT32 = float(np.finfo(np.float32).max)
+
+
+class ColumnMetric(NamedTuple):
+    """strength is l2 + rho. threshold is l1 / strength as a float32. spacing is 0 for no grid."""
+
+    hessian: float
+    rho: float
+    strength: float
+    l1: float
+    threshold: float
+    spacing: float
 
 
 def encode_scales(square_sums: Floats, rounds_up: bool) -> Codes:
@@ -30,28 +47,49 @@ def encode_scales(square_sums: Floats, rounds_up: bool) -> Codes:
     return ((square_sums.view(np.int64) + offset) >> _CODE_SHIFT).astype(np.uint16)
 
 
+def encode_columns(square_sums: Floats, weight_sums: Floats) -> ColumnCodes:
+    """Return 24-bit codes: the biased exponent of M_j above the scale code of S_j."""
+    mean_squares = np.divide(
+        square_sums, weight_sums, out=np.ones(len(square_sums)), where=weight_sums > 0
+    )
+    exponents = np.clip(np.frexp(0.75 * mean_squares)[1] + _MAGNITUDE_BIAS, 0, 255)
+    codes: ColumnCodes = exponents.astype(np.uint32) << 16 | encode_scales(square_sums, True)
+    return codes
+
+
 @compile_kernel(forceinline=True)
 def decode_scale(code: int) -> float:
+    """Return S_j of a scale code or a column code."""
     return cast_to_float(np.int64(code) << _CODE_SHIFT)
 
 
 @compile_kernel(forceinline=True)
-def compute_column_metric(
-    metric: Metric, scale_code: int, is_intercept: bool
-) -> tuple[float, float, float, float]:
-    """Return rho, the strength l2 + rho, the threshold, and the grid spacing (0 for none)."""
-    hessian = max(metric.curvature * decode_scale(scale_code), _MIN_HESSIAN)
-    upper = metric.tau * hessian
-    limit = metric.cap + metric.floor * math.sqrt(hessian)
-    rho = upper * limit / (upper + limit)
-    l1, l2 = metric.l1, metric.l2
+def compute_column_metric(metric: Metric, code: int, is_intercept: bool) -> ColumnMetric:
+    hessian = max(metric.curvature * decode_scale(code), _MIN_HESSIAN)
+    # The bits of a float approximate its logarithm, which gives a reproducible power.
+    logarithm = metric.rho_exponent * (cast_to_bits(hessian) - _ONE_BITS)
+    logarithm += metric.magnitude_exponent * (((np.int64(code) >> 16) - _MAGNITUDE_BIAS) << 52)
+    rho = metric.rho_scale * cast_to_float(_ONE_BITS + np.int64(logarithm))
+    l1, l2 = metric.l1 - min(0.5 * metric.l1, metric.l1_margin * math.sqrt(rho)), metric.l2
     if is_intercept:
-        rho, l1, l2 = max(rho, metric.min_intercept_rho), 0.0, 0.0
+        rho, l1, l2 = max(rho * metric.intercept_factor, metric.min_intercept_rho), 0.0, 0.0
     strength = l2 + rho
+    threshold = np.float64(np.float32(min(l1 / strength, MAX_FLOAT32)))
     spacing = min(
         metric.primal_resolution / math.sqrt(hessian + l2), metric.dual_resolution / strength
     )
-    return rho, strength, l1 / strength, cast_to_float(cast_to_bits(spacing) & _EXPONENT_MASK)
+    spacing = cast_to_float(cast_to_bits(spacing) & _EXPONENT_MASK)
+    return ColumnMetric(hessian, rho, strength, l1, threshold, spacing)
+
+
+@compile_kernel()
+def sum_hessian_ratios(metric: Metric, codes: ColumnCodes) -> float:
+    """Return the sum of H_j / rho_j over the nonempty columns."""
+    total = 0.0
+    for code in codes:
+        column = compute_column_metric(metric, code, False)
+        total += column.hessian / column.rho if decode_scale(code) else 0.0
+    return total
 
 
 @compile_kernel(forceinline=True)
@@ -67,34 +105,29 @@ def convert_from_grid(index: np.int64, spacing: float) -> float:
     return cast_to_float(index) if spacing == 0.0 else float(index) * spacing
 
 
-@compile_kernel()
-def compute_solution(
-    metric: Metric, scale_codes: Codes, has_intercept: bool, shared: Floats, anchor: Floats
-) -> Floats:
-    """Return the weights without quantization. has_intercept marks position 0 as unpenalized."""
-    solution = np.empty(len(shared))
-    for position in range(len(shared)):
-        rho, strength, threshold, _ = compute_column_metric(
-            metric, scale_codes[position], has_intercept and position == 0
-        )
-        point = (shared[position] + rho * anchor[position]) / strength
-        solution[position] = apply_soft_threshold(point, threshold)
-    return solution
+@compile_kernel(forceinline=True)
+def compute_weight(column: ColumnMetric, shared: float, center: float) -> float:
+    """Return the weight without quantization."""
+    return apply_soft_threshold(shared + column.rho * center, column.l1) / column.strength
 
 
 @compile_kernel()
 def compute_model(
-    metric: Metric, scale_codes: Codes, has_intercept: bool, shared: Floats, anchor: Floats
+    metric: Metric, codes: ColumnCodes, has_intercept: bool, shared: Floats, center: Floats
 ) -> tuple[Floats, Floats]:
     """Return the quantized points and the weights."""
     points, weights = np.empty(len(shared)), np.empty(len(shared))
     for position in range(len(shared)):
-        rho, strength, threshold, spacing = compute_column_metric(
-            metric, scale_codes[position], has_intercept and position == 0
-        )
-        exact = (shared[position] + rho * anchor[position]) / strength
+        column = compute_column_metric(metric, codes[position], has_intercept and position == 0)
+        threshold, spacing = column.threshold, column.spacing
+        weight = compute_weight(column, shared[position], center[position])
+        # Adding the threshold back keeps its rounding to float32 out of the weight.
+        exact = weight + math.copysign(threshold, weight)
+        if weight == 0.0:
+            exact = (shared[position] + column.rho * center[position]) / column.strength
+            exact = min(threshold, max(-threshold, exact))
         point = convert_from_grid(convert_to_grid(exact, spacing), spacing)
-        if abs(exact) <= threshold < abs(point):
+        if weight == 0.0 and abs(point) > threshold:
             # Rounding must not turn a zero weight into a nonzero one.
             point -= math.copysign(spacing, point)
         points[position] = point

@@ -2,7 +2,8 @@
 
 After the header, each touched position has one varint: its grid index minus the grid index
 nearest to the point that the worker already has. A full payload starts from points of 0, and has
-the positions' scale codes before the varints.
+the positions' 3-byte column codes before the varints. A difference from the preceding step is
+followed by the drifts of the positions that have local momentum, as varints.
 """
 
 import struct
@@ -12,7 +13,16 @@ import numpy as np
 
 from dualgap.errors import InvalidInputError
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Buffer, Bytes, Codes, Floats, Indices, Integers, Records
+from dualgap.solver.arrays import (
+    Buffer,
+    Bytes,
+    Codes,
+    ColumnCodes,
+    Floats,
+    Indices,
+    Integers,
+    Records,
+)
 from dualgap.solver.codecs import (
     MAX_VARINT_SIZE,
     read_varint,
@@ -21,7 +31,9 @@ from dualgap.solver.codecs import (
 )
 from dualgap.solver.feature_lists import FeatureList
 from dualgap.solver.intrinsics import count_trailing_zeros, prefetch_upcoming
+from dualgap.solver.local_momentum import compute_local_momentum, decode_drift
 from dualgap.solver.model_function import (
+    MAX_FLOAT32,
     compute_column_metric,
     convert_from_grid,
     convert_to_grid,
@@ -31,7 +43,7 @@ from dualgap.solver.parameters import Metric
 
 NO_BASE = -1
 _HEADER = struct.Struct(f"<ii{len(Metric._fields)}d")
-_MAX_GAIN = float(np.finfo(np.float32).max)
+_CODE_SIZE = 3
 
 
 class ModelHeader(NamedTuple):
@@ -41,21 +53,33 @@ class ModelHeader(NamedTuple):
     step_index: int
     metric: Metric
 
+    @property
+    def has_drifts(self) -> bool:
+        return NO_BASE < self.base_index == self.step_index - 1
+
 
 def encode_model_payload(
-    header: ModelHeader, features: FeatureList, differences: Integers, scale_codes: Codes
+    header: ModelHeader,
+    features: FeatureList,
+    differences: Integers,
+    drifts: Integers,
+    codes: ColumnCodes,
 ) -> bytes:
     prefix = _HEADER.pack(header.base_index, header.step_index, *header.metric)
-    output = np.empty((2 + MAX_VARINT_SIZE) * features.count, np.uint8)
+    output = np.empty(2 * MAX_VARINT_SIZE * features.count, np.uint8)
     size = 0
     if header.base_index == NO_BASE:
-        size = 2 * features.count
-        _select_scale_codes(features.words, scale_codes, output[:size].view(np.uint16))
-    return prefix + output[: _write_differences(features.words, differences, output, size)].data
+        size = _write_codes(features.words, codes, output)
+    size = _write_varints(features.words, differences, False, output, size)
+    if header.has_drifts:
+        size = _write_varints(features.words, drifts, True, output, size)
+    return prefix + output[:size].data
 
 
-def decode_model_payload(payload: Buffer, count: int) -> tuple[ModelHeader, Codes | None, Bytes]:
-    """Return the header, the scale codes of a full payload, and the varints of count positions."""
+def decode_model_payload(
+    payload: Buffer, count: int
+) -> tuple[ModelHeader, ColumnCodes | None, Bytes]:
+    """Return the header, the column codes of a full payload, and the varints of count positions."""
     if len(payload) < _HEADER.size:
         raise InvalidInputError(f"a model payload of {len(payload)} bytes has no header")
     base_index, step_index, *fields = _HEADER.unpack_from(payload)
@@ -63,19 +87,19 @@ def decode_model_payload(payload: Buffer, count: int) -> tuple[ModelHeader, Code
     content = view_bytes(payload)[_HEADER.size :]
     if base_index != NO_BASE:
         return header, None, content
-    if len(content) < 2 * count:
-        raise InvalidInputError(f"a model payload has fewer than {count} scale codes")
-    return header, content[: 2 * count].view(np.uint16), content[2 * count :]
+    if len(content) < _CODE_SIZE * count:
+        raise InvalidInputError(f"a model payload has fewer than {count} column codes")
+    return header, _read_codes(content, count), content[_CODE_SIZE * count :]
 
 
 @compile_kernel()
 def compute_differences(
-    metric: Metric, scale_codes: Codes, has_intercept: bool, points: Floats, base_points: Floats
+    metric: Metric, codes: ColumnCodes, has_intercept: bool, points: Floats, base_points: Floats
 ) -> Integers:
     differences = np.empty(len(points), np.int64)
     for position in range(len(points)):
         is_intercept = has_intercept and position == 0
-        spacing = compute_column_metric(metric, scale_codes[position], is_intercept)[3]
+        spacing = compute_column_metric(metric, codes[position], is_intercept).spacing
         base = convert_to_grid(base_points[position], spacing)
         # Unsigned arithmetic wraps around, which differences of float64 bits need.
         differences[position] = np.uint64(convert_to_grid(points[position], spacing)) - np.uint64(
@@ -85,25 +109,39 @@ def compute_differences(
 
 
 @compile_kernel()
-def _write_differences(words: Integers, differences: Integers, output: Bytes, cursor: int) -> int:
+def _write_varints(
+    words: Integers, values: Integers, omits_zeros: bool, output: Bytes, cursor: int
+) -> int:
     for word_index in range(len(words)):
         word = np.uint64(words[word_index])
         while word:
             position = np.uint64(64 * word_index + count_trailing_zeros(word))
-            cursor = write_varint(output, cursor, differences[position])
+            value = values[position]
+            cursor = write_varint(output, cursor, value) - (omits_zeros & (value == 0))
             word &= word - np.uint64(1)
     return cursor
 
 
 @compile_kernel()
-def _select_scale_codes(words: Integers, scale_codes: Codes, output: Codes) -> None:
+def _write_codes(words: Integers, codes: ColumnCodes, output: Bytes) -> int:
     cursor = 0
     for word_index in range(len(words)):
         word = np.uint64(words[word_index])
         while word:
-            output[cursor] = scale_codes[64 * word_index + count_trailing_zeros(word)]
-            cursor += 1
+            code = codes[64 * word_index + count_trailing_zeros(word)]
+            output[cursor], output[cursor + 1], output[cursor + 2] = code, code >> 8, code >> 16
+            cursor += _CODE_SIZE
             word &= word - np.uint64(1)
+    return cursor
+
+
+@compile_kernel()
+def _read_codes(content: Bytes, count: int) -> ColumnCodes:
+    codes = np.empty(count, np.uint32)
+    for index in range(count):
+        cursor = _CODE_SIZE * index
+        codes[index] = content[cursor] | content[cursor + 1] << 8 | content[cursor + 2] << 16
+    return codes
 
 
 @compile_kernel()
@@ -111,9 +149,11 @@ def apply_differences(
     content: Bytes,
     metric: Metric,
     is_full: bool,
+    has_drifts: bool,
+    has_own_changes: bool,
     has_intercept: bool,
     has_column_safety_factors: bool,
-    scale_codes: Codes,
+    codes: ColumnCodes,
     local_scale_codes: Codes,
     record_indices: Indices,
     records: Records,
@@ -123,21 +163,31 @@ def apply_differences(
     The column safety factor is S_j / S_kj, where S_kj sums over this worker's rows only.
     """
     count = len(record_indices)
-    thresholds, spacings, gains = np.empty(count), np.empty(count), np.empty(count, np.float32)
+    spacings, differences = np.empty(count), np.empty(count, np.int64)
+    thresholds, gains = np.empty(count, np.float32), np.empty(count, np.float32)
+    momenta = np.empty(count, np.float32)
     # The divisions and square roots have a loop of their own, which vectorizes.
     for index in range(count):
-        _, strength, thresholds[index], spacings[index] = compute_column_metric(
-            metric, scale_codes[index], has_intercept and index == 0
-        )
+        column = compute_column_metric(metric, codes[index], has_intercept and index == 0)
+        thresholds[index], spacings[index] = column.threshold, column.spacing
         local_scale = max(decode_scale(local_scale_codes[index]), 1e-100)
-        ratio = max(1.0, decode_scale(scale_codes[index]) / local_scale)
-        gains[index] = min((ratio if has_column_safety_factors else 1.0) / strength, _MAX_GAIN)
+        ratio = max(1.0, decode_scale(codes[index]) / local_scale)
+        gains[index] = min(
+            (ratio if has_column_safety_factors else 1.0) / column.strength, MAX_FLOAT32
+        )
+        momenta[index] = compute_local_momentum(metric, column) * has_drifts
     cursor = 0
+    for index in range(count):
+        differences[index], cursor = read_varint(content, cursor)
     for index in range(count):
         prefetch_upcoming(records, record_indices, index)
         record, spacing = records[record_indices[index]], spacings[index]
-        difference, cursor = read_varint(content, cursor)
-        base = convert_to_grid(0.0 if is_full else record.point, spacing)
-        record.point = convert_from_grid(np.int64(np.uint64(base) + np.uint64(difference)), spacing)
+        base = np.uint64(convert_to_grid(0.0 if is_full else record.point, spacing))
+        record.point = convert_from_grid(np.int64(base + np.uint64(differences[index])), spacing)
         record.threshold, record.gain = thresholds[index], gains[index]
+        # Reading and then discarding avoids a branch that cannot be predicted.
+        drift, next_cursor = read_varint(content, cursor)
+        cursor += (next_cursor - cursor) * (momenta[index] > 0)
+        slope = momenta[index] * (decode_drift(drift, spacing) - record.gain * record.slope)
+        record.slope = slope if has_own_changes else 0.0
     return cursor

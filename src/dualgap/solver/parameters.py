@@ -1,5 +1,6 @@
 """The small messages of a step. Their size does not depend on the number of rows or features."""
 
+import enum
 from typing import NamedTuple
 
 import msgspec
@@ -9,18 +10,48 @@ class Metric(NamedTuple):
     """The arguments of the model function (see model_function.py). Every field must be a float.
 
     l1 and l2 are the solver's penalties, in sum-loss units. A primal_resolution of 0 turns
-    quantization off. The defaults give a model without thresholds, which sweeps use.
+    quantization off. The defaults give a model without thresholds, which sweeps use. The last
+    three fields do not affect the weights; see compute_local_momentum.
     """
 
     l1: float = 0.0
     l2: float = 1.0
+    l1_margin: float = 0.0
     curvature: float = 1.0
-    tau: float = 0.0
-    cap: float = 1.0
-    floor: float = 0.0
+    rho_scale: float = 0.0
+    rho_exponent: float = 0.0
+    magnitude_exponent: float = 0.0
+    intercept_factor: float = 1.0
     min_intercept_rho: float = 1.0
     primal_resolution: float = 0.0
     dual_resolution: float = 0.0
+    local_momentum: float = 0.0
+    linear_friction: float = 0.0
+    root_friction: float = 0.0
+
+
+class AnchorMode(enum.IntEnum):
+    """HOLD and MOVE_TO_BASE (the base's weights) are the steps of the proximal point method."""
+
+    EXTRAPOLATE = 0
+    HOLD = 1
+    MOVE_TO_BASE = 2
+
+
+class AnchorRule(NamedTuple):
+    """The first model takes a gradient step of length 1 / (rho_j + initial_damping * H_j).
+
+    A feature's momentum rises from base_momentum by streak_momentum over streak_length steps
+    without a restart. growth_momentum is added if |w_j| grows and subtracted otherwise: a growing
+    weight that leads its anchor has |v_j| > l1, which costs the dual bound far more.
+    """
+
+    initial_damping: float = 0.0
+    base_momentum: float = 0.0
+    streak_momentum: float = 0.0
+    streak_length: float = 1.0
+    growth_momentum: float = 0.0
+    intercept_momentum: float = 0.0
 
 
 class DualRepair(NamedTuple):
@@ -39,39 +70,67 @@ class StepParameters(msgspec.Struct, frozen=True):
     """quantum is the grid of dual steps: a power of two, in units of Problem.dual_unit.
 
     safety_factor multiplies the per-feature factors; it is sigma' in textbook CoCoA+.
+    curvature_factor in (0.5, 1] over-relaxes the coordinate steps, which remain ascent steps.
     """
 
     is_sweep: bool
     reads_model: bool
     quantum: int
     safety_factor: float = 1.0
+    curvature_factor: float = 1.0
+    pass_count: int = 1
     repair: DualRepair = DualRepair()
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
-    """rounding_residual estimates the gap, in sum-loss units, that the quantum left in the rows."""
+    """The float fields are in sum-loss units.
+
+    rounding_residual estimates the gap that the quantum left in the rows. row_movement is
+    sum_i curvature_i * step_i^2 of the last pass, and column_movement is
+    sum_j gain_j * (the worker's change of v_j)^2.
+    """
 
     row_count: int
     processed_row_count: int
-    rounding_residual: float
+    rounding_residual: float = 0.0
+    row_movement: float = 0.0
+    column_movement: float = 0.0
+
+
+class ColumnTotals(NamedTuple):
+    """Sums over a shard's nonempty columns: of 1, of S_j, and of H_j / rho_j at rho_scale = 1."""
+
+    column_count: int
+    square_sum: float
+    ratio_sum: float
 
 
 class ShardReduction(msgspec.Struct, frozen=True):
     """Totals of a shard with the step's updates included.
 
     intercept_sums is v and the two class sums of the intercept column; it is 0 on other shards.
+    For the weights z before the anchor moves, movement is sum_j rho_j * (change of z_j)^2, and
+    margin_norm is sum_j sqrt(rho_j) * |z_j|. anchor_distance is the base's
+    sum_j rho_j * (w_j - c_j)^2.
     """
 
-    max_square_sum: float
-    total_square_sum: float
+    columns: ColumnTotals
     intercept_sums: tuple[float, float, float]
+    movement: float = 0.0
+    margin_norm: float = 0.0
+    anchor_distance: float = 0.0
 
 
 class ShardStep(msgspec.Struct, frozen=True):
-    """How every shard moves its anchor. metric is None while the sweep is incomplete."""
+    """How every shard moves its anchor. metric is None while the sweep is incomplete.
+
+    included_share is the share of all rows that the included workers own.
+    """
 
     metric: Metric | None
-    momentum: float = 0.0
+    mode: AnchorMode = AnchorMode.EXTRAPOLATE
+    rule: AnchorRule = AnchorRule()
+    included_share: float = 1.0
     repair: DualRepair = DualRepair()
 
 

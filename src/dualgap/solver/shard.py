@@ -9,14 +9,28 @@ import msgspec
 import numpy as np
 
 from dualgap.errors import FormatVersionError
-from dualgap.solver.anchor import Anchor, move_anchor
-from dualgap.solver.arrays import Buffer, Codes, Floats, Integers
+from dualgap.solver.anchor import (
+    Anchor,
+    create_anchor,
+    measure_step,
+    move_anchor,
+    solve_anchored_problem,
+)
+from dualgap.solver.arrays import Buffer, ColumnCodes, Floats, Integers
 from dualgap.solver.certificate import summarize_shard
-from dualgap.solver.codecs import decode_floats, decode_integers, encode_floats, encode_integers
+from dualgap.solver.codecs import (
+    compress_bytes,
+    decode_floats,
+    decode_integers,
+    decompress_bytes,
+    encode_floats,
+    encode_integers,
+)
 from dualgap.solver.feature_lists import FeatureList as FeatureList
 from dualgap.solver.feature_lists import decode_feature_list as decode_feature_list
 from dualgap.solver.fixed_point import LIMB_COUNT
-from dualgap.solver.model_function import compute_model, compute_solution, encode_scales
+from dualgap.solver.local_momentum import compute_drifts
+from dualgap.solver.model_function import compute_model, encode_columns, sum_hessian_ratios
 from dualgap.solver.model_transfer import (
     NO_BASE,
     ModelHeader,
@@ -24,6 +38,8 @@ from dualgap.solver.model_transfer import (
     encode_model_payload,
 )
 from dualgap.solver.parameters import (
+    AnchorMode,
+    ColumnTotals,
     DualRepair,
     Metric,
     ShardReduction,
@@ -39,6 +55,7 @@ from dualgap.solver.sweep import (
     compute_statistics,
     convert_column_sums,
 )
+from dualgap.solver.tuning import TUNINGS
 from dualgap.solver.updates import UpdateSum as UpdateSum
 
 _FORMAT_VERSION = 1
@@ -56,16 +73,28 @@ class _StoredState(_StoredVersion, frozen=True):
     summary: ShardSummary
     limbs: list[bytes]
     vectors: list[bytes]
+    streaks: bytes
+    drifts: bytes
 
 
 class ShardStatistics:
     """Column statistics with the values derived from them. All models of a job share one."""
 
-    def __init__(self, columns: ColumnStatistics) -> None:
+    def __init__(self, problem: Problem, columns: ColumnStatistics) -> None:
         self.columns = columns
-        self.scale_codes = encode_scales(columns.square_sums, rounds_up=True)
-        self._max_square_sum = float(columns.square_sums.max())
-        self._total_square_sum = float(columns.square_sums.sum())
+        self.codes = encode_columns(columns.square_sums, columns.weight_sums)
+        tuning = TUNINGS[problem.objective.loss]
+        unit_metric = Metric(
+            curvature=problem.curvature,
+            rho_scale=1.0,
+            rho_exponent=tuning.rho_exponent,
+            magnitude_exponent=tuning.magnitude_exponent,
+        )
+        self._totals = ColumnTotals(
+            int(np.count_nonzero(columns.square_sums)),
+            float(columns.square_sums.sum()),
+            sum_hessian_ratios(unit_metric, self.codes),
+        )
 
     @cached_property
     def encoded(self) -> bytes:
@@ -75,22 +104,19 @@ class ShardStatistics:
         """first_shared is the new v at position 0."""
         columns = self.columns
         sums = first_shared, float(columns.positive_sums[0]), float(columns.negative_sums[0])
-        return ShardReduction(
-            max_square_sum=self._max_square_sum,
-            total_square_sum=self._total_square_sum,
-            intercept_sums=sums if shard_index == 0 else (0.0, 0.0, 0.0),
-        )
+        return ShardReduction(self._totals, sums if shard_index == 0 else (0.0, 0.0, 0.0))
 
 
 class ShardState(ABC):
     """An immutable state. limbs has shape (channel, limb, position).
 
-    Workers derive the weights from points, metric and scale_codes.
+    Workers derive the weights from points, metric and codes.
     """
 
     summary: ShardSummary
     metric: Metric
-    scale_codes: Codes
+    codes: ColumnCodes
+    drifts: Integers
     points: Floats
     weights: Floats
 
@@ -109,7 +135,7 @@ class ShardState(ABC):
     def encode_model(self, features: FeatureList, previous: "ShardState | None") -> bytes:
         """Encode the model for a worker that last applied previous with the same features."""
         if previous is not None and previous.summary.is_model != self.summary.is_model:
-            previous = None  # The worker has no scale codes yet.
+            previous = None  # The worker has no column codes yet.
         if previous is self:
             differences = np.zeros(len(self.points), np.int64)
         elif (cached := self._differences.get(previous or self)) is not None:
@@ -117,11 +143,11 @@ class ShardState(ABC):
         else:
             base_points = np.zeros(len(self.points)) if previous is None else previous.points
             differences = self._differences[previous or self] = compute_differences(
-                self.metric, self.scale_codes, self.shard_index == 0, self.points, base_points
+                self.metric, self.codes, self.shard_index == 0, self.points, base_points
             )
         base_index = NO_BASE if previous is None else previous.step_index
         header = ModelHeader(base_index, self.step_index, self.metric)
-        return encode_model_payload(header, features, differences, self.scale_codes)
+        return encode_model_payload(header, features, differences, self.drifts, self.codes)
 
     def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:
         first_limbs = self.limbs[SHARED_CHANNEL, :, :1] + total.limbs[SHARED_CHANNEL, :, :1]
@@ -139,7 +165,9 @@ class ShardState(ABC):
     @abstractmethod
     def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics: ...
 
-    def _encode_state(self, metric: Metric | None, vectors: Sequence[Floats]) -> bytes:
+    def _encode_state(
+        self, metric: Metric | None, vectors: Sequence[Floats], streaks: bytes = b""
+    ) -> bytes:
         stored = _StoredState(
             format_version=_FORMAT_VERSION,
             step_index=self.step_index,
@@ -147,6 +175,8 @@ class ShardState(ABC):
             summary=self.summary,
             limbs=[encode_integers(limb) for channel in self.limbs for limb in channel],
             vectors=[encode_floats(vector) for vector in vectors],
+            streaks=streaks,
+            drifts=encode_integers(self.drifts),
         )
         return msgspec.msgpack.encode(stored)
 
@@ -160,27 +190,30 @@ class SweepState(ShardState):
         super().__init__(problem, shard_index, step_index, limbs)
         self.summary = ShardSummary(is_model=False)
         self.metric = Metric()
-        self.scale_codes = np.zeros(problem.shard_size, np.uint16)
+        self.codes = np.zeros(problem.shard_size, np.uint32)
+        self.drifts = np.zeros(problem.shard_size, np.int64)
         self.points = self.weights = weights
 
     def apply_step(self, total: UpdateSum, step: ShardStep) -> ShardState:
         identity = self.problem, self.shard_index, self.step_index + 1
         if step.metric is None:
             return SweepState(*identity, self.limbs + total.limbs, self.weights)
+        limbs, statistics = self.limbs[:1] + total.limbs[:1], self._get_next_statistics(total)
+        shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
+        anchor = create_anchor(
+            step.rule, step.metric, statistics.codes, self.shard_index == 0, shared, self.weights
+        )
         return ModelState(
-            *identity,
-            self.limbs[:1] + total.limbs[:1],
-            self._get_next_statistics(total),
-            Anchor(self.weights, self.weights),
-            step.metric,
-            step.repair,
+            *identity, limbs, statistics, anchor, self.drifts, step.metric, step.repair
         )
 
     def encode_parts(self) -> list[bytes]:
         return [self._encode_state(None, [self.weights])]
 
     def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics:
-        return ShardStatistics(compute_statistics(self.problem, self.limbs + total.limbs))
+        return ShardStatistics(
+            self.problem, compute_statistics(self.problem, self.limbs + total.limbs)
+        )
 
 
 class ModelState(ShardState):
@@ -194,6 +227,7 @@ class ModelState(ShardState):
         limbs: Integers,
         statistics: ShardStatistics,
         anchor: Anchor,
+        drifts: Integers,
         metric: Metric,
         repair: DualRepair,
         stored_summary: ShardSummary | None = None,
@@ -201,14 +235,37 @@ class ModelState(ShardState):
         super().__init__(problem, shard_index, step_index, limbs)
         self.statistics = statistics
         self.anchor = anchor
+        self.drifts = drifts
         self.metric = metric
-        self.scale_codes = statistics.scale_codes
+        self.codes = statistics.codes
         shared = convert_column_sums(problem, limbs[SHARED_CHANNEL])
         self.points, self.weights = compute_model(
-            metric, self.scale_codes, shard_index == 0, shared, anchor.center
+            metric, self.codes, shard_index == 0, shared, anchor.center
         )
         self.summary = stored_summary or summarize_shard(
             problem, shard_index, repair, statistics.columns, shared, self.weights
+        )
+
+    def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:
+        movement, margin_norm, anchor_distance = measure_step(
+            self.metric,
+            self.codes,
+            self.shard_index == 0,
+            self.anchor,
+            self.weights,
+            self._compute_solution(self.limbs + total.limbs),
+        )
+        return msgspec.structs.replace(
+            super().reduce_updates(parameters, total),
+            movement=movement,
+            margin_norm=margin_norm,
+            anchor_distance=anchor_distance,
+        )
+
+    def _compute_solution(self, limbs: Integers) -> Floats:
+        shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
+        return solve_anchored_problem(
+            self.metric, self.codes, self.shard_index == 0, shared, self.anchor.center
         )
 
     def apply_step(self, total: UpdateSum, step: ShardStep) -> ShardState:
@@ -217,9 +274,14 @@ class ModelState(ShardState):
     def create_successor(self, limbs: Integers, step: ShardStep) -> "ModelState":
         """Return the state after step, given its v."""
         assert step.metric is not None
-        shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
-        solution = compute_solution(
-            self.metric, self.scale_codes, self.shard_index == 0, shared, self.anchor.center
+        has_intercept, anchor = self.shard_index == 0, self.anchor
+        if step.mode == AnchorMode.EXTRAPOLATE:
+            anchor = move_anchor(step.rule, has_intercept, anchor, self._compute_solution(limbs))
+        elif step.mode == AnchorMode.MOVE_TO_BASE:
+            anchor = Anchor(self.weights, self.weights, anchor.streaks)
+        changes = convert_column_sums(self.problem, (limbs - self.limbs)[SHARED_CHANNEL])
+        drifts = compute_drifts(
+            step.metric, self.codes, has_intercept, changes, step.included_share
         )
         return ModelState(
             self.problem,
@@ -227,13 +289,16 @@ class ModelState(ShardState):
             self.step_index + 1,
             limbs,
             self.statistics,
-            move_anchor(self.anchor, solution, step),
+            anchor,
+            drifts,
             step.metric,
             step.repair,
         )
 
     def encode_parts(self) -> list[bytes]:
-        return [self._encode_state(self.metric, self.anchor), self.statistics.encoded]
+        center, solution, streaks = self.anchor
+        state = self._encode_state(self.metric, [center, solution], compress_bytes(streaks))
+        return [state, self.statistics.encoded]
 
     def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics:
         return self.statistics
@@ -265,9 +330,13 @@ def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffe
     common = problem, shard_index, stored.step_index, limbs.reshape(-1, LIMB_COUNT, size)
     if stored.metric is None:
         return SweepState(*common, vectors[0])
-    statistics = ShardStatistics(ColumnStatistics(*decode_floats(parts[1]).reshape(-1, size)))
+    statistics = ShardStatistics(
+        problem, ColumnStatistics(*decode_floats(parts[1]).reshape(-1, size))
+    )
+    anchor = Anchor(vectors[0], vectors[1], decompress_bytes(stored.streaks).reshape(size).copy())
+    drifts = decode_integers(stored.drifts).reshape(size)
     return ModelState(
-        *common, statistics, Anchor(*vectors), stored.metric, stored.summary.repair, stored.summary
+        *common, statistics, anchor, drifts, stored.metric, stored.summary.repair, stored.summary
     )
 
 

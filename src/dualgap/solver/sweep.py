@@ -4,7 +4,8 @@
     SHARED     v_j = sum_i alpha_i * x_ij
     POSITIVE   sum_i limit_i * x_ij over rows that are not in the negative class
     NEGATIVE   the same over the negative class
-    SQUARE     sum_i limit_i * x_ij^2 over valued entries; the class sums cover the binary ones
+    SQUARE     sum_i limit_i * x_ij^2 over valued entries; the class sums cover the binary ones.
+               Its binary limb holds sum_i limit_i over valued entries
 
 limit_i, the largest |alpha_i|, is proportional to the row's weight. The class sums give v of the
 repaired duals (see DualRepair) without another exchange.
@@ -22,6 +23,7 @@ from dualgap.solver.fixed_point import (
     add_binary_entries,
     add_valued_entries,
     combine_limbs,
+    combine_valued_limbs,
 )
 from dualgap.solver.losses import LOSS_CODES, compute_dual_limits, compute_matching_dual
 from dualgap.solver.problem import Problem
@@ -32,11 +34,12 @@ UNSET_DUAL = -(2**62)  # Outside every limit, and its difference from a dual fit
 
 
 class ColumnStatistics(NamedTuple):
-    """The class sums in units of alpha, and square_sums S_j = sum_i weight_i * x_ij^2."""
+    """The class sums in units of alpha, and sums of weight_i * x_ij^2 (S_j) and of weight_i."""
 
     positive_sums: Floats
     negative_sums: Floats
     square_sums: Floats
+    weight_sums: Floats
 
 
 def convert_labels(problem: Problem, labels: Floats) -> Floats:
@@ -133,6 +136,12 @@ def add_channel(
 ) -> None:
     if channel == SQUARE_CHANNEL:
         add_valued_entries(matrix, coefficients, problem.square_scales, True, valued_sums)
+        pattern = matrix._replace(
+            binary_offsets=matrix.valued_offsets,
+            binary_indices=matrix.valued_indices,
+            intercept_index=-1,
+        )
+        add_binary_entries(pattern, coefficients, binary_sums)
     else:
         add_binary_entries(matrix, coefficients, binary_sums)
         add_valued_entries(matrix, coefficients, problem.product_scales, False, valued_sums)
@@ -146,9 +155,10 @@ def convert_column_sums(problem: Problem, limbs: Integers) -> Floats:
 def compute_statistics(problem: Problem, limbs: Integers) -> ColumnStatistics:
     """limbs has shape (CHANNEL_COUNT, LIMB_COUNT, shard_size)."""
     binary_sums = limbs[POSITIVE_CHANNEL, BINARY_LIMB] + limbs[NEGATIVE_CHANNEL, BINARY_LIMB]
-    square_sums = binary_sums + combine_limbs(limbs[SQUARE_CHANNEL], problem.square_scales)
+    square_sums = binary_sums + combine_valued_limbs(limbs[SQUARE_CHANNEL], problem.square_scales)
     return ColumnStatistics(
         convert_column_sums(problem, limbs[POSITIVE_CHANNEL]),
         convert_column_sums(problem, limbs[NEGATIVE_CHANNEL]),
         square_sums / problem.limit_scale,
+        (binary_sums + limbs[SQUARE_CHANNEL, BINARY_LIMB]) / problem.limit_scale,
     )

@@ -52,8 +52,12 @@ def extract_section(
     record_indices: Indices,
     valued_sums: Integers,
     valued_positions: Indices,
-) -> Bytes:
-    """Encode the sums of one shard and reset them to 0. valued_sums is indexed by record."""
+) -> tuple[Bytes, float]:
+    """Encode the sums of one shard and reset them to 0. valued_sums is indexed by record.
+
+    Also return the shard's part of WorkerReport.column_movement.
+    """
+    movement = 0.0
     valued_records = np.empty(len(valued_positions) + 1, np.uint32)
     valued_count = 0
     changes = np.empty(len(record_indices), np.int64)
@@ -61,6 +65,8 @@ def extract_section(
         prefetch_upcoming(records, record_indices, index)
         record = records[record_indices[index]]
         changes[index] = record.change
+        record.slope = record.offset / record.gain if record.gain else 0
+        movement += float(record.slope) * record.offset
         record.change = record.offset = 0
         valued_records[valued_count] = record_indices[index]
         valued_count += record_indices[index] < len(valued_sums)
@@ -79,7 +85,7 @@ def extract_section(
             previous_position = valued_positions[index]
             valued_sums[record_index, 0] = valued_sums[record_index, 1] = 0
     output[cursor] = 0
-    return output[: cursor + 1]
+    return output[: cursor + 1], movement
 
 
 @compile_kernel()

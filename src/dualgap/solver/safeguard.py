@@ -1,0 +1,50 @@
+"""Stall detection, which makes the accelerated method converge.
+
+Momentum can sustain an oscillation, mostly on nonsmooth problems, so a short stall reduces it. A
+long stall starts the fallback, the proximal point method, which provably drives the gap to 0 and
+runs until the gap has improved. The best gap therefore falls by _MIN_PROGRESS infinitely often.
+"""
+
+import math
+
+import msgspec
+from msgspec.structs import replace
+
+_MIN_PROGRESS = 0.9
+_ACCELERATION_FACTOR = 0.7
+# A timeout is a constant number of steps plus a share of the steps so far.
+_ACCELERATION_TIMEOUT, _ACCELERATION_TIMEOUT_SHARE = 8, 0.1
+_FALLBACK_TIMEOUT, _FALLBACK_TIMEOUT_SHARE = 500, 0.5
+
+
+class Safeguard(msgspec.Struct, frozen=True):
+    """acceleration multiplies every momentum and the over-relaxation.
+
+    gap and movement are the values at their last progress. gap_step is the step of the gap's last
+    progress, and progress_step that of either value's. Only steps with an estimate are counted.
+    """
+
+    acceleration: float = 1.0
+    step_count: int = 0
+    gap: float = math.inf
+    gap_step: int = 0
+    movement: float = math.inf
+    progress_step: int = 0
+
+    @property
+    def is_fallback(self) -> bool:
+        timeout = _FALLBACK_TIMEOUT + _FALLBACK_TIMEOUT_SHARE * self.step_count
+        return self.step_count - self.gap_step > timeout
+
+
+def observe_progress(state: Safeguard, gap: float, movement: float) -> Safeguard:
+    step = state.step_count + 1
+    state = replace(state, step_count=step)
+    if gap < _MIN_PROGRESS * state.gap:
+        state = replace(state, gap=gap, gap_step=step, progress_step=step)
+    if movement < _MIN_PROGRESS * state.movement:
+        state = replace(state, movement=movement, progress_step=step)
+    if step - state.progress_step > _ACCELERATION_TIMEOUT + _ACCELERATION_TIMEOUT_SHARE * step:
+        acceleration = _ACCELERATION_FACTOR * state.acceleration
+        state = replace(state, acceleration=acceleration, movement=movement, progress_step=step)
+    return state
