@@ -1,4 +1,4 @@
-// Formats numbers for display.
+// Formats numbers for display. A duration has a no-break space before its unit.
 
 export const MISSING_VALUE = "–";
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
@@ -13,11 +13,11 @@ export function formatGap(gap) {
 
 export function formatSeconds(seconds) {
   if (seconds === 0) return "0";
-  if (seconds < 1) return `${roundDigits(seconds * 1000)} ms`;
-  if (seconds < 1000) return `${roundDigits(seconds)} s`;
-  if (seconds < 7200) return `${roundDigits(seconds / 60)} min`;
-  if (seconds < 172800) return `${roundDigits(seconds / 3600)} h`;
-  return `${roundDigits(seconds / 86400)} d`;
+  if (seconds < 1) return `${roundDigits(seconds * 1000)}\u00a0ms`;
+  if (seconds < 1000) return `${roundDigits(seconds)}\u00a0s`;
+  if (seconds < 7200) return `${roundDigits(seconds / 60)}\u00a0min`;
+  if (seconds < 172800) return `${roundDigits(seconds / 3600)}\u00a0h`;
+  return `${roundDigits(seconds / 86400)}\u00a0d`;
 }
 
 export function formatAge(seconds) {
