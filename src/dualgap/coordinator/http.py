@@ -1,6 +1,5 @@
 """The HTTP API, served by every coordinator."""
 
-import asyncio
 import itertools
 import re
 import uuid
@@ -9,16 +8,13 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from dualgap.concurrency import get_loop_time
 from dualgap.coordinator.dashboard.routes import add_dashboard_routes
 from dualgap.coordinator.metrics import Metrics
 from dualgap.coordinator.node import Coordinator
-from dualgap.coordinator.reads import StateReader
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions, Version
 from dualgap.protocol.views import describe_job, describe_job_status
-from dualgap.storage.tasks import Batcher
 from dualgap.transport.calls import Access
 from dualgap.transport.http import require_access
 
@@ -27,9 +23,6 @@ METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 JOB_FIELD_ALIASES = {"id": "job_id", "dataset": "datasets"}
 # JSON integers are unbounded, but those of stored records are not.
 MAX_INTEGER = 2**63 - 1
-READ_BATCH_SECONDS = 0.02
-# This many batches may start without delay, so the few reads of a single client never wait.
-READ_BURST_COUNT = 10
 
 
 def create_json_response(content: Any) -> web.Response:
@@ -57,38 +50,10 @@ def _normalize_job_fields(fields: dict[str, Any]) -> dict[str, Any]:
     return normalized
 
 
-class VersionReader:
-    """Limits the rate of quorum reads, by releasing version reads in batches that share one.
-
-    A quorum read is a write to etcd's log. Without a limit, polling readers keep one in progress
-    at all times, in competition with commits.
-    """
-
-    def __init__(self, reader: StateReader, metrics: Metrics) -> None:
-        self._reader = reader
-        self._metrics = metrics
-        self._batches: Batcher[None, None] = Batcher(lambda _: self._wait_for_next_batch())
-        self._batch_time = 0.0
-
-    async def get_version(self, request: api.GetVersion) -> Version:
-        return await self._metrics.measure_version_read(self._read_in_batch(request))
-
-    async def _read_in_batch(self, request: api.GetVersion) -> Version:
-        await self._batches.submit_item(None)
-        return await self._reader.get_version(request)
-
-    async def _wait_for_next_batch(self) -> None:
-        now = get_loop_time()
-        burst_start_time = now - READ_BURST_COUNT * READ_BATCH_SECONDS
-        self._batch_time = max(self._batch_time, burst_start_time) + READ_BATCH_SECONDS
-        await asyncio.sleep(self._batch_time - now)
-
-
 class HttpApi:
-    def __init__(self, coordinator: Coordinator) -> None:
+    def __init__(self, coordinator: Coordinator, metrics: Metrics) -> None:
         self._coordinator = coordinator
-        self._metrics = Metrics(coordinator)
-        self.versions = VersionReader(coordinator.reader, self._metrics)
+        self._metrics = metrics
         self._redirect_counter = itertools.count()
 
     async def get_version(self, request: web.Request) -> web.Response:
@@ -140,7 +105,9 @@ class HttpApi:
     async def _read_version(self, request: web.Request) -> Version:
         require_access(request, Access.READER)
         path = request.match_info
-        return await self.versions.get_version(api.GetVersion(path["name"], path["selector"]))
+        return await self._metrics.measure_version_read(
+            api.GetVersion(path["name"], path["selector"])
+        )
 
     async def _describe_job(self, job_id: str, after_round: int = 0) -> web.Response:
         status = await self._coordinator.call_leader(api.GetJob(job_id, after_round))
@@ -148,12 +115,13 @@ class HttpApi:
 
 
 def add_routes(application: web.Application, coordinator: Coordinator) -> None:
-    handlers = HttpApi(coordinator)
-    # The binary calls of Client and ModelReader are batched and measured with the HTTP reads.
+    metrics = Metrics(coordinator)
+    # Client and ModelReader read versions through binary calls, which must be measured too.
     coordinator.context.router.add_handler(
-        api.GetVersion, handlers.versions.get_version, Access.READER
+        api.GetVersion, metrics.measure_version_read, Access.READER
     )
     add_dashboard_routes(application, coordinator)
+    handlers = HttpApi(coordinator, metrics)
     application.add_routes(
         [
             web.get("/v1/models/{name}/versions/{selector}", handlers.get_version),

@@ -135,11 +135,11 @@ class Metrics:
         self._not_found_reads = reads.labels("not_found")
         self._refused_reads = reads.labels("refused")
 
-    async def measure_version_read(self, read: Awaitable[Version]) -> Version:
-        """Await read, and record its duration and result."""
+    async def measure_version_read(self, request: api.GetVersion) -> Version:
+        """Serve request, and record its duration and result."""
         start_time = time.perf_counter()  # The clock of uvloop has a resolution of 1 ms.
         try:
-            version = await read
+            version = await self._coordinator.reader.get_version(request)
         except UnavailableError:
             self._refused_reads.inc()
             raise
