@@ -46,9 +46,7 @@ def test_round_limit_reports_gap_and_target(run_on_cluster, tmp_path, unique_nam
     assert not (tmp_path / "model.npz").exists()
 
 
-@pytest.mark.parametrize(
-    "scale", [1, pytest.param(10, marks=pytest.mark.xfail(reason="the gap stalls at 3e-3"))]
-)
+@pytest.mark.parametrize("scale", [1, 10, 1000])
 def test_separable_rows_give_finite_weights(train_model, tmp_path, scale):
     matrix = create_problem()[0] * scale
     labels = (matrix @ np.arange(20.0) > 0) * 1.0
