@@ -48,6 +48,11 @@ CONSTANT_CHOICES = {
     "storage.pack_store.SHARED_PACK_SIZE": (4000, 20_000),
     "worker.job.MAX_CHAIN_LENGTH": (2, 12),
 }
+EAGER_COLLECTION = {
+    "coordinator.garbage_collector.GRACE_SECONDS": 0.0,
+    "coordinator.garbage_collector.MAX_SCAN_SECONDS": 0.3,
+    "coordinator.root_writer.IMPORT_LEASE_SECONDS": 0.5,
+}
 
 
 @dataclass(frozen=True)

@@ -3,14 +3,9 @@
 import pytest
 
 from tests.simulation.runner import Simulation
-from tests.simulation.scenario import ROUND_REQUESTS, Fault, Scenario
+from tests.simulation.scenario import EAGER_COLLECTION, ROUND_REQUESTS, Fault, Scenario
 
 STEPS = [name + suffix for name in ROUND_REQUESTS for suffix in ("", "Reply")]
-# The new leader deletes the old leader's staged blobs before the old leader resumes.
-EAGER_COLLECTION = {
-    "coordinator.garbage_collector.GRACE_SECONDS": 0.0,
-    "coordinator.garbage_collector.MAX_SCAN_SECONDS": 0.3,
-}
 
 
 @pytest.mark.parametrize("step", STEPS)

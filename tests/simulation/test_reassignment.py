@@ -74,7 +74,7 @@ class FaultExperiment:
                 apply_fault(cluster, machine)
             await wait_until(is_recovered)
             self._remove_fault()
-            await self._simulation.client.send_request(CancelJob(self._job.options.job_id))
+            await self._simulation.client.send_change(CancelJob(self._job.options.job_id))
 
         self._simulation.run_scenario(inject_fault)
 

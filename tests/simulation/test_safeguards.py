@@ -16,7 +16,7 @@ from dualgap.storage.pack_store import PackStore
 from dualgap.storage.placement import ServerSet
 from dualgap.worker.block_set import BlockSet
 from tests.simulation.runner import Simulation
-from tests.simulation.scenario import generate_scenario
+from tests.simulation.scenario import EAGER_COLLECTION, generate_scenario
 from tests.simulation.violations import Violation
 
 MAX_SEED_COUNT = 1000
@@ -44,12 +44,15 @@ def accept_late_update(monkeypatch):
 
 
 def accept_update_of_earlier_attempt(monkeypatch):
-    original = ShardHost.push_update
+    """A shard keeps an update that arrives after its attempt has closed, for the next attempt."""
+    original, late_requests = ShardHost.push_update, {}
 
-    def push_update(host, request):
-        return original(
-            host, replace(request, attempt_id=max(request.attempt_id, host._attempt_id))
-        )
+    async def push_update(host, request):
+        key = host, request.features.worker_id, request.features.digest, request.parameters.is_sweep
+        payload = late_requests.pop(key, request).payload
+        if (is_staged := await original(host, replace(request, payload=payload))) is False:
+            late_requests[key] = request
+        return is_staged
 
     monkeypatch.setattr(ShardHost, "push_update", push_update)
 
@@ -149,7 +152,7 @@ MUTATIONS = [
     (acknowledge_before_fsync, ["cluster_power_loss"], ["durability"]),
     (acknowledge_one_replica, ["partition"], ["durability"]),
     (accept_late_update, ["loss"], ["model"]),
-    (accept_update_of_earlier_attempt, ["duplication", "delay"], ["model"]),
+    (accept_update_of_earlier_attempt, ["duplication", "loss"], ["model"]),
     (accept_duplicate_update, ["duplication"], ["model"]),
     (accept_stale_duals, ["kill", "loss"], ["model", "gap"]),
     (serve_read_from_deposed_leader, ["pause", "partition"], ["linearizability"]),
@@ -162,6 +165,15 @@ MUTATIONS = [
 ]
 
 
+def generate_focused_scenario(seed, fault_kinds):
+    """Return a scenario in which late workers and races with garbage collection are frequent."""
+    scenario = generate_scenario(seed, fault_kinds)
+    constants = scenario.constants | EAGER_COLLECTION
+    return replace(
+        scenario, worker_count=4, activities=("train", "edit_datasets"), constants=constants
+    )
+
+
 @pytest.mark.parametrize(
     ("break_safeguard", "fault_kinds", "expected_checks"),
     MUTATIONS,
@@ -171,7 +183,7 @@ def test_broken_safeguard_is_caught(monkeypatch, break_safeguard, fault_kinds, e
     break_safeguard(monkeypatch)
     with pytest.raises(Violation) as caught:
         for seed in range(MAX_SEED_COUNT):
-            scenario = generate_scenario(seed, fault_kinds)
+            scenario = generate_focused_scenario(seed, fault_kinds)
             Simulation(scenario).run_scenario()
     print(f"seed={seed} {caught.value!s:.200}")
     assert caught.value.check in expected_checks, caught.value

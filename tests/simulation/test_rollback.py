@@ -1,4 +1,4 @@
-"""A schedule that is too specific for random seeds to find."""
+"""Rollbacks of the metadata store that are too specific for the fixed seeds to find."""
 
 import asyncio
 import contextlib
@@ -6,6 +6,7 @@ import contextlib
 import pytest
 
 from dualgap.errors import UnavailableError
+from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
 from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
@@ -57,3 +58,36 @@ def test_vote_of_a_holder_that_then_lost_its_disk_does_not_count(seed):
         delays.clear()
 
     simulation.run_scenario(inject_faults)
+
+
+def test_restarted_worker_finds_leader_whose_registration_was_lost():
+    simulation = Simulation(Scenario(0, coordinator_count=1, worker_count=1, target_gap=0.01))
+    cluster = simulation.cluster
+
+    async def inject_faults():
+        await wait_until(lambda: simulation.history.rounds.models)
+        cluster.metadata.put_value(get_registration_key("coordinator", "coordinator-0"), None)
+        cluster.machines["worker-0"].begin_outage(loses_power=False)
+        cluster.machines["worker-0"].end_outage()
+
+    simulation.run_scenario(inject_faults)
+    assert simulation.count_events()["jobs_certified"] == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_job_waits_for_servers_whose_registrations_were_lost(seed):
+    simulation = Simulation(Scenario(seed, server_count=6, target_gap=0.01))
+    cluster = simulation.cluster
+
+    async def inject_faults():
+        await wait_until(lambda: simulation.history.rounds.models)
+        servers_without_mark = cluster.list_machines("server")[3:]
+        for machine in servers_without_mark:
+            machine.begin_outage(loses_power=False)
+        cluster.metadata.discard_revisions(1000)
+        await asyncio.sleep(10.0)
+        for machine in servers_without_mark:
+            machine.end_outage()
+
+    simulation.run_scenario(inject_faults)
+    assert simulation.count_events()["jobs_certified"] == 1
