@@ -1,5 +1,7 @@
 """Breaks one safeguard at a time, and requires that some seed reports the matching violation."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -169,7 +171,7 @@ def generate_focused_scenario(seed, fault_kinds):
     """Return a scenario in which late workers and races with garbage collection are frequent."""
     scenario = generate_scenario(seed, fault_kinds)
     constants = scenario.constants | EAGER_COLLECTION
-    return replace(
+    return dataclasses.replace(
         scenario, worker_count=4, activities=("train", "edit_datasets"), constants=constants
     )
 
