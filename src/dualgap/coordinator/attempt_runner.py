@@ -134,6 +134,8 @@ class AttemptRunner:
             if address is not None and 3 * count > len(self._workers.workers):
                 self._shards.suspend_server(address, f"{count} workers could not reach it")
         for worker_id, failure in failures.items():
+            if failure.is_storage_full:
+                continue
             self._failure_counts[worker_id] += 1
             if self._failure_counts[worker_id] >= MAX_CONSECUTIVE_TRANSFER_FAILURES:
                 self._workers.evict_worker(worker_id, failure.message)

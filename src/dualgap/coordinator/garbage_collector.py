@@ -8,15 +8,19 @@ from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.coordinator.term import Term
 from dualgap.errors import NotFoundError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
+from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Manifest, Plan
 from dualgap.protocol.records import BlockList, Dataset, JobArchive, Root
 from dualgap.storage.digests import Digest
 from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
+from dualgap.storage.placement import ServerSet
 
 logger = logging.getLogger(__name__)
 Record = Root | Dataset | BlockList | JobArchive | Plan | Manifest
 # Maps each referenced blob to its record type, or to None if it references no other blob.
 References = dict[Digest, type[Record] | None]
+ServerStates = tuple[ServerSet, list[NodeIdentity]]
+POLL_SECONDS = 0.5
 SCAN_SECONDS = 3.0
 MAX_SCAN_SECONDS = 30.0
 # Lets downloads of a just superseded version start, and imports renew a lease with a new leader.
@@ -56,21 +60,35 @@ def list_references(record: Record) -> References:
 
 class GarbageCollector:
     def __init__(self, term: Term) -> None:
-        self.report: MaintenanceReport | None = None
+        self._report: tuple[ServerStates, MaintenanceReport] | None = None
         self._term = term
         self._references: dict[Digest, References] = {}
         self._recent_stamps: deque[tuple[float, int]] = deque()
         self._horizon_limit = 0
 
+    @property
+    def report(self) -> MaintenanceReport | None:
+        """The last scan's result, or None if a server has changed since that scan began."""
+        if self._report is None or self._report[0] != self._get_server_states():
+            return None
+        return self._report[1]
+
+    def _get_server_states(self) -> ServerStates:
+        servers = self._term.membership.list_members("server")
+        return self._term.blobs.server_set, [server.identity for server in servers]
+
     async def run(self) -> None:
         while True:
-            start_time = get_loop_time()
+            start_time, states = get_loop_time(), self._get_server_states()
             try:
                 await self._scan_blobs()
             except (UnavailableError, NotFoundError) as error:
                 logger.warning("storage_scan_failed error=%r", str(error))
             scan_seconds = get_loop_time() - start_time
-            await asyncio.sleep(min(MAX_SCAN_SECONDS, SCAN_SECONDS + 10 * scan_seconds))
+            next_time = get_loop_time() + min(MAX_SCAN_SECONDS, SCAN_SECONDS + 10 * scan_seconds)
+            await asyncio.sleep(POLL_SECONDS)
+            while get_loop_time() < next_time and states == self._get_server_states():
+                await asyncio.sleep(POLL_SECONDS)
 
     async def _scan_blobs(self) -> None:
         """Commit the horizon first: later commits reference only this scan's or newer blobs."""
@@ -82,7 +100,8 @@ class GarbageCollector:
         root_digest, horizon = writer.pointer.digest, writer.root.horizon
         assert root_digest is not None
         referenced = await self.find_referenced_blobs(root_digest, writer.root)
-        self.report = await maintain_blobs(self._term.blobs, referenced, horizon)
+        states = self._get_server_states()
+        self._report = states, await maintain_blobs(self._term.blobs, referenced, horizon)
 
     async def find_referenced_blobs(self, root_digest: Digest, root: Root) -> list[Digest]:
         """Raises if any record is unreadable, so that a partial result never causes a deletion."""

@@ -8,7 +8,7 @@ import numpy as np
 
 from dualgap.coordinator.attempt_runner import AttemptRunner
 from dualgap.coordinator.shard_pool import ShardPool
-from dualgap.coordinator.term import TICK_SECONDS, Term
+from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import DualgapError, NotCertifiedError
 from dualgap.node.committed_state import RECORD_TIMEOUT, read_manifest
@@ -84,7 +84,7 @@ class JobRunner:
                     logger.warning("attempt_aborted error=%r", str(error))
                     self.workers.record_error(self._term.context.node_id, error)
                     self._pacing.record_aborted_round(timer.get_elapsed_seconds())
-                    await asyncio.sleep(TICK_SECONDS)
+                    await asyncio.sleep(self._pacing.get_retry_seconds())
         finally:
             self.workers.close()
             self._term.membership.absence_seconds = IDLE_ABSENCE_SECONDS

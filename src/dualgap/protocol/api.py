@@ -40,7 +40,10 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
-    """The blob figures come from the last storage scan, and are None before the first."""
+    """The blob figures come from the last storage scan.
+
+    They are None from any change of the servers (restart, loss, drain) until the next scan.
+    """
 
     leader: str
     nodes: tuple[NodeStatus, ...]

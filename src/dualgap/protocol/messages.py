@@ -62,6 +62,7 @@ class TransferFailure(msgspec.Struct, frozen=True, tag=True):
 
     message: str
     server_address: str | None
+    is_storage_full: bool = False
 
 
 class RunAttempt(Request[Ready | TransferFailure], frozen=True):

@@ -12,6 +12,8 @@ MAX_ABSENCE_SECONDS = 4.0
 # The share of its own load that each survivor receives when 30% of the workers fail.
 RELOAD_FRACTION = 0.3 / 0.7
 MIN_LOAD_BYTES_PER_SECOND = 1e6
+RETRY_SECONDS = 0.05
+MAX_RETRY_SECONDS = 2.0
 BUDGET_QUANTILE = 0.8
 BUDGET_FACTOR = 1.2
 # Time differences below this are scheduling noise.
@@ -31,6 +33,7 @@ class Pacing:
         self._round_seconds = deque([initial_deadline_seconds / 3], maxlen=5)
         self._seconds_per_block: float | None = None
         self._timeout_factor = 1
+        self._abort_count = 0
         self._last_ratios: dict[str, float] = {}
 
     def get_deadline_seconds(self) -> float:
@@ -58,12 +61,17 @@ class Pacing:
             return self.get_deadline_seconds() / 2
         return BUDGET_FACTOR * self._seconds_per_block * blocks_per_worker + NOISE_SECONDS
 
+    def get_retry_seconds(self) -> float:
+        return min(MAX_RETRY_SECONDS, RETRY_SECONDS * self._abort_count)
+
     def record_round(self, seconds: float) -> None:
         self._round_seconds.append(seconds)
         self._timeout_factor = 1
+        self._abort_count = 0
 
     def record_aborted_round(self, seconds: float) -> None:
         """Double the transfer timeout if it may have caused the failure."""
+        self._abort_count += 1
         if seconds >= self.get_transfer_timeout():
             self._timeout_factor = min(16, 2 * self._timeout_factor)
 

@@ -6,7 +6,7 @@ import numpy as np
 import xxhash
 
 from dualgap.concurrency import gather_results, run_blocking
-from dualgap.errors import UnavailableError
+from dualgap.errors import DiskFullError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.duals import Duals, encode_duals
 from dualgap.node.phase_timer import PhaseTimer
@@ -54,7 +54,7 @@ class WorkerJob:
         except ShardUnavailableError as error:
             return TransferFailure(str(error), error.address)
         except UnavailableError as error:
-            return TransferFailure(str(error), None)
+            return TransferFailure(str(error), None, isinstance(error, DiskFullError))
 
     async def _assign_blocks(self, request: RunAttempt) -> ShardExchange:
         block_ids = sorted(block_id for group in request.groups for block_id in group.block_ids)
