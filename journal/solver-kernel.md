@@ -72,6 +72,21 @@ Without huge pages (`NUMPY_MADVISE_HUGEPAGE=0`) the large pass took 8.0 against 
 The goals of 5 ns and 4 GB are not met by these runs. Changing blocks rebuilds the whole matrix,
 so it costs up to three passes however few blocks change.
 
+## Changing blocks in place
+
+A real worker peaked at 7.2 GB after taking a third more blocks. Two causes: the rebuild held the
+rows twice, and with the nodes' allocator settings 2 GB of freed blocks stayed resident. Measured
+with those settings, growing from 10M to 14.4M rows, three runs of each beside the old code:
+
+| | Resident after loading | Peak while growing | Time to grow |
+|---|---|---|---|
+| copy into new arrays | 5.2 GB | 7.6 GB | 6.9-10.6 s |
+| move blocks within reserved capacity | 5.1 GB | 6.9-7.1 GB | 7.2-9.2 s |
+| and `malloc_trim` as blocks are freed | 3.0 GB | 4.8-4.9 GB | 5.6-7.2 s |
+
+The rest of the time is renumbering all entries. Numbering only the added blocks is untried; it
+conflicts with keeping the features that have valued entries in the first records.
+
 ## Wrong guesses
 
 - The first estimate for the small case was 2 ns. The latency of dependent scalar work (divisions,

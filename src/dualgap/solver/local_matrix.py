@@ -67,15 +67,14 @@ class LocalMatrix:
         _add_squares(self.matrix, rows.weights, square_sums)
         self.scale_codes = encode_scales(square_sums, rounds_up=False)[self.record_indices]
 
-    def release_rows(self) -> Rows:
-        """Return rows with their feature indices restored in place. This invalidates the matrix."""
+    def restore_feature_indices(self) -> None:
+        """Undo the renumbering of rows in place. This invalidates the matrix."""
         keys = _list_keys(self.words.reshape(-1), len(self.record_indices))
         shard_indices, positions = np.divmod(keys, np.uint32(64 * self.words.shape[1]))
         features = np.empty(len(keys), np.uint32)
         features[self.record_indices] = positions * self._shard_count + shard_indices - 1
         _replace_indices(self.matrix.binary_indices, features)
         _replace_indices(self.matrix.valued_indices, features)
-        return self.rows
 
 
 @compile_kernel()

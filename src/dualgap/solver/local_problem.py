@@ -3,13 +3,13 @@
 import dataclasses
 import enum
 import itertools
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 
 import numpy as np
 import xxhash
 from msgspec.structs import replace
 
-from dualgap.data.rows import Rows, collect_rows, slice_rows
+from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError
 from dualgap.solver.arrays import RECORD_TYPE, Buffer, Floats, Integers, Records
 from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums
@@ -20,6 +20,7 @@ from dualgap.solver.losses import LOSS_CODES
 from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_model_payload
 from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
+from dualgap.solver.row_buffer import RowBuffer
 from dualgap.solver.sweep import UNSET_DUAL as UNSET_DUAL
 from dualgap.solver.sweep import (
     add_channel,
@@ -64,44 +65,27 @@ class LocalProblem:
 
     def __init__(self, problem: Problem) -> None:
         self._problem = problem
-        self._load_rows([], [], collect_rows([], 0, 0, 0))
+        self._load_rows(RowBuffer())
 
     def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
         """Rebuild the matrix and forget the model. added is emptied, to release its memory."""
-        self._records = _allocate_records(0)
-        old_rows = self._local.release_rows()
-        retained = {
-            block_id: slice_rows(old_rows, start, stop)
-            for block_id, (start, stop) in zip(
-                self.block_ids, itertools.pairwise(self.row_offsets.tolist()), strict=True
-            )
-            if block_id not in removed and block_id not in added
-        }
-        del old_rows
+        buffer, local = self._buffer, self._local
         # An empty problem holds no memory, and is a consistent state if the rebuild fails.
-        self._load_rows([], [], collect_rows([], 0, 0, 0))
-        block_ids = sorted([*retained, *added])
-        sizes = [
-            _measure_rows(added[block_id] if block_id in added else retained[block_id])
-            for block_id in block_ids
-        ]
+        self._load_rows(RowBuffer())
+        local.restore_feature_indices()
+        del local
+        for block_id in added:
+            labels = convert_labels(self._problem, added[block_id].labels)
+            added[block_id] = dataclasses.replace(added[block_id], labels=labels)
+        buffer.change_blocks(added, removed)
+        self._load_rows(buffer)
 
-        def pop_blocks() -> Iterator[Rows]:
-            for block_id in block_ids:
-                if block_id in retained:
-                    yield retained.pop(block_id)
-                else:
-                    rows = added.pop(block_id)
-                    labels = convert_labels(self._problem, rows.labels)
-                    yield dataclasses.replace(rows, labels=labels)
-
-        totals = [sum(size[part] for size in sizes) for part in range(3)]
-        self._load_rows(block_ids, [size[0] for size in sizes], collect_rows(pop_blocks(), *totals))
-
-    def _load_rows(self, block_ids: list[int], row_counts: list[int], rows: Rows) -> None:
+    def _load_rows(self, buffer: RowBuffer) -> None:
+        rows = buffer.get_rows()
         self._local = LocalMatrix(self._problem, rows)
-        self.block_ids = block_ids
-        self.row_offsets: Integers = np.cumsum([0, *row_counts], dtype=np.int64)
+        self._buffer = buffer
+        self.block_ids = buffer.block_ids
+        self.row_offsets = buffer.get_row_offsets()
         self.feature_lists = [encode_feature_list(words) for words in self._local.words]
         self.touched_feature_count = len(self._local.record_indices)
         self._records = _allocate_records(self.touched_feature_count)
@@ -370,10 +354,6 @@ class LocalProblem:
 
 def _compute_checksum(duals: Integers) -> int:
     return xxhash.xxh3_64_intdigest(duals.data)
-
-
-def _measure_rows(rows: Rows) -> tuple[int, int, int]:
-    return rows.row_count, len(rows.binary_indices), len(rows.valued_indices)
 
 
 def _allocate_records(count: int) -> Records:

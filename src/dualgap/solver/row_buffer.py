@@ -1,0 +1,120 @@
+"""The rows of a worker's blocks in contiguous arrays that change in place.
+
+Copying into new arrays would hold the rows twice, just when a worker takes over blocks and needs
+its memory most. Spare capacity is never written, so it occupies no physical memory.
+"""
+
+import ctypes
+import sys
+from collections.abc import Collection
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.data.rows import Rows
+from dualgap.solver.arrays import Integers
+
+_CAPACITY_FACTOR = 2
+_NONZEROS_PER_TRIM = 25_000_000
+# A block has a size and a start in each of these dimensions.
+_ROW, _BINARY, _VALUED = range(3)
+# The dimension and the element type of each field of Rows.
+_FIELDS: dict[str, tuple[int, type]] = {
+    "binary_offsets": (_ROW, np.int64),
+    "binary_indices": (_BINARY, np.int32),
+    "valued_offsets": (_ROW, np.int64),
+    "valued_indices": (_VALUED, np.int32),
+    "values": (_VALUED, np.float64),
+    "labels": (_ROW, np.float64),
+    "weights": (_ROW, np.float64),
+}
+# These fields have a leading 0, and their elements are positions in the given dimension.
+_OFFSET_DIMENSIONS = {"binary_offsets": _BINARY, "valued_offsets": _VALUED}
+
+
+class RowBuffer:
+    """Blocks are stored in the order of block_ids, which ascends."""
+
+    def __init__(self) -> None:
+        self.block_ids: list[int] = []
+        self._starts = np.zeros((1, 3), np.int64)
+        self._arrays: dict[str, NDArray[Any]] = {
+            name: np.zeros(1, element_type) for name, (_, element_type) in _FIELDS.items()
+        }
+
+    def get_row_offsets(self) -> Integers:
+        return self._starts[:, _ROW].copy()
+
+    def get_rows(self) -> Rows:
+        """Return writable views, which are valid until the next change."""
+        return Rows(
+            **{
+                name: self._arrays[name][
+                    : self._starts[-1, dimension] + (name in _OFFSET_DIMENSIONS)
+                ]
+                for name, (dimension, _) in _FIELDS.items()
+            }
+        )
+
+    def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
+        """added is emptied block by block, to release its memory."""
+        old_starts = dict(zip(self.block_ids, self._starts[:-1].tolist(), strict=True))
+        sizes = dict(zip(self.block_ids, np.diff(self._starts, axis=0).tolist(), strict=True))
+        for block_id in removed:
+            sizes.pop(block_id, None)
+        for block_id, rows in added.items():
+            sizes[block_id] = [rows.row_count, len(rows.binary_indices), len(rows.valued_indices)]
+        self.block_ids = sorted(sizes)
+        self._starts = np.cumsum([[0, 0, 0], *(sizes[key] for key in self.block_ids)], axis=0)
+        starts = dict(zip(self.block_ids, self._starts[:-1].tolist(), strict=True))
+        retained_ids = [block_id for block_id in self.block_ids if block_id not in added]
+        moves = [(old_starts[key], starts[key], sizes[key]) for key in retained_ids]
+        for name in _FIELDS:
+            self._move_blocks(name, moves)
+        freed_nonzero_count = 0
+        while added:
+            block_id, rows = added.popitem()
+            for name in _FIELDS:
+                self._copy_block(
+                    name, getattr(rows, name), [0, 0, 0], starts[block_id], sizes[block_id]
+                )
+            freed_nonzero_count += rows.nonzero_count
+            if freed_nonzero_count >= _NONZEROS_PER_TRIM:
+                freed_nonzero_count = 0
+                _trim_heap()
+
+    def _move_blocks(self, name: str, moves: list[tuple[list[int], list[int], list[int]]]) -> None:
+        """Apply moves, each (old start, new start, size) in block order, to one field."""
+        dimension, element_type = _FIELDS[name]
+        source, size = self._arrays[name], int(self._starts[-1, dimension]) + 1
+        if size <= len(source) <= 2 * _CAPACITY_FACTOR * size:
+            moves = [move for move in moves if move[0] != move[1]]
+        else:
+            self._arrays[name] = np.empty(_CAPACITY_FACTOR * size, element_type)
+            self._arrays[name][0] = 0
+        # Blocks keep their order, so this sequence never overwrites a block before its move.
+        backward = [move for move in moves if move[1][dimension] <= move[0][dimension]]
+        forward = [move for move in moves if move[1][dimension] > move[0][dimension]]
+        for move in (*backward, *reversed(forward)):
+            self._copy_block(name, source, *move)
+
+    def _copy_block(
+        self,
+        name: str,
+        source: NDArray[Any],
+        old_start: list[int],
+        start: list[int],
+        size: list[int],
+    ) -> None:
+        dimension, first = _FIELDS[name][0], int(name in _OFFSET_DIMENSIONS)
+        destination = self._arrays[name][first + start[dimension] :][: size[dimension]]
+        destination[:] = source[first + old_start[dimension] :][: size[dimension]]
+        if first:
+            destination += start[_OFFSET_DIMENSIONS[name]] - old_start[_OFFSET_DIMENSIONS[name]]
+
+
+def _trim_heap() -> None:
+    """Return freed blocks to the system. glibc keeps those below a live allocation resident."""
+    if sys.platform == "linux" and hasattr(libc := ctypes.CDLL(None), "malloc_trim"):
+        libc.malloc_trim(ctypes.c_size_t(0))
