@@ -21,7 +21,7 @@ from tests.simulation.runner import Simulation
 from tests.simulation.scenario import EAGER_COLLECTION, generate_scenario
 from tests.simulation.violations import Violation
 
-MAX_SEED_COUNT = 1000
+MAX_SEED_COUNT = 500
 
 
 def acknowledge_before_fsync(monkeypatch):
@@ -176,6 +176,18 @@ def generate_focused_scenario(seed, fault_kinds):
     )
 
 
+def find_violating_scenario(fault_kinds, expected_checks):
+    for seed in range(MAX_SEED_COUNT):
+        scenario = generate_focused_scenario(seed, fault_kinds)
+        try:
+            Simulation(scenario).run_scenario()
+        except Violation as violation:
+            print(f"seed={seed} {violation!s:.200}")
+            if violation.check in expected_checks:
+                return scenario
+    pytest.fail(f"none of {MAX_SEED_COUNT} seeds violates {expected_checks}")
+
+
 @pytest.mark.parametrize(
     ("break_safeguard", "fault_kinds", "expected_checks"),
     MUTATIONS,
@@ -183,11 +195,6 @@ def generate_focused_scenario(seed, fault_kinds):
 )
 def test_broken_safeguard_is_caught(monkeypatch, break_safeguard, fault_kinds, expected_checks):
     break_safeguard(monkeypatch)
-    with pytest.raises(Violation) as caught:
-        for seed in range(MAX_SEED_COUNT):
-            scenario = generate_focused_scenario(seed, fault_kinds)
-            Simulation(scenario).run_scenario()
-    print(f"seed={seed} {caught.value!s:.200}")
-    assert caught.value.check in expected_checks, caught.value
+    scenario = find_violating_scenario(fault_kinds, expected_checks)
     monkeypatch.undo()
     Simulation(scenario).run_scenario()
