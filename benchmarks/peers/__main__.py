@@ -21,14 +21,15 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.peers.lbfgs import run_lbfgs
 from benchmarks.peers.objective import Objective
 from benchmarks.peers.peer_process import PeerProcess
-from benchmarks.peers.solvers import PEERS, TEXT_ONLY_PEERS, prepare_fused_lbfgs
-from benchmarks.peers.task import CORE_COUNT, L2_SUM, TARGET_ERROR, Task
+from benchmarks.peers.solvers import PEERS, TEXT_ONLY_PEERS
+from benchmarks.peers.task import CORE_COUNT, L2_SUM, TARGET_ERROR, Task, add_intercept
 
 FILE_FORMATS = ("libsvm", "parquet")
-REFERENCE_ITERATION_COUNT = 500
-MAX_REFERENCE_GAP = 1e-7
+MAX_REFERENCE_ITERATIONS = 5000
+MAX_REFERENCE_GAP = 1e-6
 INITIAL_EFFORT = 16
 EFFORT_RESOLUTION = 1.05
 
@@ -37,11 +38,12 @@ class Comparison:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self._arguments = arguments
         task = Task(arguments.data / "parquet", arguments.features, arguments.data)
+        self._objective = Objective(task.load_parts(CORE_COUNT, np.float64))
         reference_path = arguments.data / "reference.npy"
         if not reference_path.exists():
-            np.save(reference_path, prepare_fused_lbfgs(task)(REFERENCE_ITERATION_COUNT))
-        self._objective = Objective(task.load_parts(CORE_COUNT, np.float64))
-        self._optimum, gap = self._objective.compute_gap(np.load(reference_path))
+            weights = run_lbfgs(self._objective, MAX_REFERENCE_ITERATIONS, MAX_REFERENCE_GAP)
+            np.save(reference_path, weights)
+        self._optimum, _, gap = self._objective.evaluate_weights(np.load(reference_path))
         if gap > MAX_REFERENCE_GAP:
             raise ValueError(f"{reference_path} has {gap=}, above {MAX_REFERENCE_GAP}")
 
@@ -61,7 +63,7 @@ class Comparison:
         """Time the whole command, which also starts and stops a cluster."""
         arguments = self._arguments
         command = [*shlex.split(arguments.dualgap), "train", arguments.data / file_format, "--json"]
-        command += ["--workers", CORE_COUNT, "--features", arguments.features, "--no-intercept"]
+        command += ["--workers", CORE_COUNT, "--features", arguments.features]
         command += ["--l2", f"{L2_SUM}/n", "--index-base", int(file_format == "libsvm")]
         with tempfile.TemporaryDirectory() as directory:
             command += ["--output", model_path := Path(directory, "model.npz")]
@@ -69,7 +71,8 @@ class Comparison:
             result = json.loads(subprocess.check_output(list(map(str, command))))
             total_seconds = time.perf_counter() - start_time
             with np.load(model_path) as model:
-                error = self._objective.compute_gap(model["weights"])[0] - self._optimum
+                weights = add_intercept(model["weights"], model["intercept"])
+        error = self._objective.evaluate_weights(weights)[0] - self._optimum
         if error > result["gap"]:
             raise ValueError(f"{error=} exceeds the certified gap={result['gap']}")
         print_record(
@@ -87,7 +90,7 @@ class Comparison:
 
         def run_peer(effort: int) -> dict:
             weights, seconds = process.train_model(effort)
-            value, gap = self._objective.compute_gap(weights)
+            value, _, gap = self._objective.evaluate_weights(weights)
             return print_record(
                 solver=peer,
                 file_format=file_format,

@@ -24,14 +24,27 @@ class Objective:
         self.row_count = sum(len(labels) for _, labels in parts)
         self.executor = ThreadPoolExecutor(CORE_COUNT)
         self._loss_function = loss_function
+        self._class_sums = sum(self.executor.map(_sum_classes, parts))
 
-    def evaluate_weights(self, weights: np.ndarray) -> tuple[float, np.ndarray]:
+    def evaluate_weights(self, weights: np.ndarray) -> tuple[float, np.ndarray, float]:
+        """Return P(w), its gradient, and the duality gap at the duals that w implies.
+
+        The intercept requires duals that sum to 0. As in dualgap, they are therefore mixed with
+        the largest duals of the lighter class. The gap omits the second-order cost of this mixing
+        in the rows' terms, which favours the peers.
+        """
         results = self.executor.map(lambda part: self._loss_function(part, weights), self.parts)
-        losses, gradients = zip(*results, strict=True)
-        value = sum(losses) + L2_SUM / 2 * np.square(weights).sum()
-        return value / self.row_count, (sum(gradients) + L2_SUM * weights) / self.row_count
+        loss, loss_gradient = map(sum, zip(*results, strict=True))
+        penalty_gradient = L2_SUM * np.append(0, weights[1:])
+        value = loss + (penalty_gradient * weights).sum() / 2
+        gradient = loss_gradient + penalty_gradient
+        direction = loss_gradient + self._class_sums[int(loss_gradient[0] > 0)]
+        gap = np.square(gradient - gradient[0] / direction[0] * direction).sum() / (2 * L2_SUM)
+        return value / self.row_count, gradient / self.row_count, gap / self.row_count
 
-    def compute_gap(self, weights: np.ndarray) -> tuple[float, float]:
-        """Return P(w) and |gradient|^2 / (2 * l2), the duality gap at the duals that w implies."""
-        value, gradient = self.evaluate_weights(weights)
-        return value, np.square(gradient).sum() * self.row_count / (2 * L2_SUM)
+
+def _sum_classes(part: Part) -> np.ndarray:
+    """Return the sums of label * row over the negative and over the positive class."""
+    matrix, labels = part
+    coefficients = np.stack([labels.clip(max=0), labels.clip(min=0)], axis=1, dtype=matrix.dtype)
+    return (matrix.T @ coefficients).T.astype(np.float64)

@@ -3,6 +3,7 @@
 Libraries are imported on use, so that a peer's start-up time includes only its own.
 """
 
+import functools
 import os
 import re
 from concurrent.futures import ProcessPoolExecutor
@@ -11,13 +12,16 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.peers.objective import Objective
-from benchmarks.peers.task import CORE_COUNT, L2_SUM, Part, Task, Trainer
+from benchmarks.peers.task import CORE_COUNT, L2_SUM, Task, Trainer, add_intercept
 
-LBFGS_HISTORY_SIZE = 30
+VOWPAL_WABBIT_CONSTANT_HASH = 11650396
 
 
 def prepare_snapml(task: Task) -> Trainer:
-    """Dual coordinate ascent. The effort is the number of epochs."""
+    """Dual coordinate ascent. The effort is the number of epochs.
+
+    Snap ML cannot leave w[0] unpenalized, but the optimum of its objective meets both targets.
+    """
     import snapml
 
     ((matrix, labels),) = task.load_parts(1, np.float32)
@@ -36,70 +40,35 @@ def prepare_liblinear(task: Task) -> Trainer:
     from liblinear import liblinearutil
 
     ((matrix, labels),) = task.load_parts(1, np.float32)
-    problem = liblinearutil.problem(labels, matrix)
+    problem = liblinearutil.problem(labels, matrix, bias=1)
 
     def train_model(effort: int) -> np.ndarray:
-        options = f"-q -s 0 -m {CORE_COUNT} -c {1 / L2_SUM} -e {2 ** (-effort / 2)}"
+        options = f"-q -s 0 -B 1 -R -m {CORE_COUNT} -c {1 / L2_SUM} -e {2 ** (-effort / 2)}"
         model = liblinearutil.train(problem, options)
-        return np.array(model.get_decfun(model.get_labels().index(1))[0])
+        return add_intercept(*model.get_decfun(model.get_labels().index(1)))
 
     return train_model
 
 
 def prepare_lbfgs(task: Task) -> Trainer:
-    """SciPy's L-BFGS-B, with its sparse products on all cores."""
-    return _create_lbfgs_trainer(Objective(task.load_parts(CORE_COUNT, np.float64)))
+    """L-BFGS with SciPy's sparse products on all cores. The effort limits the iterations."""
+    from benchmarks.peers.lbfgs import run_lbfgs
+
+    return functools.partial(run_lbfgs, Objective(task.load_parts(CORE_COUNT, np.float64)))
 
 
 def prepare_fused_lbfgs(task: Task) -> Trainer:
     from benchmarks.peers.fused_loss import compute_fused_loss
+    from benchmarks.peers.lbfgs import run_lbfgs
 
     parts = task.load_parts(CORE_COUNT, np.float32)
     matrix, labels = parts[0]
     compute_fused_loss((matrix[:1], labels[:1]), np.zeros(task.feature_count))  # Loads the kernel.
-    return _create_lbfgs_trainer(Objective(parts, compute_fused_loss))
-
-
-def _create_lbfgs_trainer(objective: Objective) -> Trainer:
-    """Start at the best constant model, as dualgap does, and scale by its Hessian diagonal.
-
-    The effort is the number of iterations.
-    """
-    from scipy import optimize, sparse
-    from threadpoolctl import threadpool_limits
-
-    threadpool_limits(1, "blas")  # Idle BLAS threads would spin while the gradient is computed.
-
-    def sum_squares(part: Part) -> np.ndarray:
-        matrix, labels = part
-        squares = sparse.csr_matrix((matrix.data**2, matrix.indices, matrix.indptr), matrix.shape)
-        return squares.T @ np.ones(len(labels), matrix.dtype)
-
-    def train_model(effort: int) -> np.ndarray:
-        rate = sum((labels > 0).sum() for _, labels in objective.parts) / objective.row_count
-        diagonal = rate * (1 - rate) * sum(objective.executor.map(sum_squares, objective.parts))
-        scales = np.sqrt(objective.row_count / (diagonal + L2_SUM))
-        start = np.zeros(len(scales))
-        start[0] = np.log(rate / (1 - rate)) / scales[0]
-
-        def evaluate_point(point: np.ndarray) -> tuple[float, np.ndarray]:
-            value, gradient = objective.evaluate_weights(scales * point)
-            return value, scales * gradient
-
-        options = {"maxiter": effort, "maxcor": LBFGS_HISTORY_SIZE, "ftol": 0, "gtol": 0}
-        result = optimize.minimize(
-            evaluate_point, start, jac=True, method="L-BFGS-B", options=options
-        )
-        return scales * result.x
-
-    return train_model
+    return functools.partial(run_lbfgs, Objective(parts, compute_fused_loss))
 
 
 def prepare_spark(task: Task) -> Trainer:
-    """MLlib's L-BFGS in local mode. The effort is the number of iterations.
-
-    Spark gives a constant column the weight 0, so its intercept becomes the weight of column 0.
-    """
+    """MLlib's L-BFGS in local mode. The effort is the number of iterations."""
     os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
     from pyspark.ml.classification import LogisticRegression
     from pyspark.sql import SparkSession
@@ -120,9 +89,7 @@ def prepare_spark(task: Task) -> Trainer:
     def train_model(effort: int) -> np.ndarray:
         estimator = LogisticRegression(maxIter=effort, regParam=l2, tol=0, standardization=False)
         model = estimator.fit(frame)
-        weights = model.coefficients.toArray().copy()
-        weights[0] += model.intercept
-        return weights
+        return add_intercept(model.coefficients.toArray(), model.intercept)
 
     return train_model
 
@@ -136,8 +103,11 @@ def prepare_vowpal_wabbit(task: Task) -> Trainer:
     )
     with ProcessPoolExecutor(CORE_COUNT) as executor, text_path.open("wb") as stream:
         stream.writelines(executor.map(_convert_to_vowpal_wabbit, task.list_files()))
-    common_options = ["--quiet", "--noconstant", "--holdout_off", "--loss_function", "logistic"]
-    common_options += ["-b", task.feature_count.bit_length(), "--cache_file", cache_path]
+    bit_count = task.feature_count.bit_length()
+    while (constant_index := VOWPAL_WABBIT_CONSTANT_HASH % 2**bit_count) <= task.feature_count:
+        bit_count += 1
+    common_options = ["--quiet", "--holdout_off", "--loss_function", "logistic"]
+    common_options += ["-b", bit_count, "--cache_file", cache_path]
 
     def run_workspace(*options: object) -> None:
         Workspace(arg_list=list(map(str, [*common_options, *options]))).finish()
@@ -146,11 +116,17 @@ def prepare_vowpal_wabbit(task: Task) -> Trainer:
 
     def train_model(effort: int) -> np.ndarray:
         options = ["--bfgs", "--l2", L2_SUM, "--termination", 0, "--passes", max(2, effort)]
-        run_workspace(*options, "--predict_only_model", "--readable_model", model_path)
-        weights = np.zeros(task.feature_count)
+        run_workspace(
+            *options,
+            "--no_bias_regularization",
+            "--predict_only_model",
+            "--readable_model",
+            model_path,
+        )
+        weights = np.zeros(2**bit_count)
         for index, value in re.findall(r"^(\d+):(\S+)", model_path.read_text(), re.MULTILINE):
-            weights[int(index) - 1] = float(value)
-        return weights
+            weights[int(index)] = float(value)
+        return add_intercept(weights[1 : task.feature_count + 1], weights[constant_index])
 
     return train_model
 

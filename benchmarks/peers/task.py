@@ -1,9 +1,9 @@
 """The problem that every solver gets, and parallel loaders for solvers that take a matrix.
 
-    P(w) = mean(log(1 + exp(-y * x.w))) + L2_SUM / (2 * row_count) * |w|^2
+    P(w) = mean(log(1 + exp(-y * x.w))) + L2_SUM / (2 * row_count) * |w[1:]|^2
 
-There is no separate intercept, because most peers cannot leave one unpenalized. Column 0 of the
-generated rows is constant and takes its place, with the same penalty for all solvers.
+This is dualgap's default objective: column 0 of the generated rows is constant, so w[0] is the
+unpenalized intercept. A solver that has a separate intercept adds it to w[0].
 """
 
 import functools
@@ -57,6 +57,10 @@ class Task:
 
         with ThreadPoolExecutor(CORE_COUNT) as executor:
             return list(executor.map(merge_files, bounds[:-1], bounds[1:]))
+
+
+def add_intercept(weights: np.ndarray, intercept: float) -> np.ndarray:
+    return np.append(weights[0] + intercept, weights[1:])
 
 
 def _read_libsvm(feature_count: int, path: Path) -> Part:
