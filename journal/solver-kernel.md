@@ -54,7 +54,7 @@ Variants that were not adopted, alternating every 1M nonzeros in one process (me
 The small column is the same code and round that took about 3 in other runs: that is the machine.
 Without huge pages (`NUMPY_MADVISE_HUGEPAGE=0`) the large pass took 8.0 against 5.5.
 
-## Results
+## Results, before local momentum and the two sections below
 
 | | Measured |
 |---|---|
@@ -86,6 +86,14 @@ with those settings, growing from 10M to 14.4M rows, three runs of each beside t
 
 The rest of the time is renumbering all entries. Numbering only the added blocks is untried; it
 conflicts with keeping the features that have valued entries in the first records.
+
+## The shard step
+
+One round of a shard with 4.2M features took 0.65-0.85 s and allocated up to 642 MB. zstd on the
+anchor's floats was the largest part. Storing a bitmap and the nonzero floats instead cut all
+compression from 0.35 s to 0.04 s, and the state from 31 MB to 23 MB (a shard without zeros would
+need 16 B per feature for the anchor). One kernel for the summary takes 0.02 s instead of 0.10 s.
+Together: 0.29-0.49 s and 463 MB.
 
 ## Wrong guesses
 

@@ -29,7 +29,8 @@ def test_quantized_steps_take_less_than_a_byte_each():
 
 
 def test_floats_round_trip_bit_for_bit():
-    bits = np.random.default_rng(0).integers(-(2**63), 2**63, 1000)
+    bits = np.random.default_rng(0).integers(-(2**63), 2**63, 1003)
+    bits[::3], bits[1] = 0, -(2**63)
     assert np.array_equal(decode_floats(encode_floats(bits.view(np.float64))).view(np.int64), bits)
 
 

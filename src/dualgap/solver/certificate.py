@@ -16,8 +16,8 @@ import math
 from collections.abc import Sequence
 
 import msgspec
-import numpy as np
 
+from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Floats
 from dualgap.solver.evaluation import (
     DUAL_MAGNITUDE,
@@ -29,7 +29,7 @@ from dualgap.solver.evaluation import (
 from dualgap.solver.evaluation import SUM_COUNT as SUM_COUNT
 from dualgap.solver.fixed_point import EPSILON
 from dualgap.solver.parameters import DualRepair, ShardSummary
-from dualgap.solver.penalty import compute_conjugate, compute_penalty, sum_products
+from dualgap.solver.penalty import compute_conjugate, compute_penalty
 from dualgap.solver.problem import Problem
 from dualgap.solver.sweep import ColumnStatistics
 
@@ -72,30 +72,72 @@ def summarize_shard(
 ) -> ShardSummary:
     # The sweep underestimates S_j by less than one rounding per row.
     square_error = problem.row_count * (1 + problem.square_scales.resolution) / problem.limit_scale
-    norms = np.sqrt(statistics.square_sums + square_error)
-    repaired = (
-        repair.scale * shared
-        + repair.positive_shift * statistics.positive_sums
-        + repair.negative_shift * statistics.negative_sums
-    )
     # v and the class sums each have a fixed-point error per row, and floating-point errors relative
     # to sum_i limit_i * |x_ij|, which the Cauchy-Schwarz inequality bounds.
     fixed_error = 2 * problem.row_count * problem.product_scales.resolution * problem.dual_unit
     norm_error = 16 * EPSILON * problem.dual_unit * problem.limit_scale
-    errors = fixed_error + norm_error * math.sqrt(problem.weight_sum) * norms
-    first = int(shard_index == 0)
-    magnitudes = (np.abs(repaired) + errors)[first:]
+    penalty, conjugate, max_magnitude, product, repaired_product, margin_norm, nonzero_count = (
+        _sum_column_terms(
+            problem.l1,
+            problem.l2,
+            square_error,
+            fixed_error,
+            norm_error * math.sqrt(problem.weight_sum),
+            shard_index == 0,
+            repair,
+            statistics,
+            shared,
+            weights,
+        )
+    )
     return ShardSummary(
         is_model=True,
         repair=repair,
-        penalty=compute_penalty(weights[first:], problem.l1, problem.l2),
-        conjugate=compute_conjugate(magnitudes, problem.l1, problem.l2) if problem.l2 else 0.0,
-        max_magnitude=float(magnitudes.max(initial=0.0)),
-        product=sum_products(shared, weights),
-        repaired_product=sum_products(repaired[first:], weights[first:]),
-        margin_norm=sum_products(np.abs(weights), norms),
-        nonzero_count=int(np.count_nonzero(weights[first:])),
+        penalty=penalty,
+        conjugate=conjugate,
+        max_magnitude=max_magnitude,
+        product=product,
+        repaired_product=repaired_product,
+        margin_norm=margin_norm,
+        nonzero_count=nonzero_count,
     )
+
+
+@compile_kernel()
+def _sum_column_terms(
+    l1: float,
+    l2: float,
+    square_error: float,
+    fixed_error: float,
+    norm_error: float,
+    has_intercept: bool,
+    repair: DualRepair,
+    statistics: ColumnStatistics,
+    shared: Floats,
+    weights: Floats,
+) -> tuple[float, float, float, float, float, float, int]:
+    """Sum in index order without fastmath, so that every CPU computes the same bits."""
+    penalty = conjugate = max_magnitude = product = repaired_product = margin_norm = 0.0
+    nonzero_count = 0
+    for position in range(len(weights)):
+        weight = weights[position]
+        norm = math.sqrt(statistics.square_sums[position] + square_error)
+        product += shared[position] * weight
+        margin_norm += abs(weight) * norm
+        if has_intercept and position == 0:
+            continue
+        repaired = (
+            repair.scale * shared[position]
+            + repair.positive_shift * statistics.positive_sums[position]
+            + repair.negative_shift * statistics.negative_sums[position]
+        )
+        magnitude = abs(repaired) + (fixed_error + norm_error * norm)
+        penalty += compute_penalty(weight, l1, l2)
+        conjugate += compute_conjugate(magnitude, l1, l2) if l2 else 0.0
+        max_magnitude = max(max_magnitude, magnitude)
+        repaired_product += repaired * weight
+        nonzero_count += weight != 0
+    return penalty, conjugate, max_magnitude, product, repaired_product, margin_norm, nonzero_count
 
 
 def choose_dual_repair(problem: Problem, summaries: Sequence[ShardSummary]) -> DualRepair:

@@ -62,12 +62,23 @@ def decode_integers(buffer: Buffer) -> Integers:
 
 
 def encode_floats(values: Floats) -> bytes:
-    """Compress after grouping the bytes of equal significance."""
-    return compress_bytes(values.view(np.uint8).reshape(-1, 8).T.ravel())
+    """Encode the count, a bitmap of the nonzero values, and those values.
+
+    Mantissas are incompressible, so zstd would take several times as long for a similar size.
+    """
+    bits = values.view(np.int64)
+    is_nonzero = bits != 0
+    bitmap, nonzeros = np.packbits(is_nonzero), bits.compress(is_nonzero)
+    return b"".join([_COUNT.pack(len(values)), bitmap.data, nonzeros.data])
 
 
 def decode_floats(buffer: Buffer) -> Floats:
-    return decompress_bytes(buffer).reshape(8, -1).T.flatten().view(np.float64)
+    (count,) = _COUNT.unpack_from(buffer)
+    bitmap = np.frombuffer(buffer, np.uint8, (count + 7) // 8, _COUNT.size)
+    values = np.zeros(count)
+    is_nonzero = np.unpackbits(bitmap, count=count).view(bool)
+    values[is_nonzero] = np.frombuffer(buffer, offset=_COUNT.size + len(bitmap))
+    return values
 
 
 @compile_kernel(forceinline=True)

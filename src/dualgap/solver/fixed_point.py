@@ -58,13 +58,17 @@ def choose_product_scales(max_value: float, row_count: int, tolerance: float) ->
 
 def combine_limbs(limbs: Integers, scales: ProductScales) -> Floats:
     """Return column sums in units of d_i. limbs has shape (LIMB_COUNT, column_count)."""
-    sums: Floats = limbs[BINARY_LIMB] + combine_valued_limbs(limbs, scales)
+    sums = combine_valued_limbs(limbs, scales)
+    sums += limbs[BINARY_LIMB]
     return sums
 
 
 def combine_valued_limbs(limbs: Integers, scales: ProductScales) -> Floats:
-    sums: Floats = limbs[HIGH_LIMB] + limbs[LOW_LIMB] / max(1.0, scales.fraction_scale)
-    return sums / scales.value_scale
+    """Return combine_limbs without the binary limb."""
+    sums: Floats = limbs[LOW_LIMB] / max(1.0, scales.fraction_scale)
+    sums += limbs[HIGH_LIMB]
+    sums /= scales.value_scale
+    return sums
 
 
 # An explicit fastmath=False keeps a fastmath caller from passing on its own setting.

@@ -25,6 +25,7 @@ from dualgap.solver.codecs import (
     decompress_bytes,
     encode_floats,
     encode_integers,
+    view_bytes,
 )
 from dualgap.solver.feature_lists import FeatureList as FeatureList
 from dualgap.solver.feature_lists import decode_feature_list as decode_feature_list
@@ -98,7 +99,8 @@ class ShardStatistics:
 
     @cached_property
     def encoded(self) -> bytes:
-        return encode_floats(np.concatenate(self.columns))
+        # Most statistics are small counts, which compress well.
+        return compress_bytes(view_bytes(encode_floats(np.concatenate(self.columns))))
 
     def create_reduction(self, shard_index: int, first_shared: float) -> ShardReduction:
         """first_shared is the new v at position 0."""
@@ -331,7 +333,7 @@ def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffe
     if stored.metric is None:
         return SweepState(*common, vectors[0])
     statistics = ShardStatistics(
-        problem, ColumnStatistics(*decode_floats(parts[1]).reshape(-1, size))
+        problem, ColumnStatistics(*decode_floats(decompress_bytes(parts[1]).data).reshape(-1, size))
     )
     anchor = Anchor(vectors[0], vectors[1], decompress_bytes(stored.streaks).reshape(size).copy())
     drifts = decode_integers(stored.drifts).reshape(size)
