@@ -18,7 +18,10 @@ from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest
 
 READ_TIMEOUT = 60.0
-READ_BATCH_BYTES = 64 * 2**20
+# One batch is decoded while the next is in transit, so batches are only as large as is needed to
+# keep the servers busy.
+READ_BATCH_BYTES_PER_SERVER = 2 * 2**20
+MAX_READ_BATCH_BYTES = 64 * 2**20
 CONCURRENT_READ_BATCHES = 2
 # The disk cache holds this many times the blocks of the worker's largest job.
 CACHED_JOB_COUNT = 3
@@ -96,12 +99,14 @@ class BlockSet:
 
     async def _load_rows(self, block_ids: Sequence[int]) -> None:
         loaded_ids = {*self.local_problem.block_ids, *self._unassigned_rows}
+        server_count = max(1, len(self._blobs.server_set.servers))
+        batch_bytes = min(MAX_READ_BATCH_BYTES, READ_BATCH_BYTES_PER_SERVER * server_count)
         batches: dict[int, list[Block]] = {}
         byte_count = 0
         for block_id in block_ids:
             if block_id not in loaded_ids:
                 block = self._blocks[block_id]
-                batches.setdefault(byte_count // READ_BATCH_BYTES, []).append(block)
+                batches.setdefault(byte_count // batch_bytes, []).append(block)
                 byte_count += block.reference.location.length
         await map_concurrently(self._load_batch, batches.values(), CONCURRENT_READ_BATCHES)
 
