@@ -86,12 +86,14 @@ class Pacing:
         """Adjust the speed of workers that were slow, or fast, in two consecutive rounds.
 
         Returns whether any speed changed. Moving blocks costs their receivers a rebuild, so a
-        single deviation, or one that is small against the round time, is ignored.
+        single deviation, or one that is small against a round or a rebuild, is ignored.
         """
         if not pass_seconds:
             return False
         typical_seconds = statistics.median_low(pass_seconds.values())
-        min_difference = max(NOISE_SECONDS, 0.15 * statistics.median(self._round_seconds))
+        min_difference = max(
+            NOISE_SECONDS, 0.15 * statistics.median(self._round_seconds), 0.5 * self.rebuild_seconds
+        )
         if typical_seconds <= 0:
             return False
         typical_load = statistics.median(loads[worker_id] for worker_id in pass_seconds)
