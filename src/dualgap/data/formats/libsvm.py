@@ -30,7 +30,7 @@ from dualgap.kernels import compile_kernel
 CHUNK_BYTE_COUNT = 2**21
 
 TAB, SPACE = b"\t "
-NUMBER_SIGN, PLUS, MINUS, PERIOD, ZERO, NINE, COLON = b"#+-.09:"
+NUMBER_SIGN, PLUS, MINUS, PERIOD, ZERO, ONE, NINE, COLON = b"#+-.019:"
 LETTER_D, LETTER_E, LETTER_I, LETTER_Q = b"deiq"
 LOWERCASE_BIT = 0x20
 
@@ -253,7 +253,10 @@ def _parse_lines(
         index, end = _parse_digits(text, position, 0, MAX_FEATURE_COUNT)
         is_entry = end > position and _get_byte(text, end) == COLON
         start = end + 1 if is_entry else position
-        number, end = _parse_number(text, start)
+        if _get_byte(text, start) == ONE and _get_byte(text, start + 1) == SPACE:
+            number, end = 1.0, start + 2  # Most values of click logs.
+        else:
+            number, end = _parse_number(text, start)
         if end < 0:
             break
         if is_entry:
