@@ -4,6 +4,7 @@ import pytest
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective
 from dualgap.data.summary import summarize_rows
+from dualgap.errors import NotCertifiedError
 from dualgap.protocol.evaluation import Evaluation
 from dualgap.solver.certificate import SUM_COUNT, compute_bounds
 from dualgap.solver.parameters import ShardSummary
@@ -48,3 +49,12 @@ def test_bounds_need_every_block_exactly_once(problem, case_name):
 
 def test_version_without_evaluated_rows_is_not_pinned(problem):
     assert not Evaluation(BASE, problem, SUMMARIES, ROW_COUNTS).is_probably_certified(0.0)
+
+
+@pytest.mark.parametrize("penalty", [np.nan, np.inf])
+def test_model_that_is_not_finite_has_no_bounds(problem, penalty):
+    """max(0.0, NaN) is 0.0, so such bounds would certify the model."""
+    evaluation = Evaluation(BASE, problem, [ShardSummary(True, penalty=penalty)], ROW_COUNTS)
+    evaluation.add_report(create_report(block_values={0: 1, 1: 1, 2: 1}))
+    with pytest.raises(NotCertifiedError, match="primal"):
+        evaluation.compute_bounds()

@@ -1,10 +1,12 @@
 """Collects the objective sums of one version, block by block, so that no row counts twice."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.errors import NotCertifiedError
 from dualgap.protocol.messages import Ready
 from dualgap.solver.certificate import SUM_COUNT, Bounds, compute_bounds, estimate_bounds
 from dualgap.solver.parameters import ShardSummary
@@ -44,7 +46,13 @@ class Evaluation:
         """Return true bounds, or None unless every block has been evaluated."""
         if not self._is_evaluated.all():
             return None
-        return compute_bounds(self._problem, self._summaries, self.get_sums()[0])
+        bounds = compute_bounds(self._problem, self._summaries, self.get_sums()[0])
+        if not math.isfinite(bounds.primal):
+            raise NotCertifiedError(
+                f"the objective is not finite (primal={bounds.primal}); "
+                "rescale the features or the labels"
+            )
+        return bounds
 
     def is_probably_certified(self, best_dual: float) -> bool:
         """Tell whether evaluating the missing blocks is likely to end the job."""
