@@ -12,7 +12,7 @@ from dualgap.client.downloads import download_version
 from dualgap.concurrency import map_concurrently, run_blocking
 from dualgap.data.model_file import Model, decode_model
 from dualgap.data.parallel import count_cores
-from dualgap.errors import NotFoundError
+from dualgap.errors import CollectedError, NotFoundError
 from dualgap.node.block_batches import batch_blocks, decode_batch
 from dualgap.node.committed_state import (
     CONCURRENT_SHARD_READS,
@@ -22,7 +22,7 @@ from dualgap.node.committed_state import (
 )
 from dualgap.node.duals import read_duals
 from dualgap.node.retries import retry_unavailable
-from dualgap.protocol.api import GetVersion
+from dualgap.protocol.api import ListVersions
 from dualgap.protocol.manifest import Manifest, Plan, select_groups
 from dualgap.protocol.records import Version
 from dualgap.solver.audit import Auditor, AuditResult, verify_step
@@ -67,8 +67,11 @@ async def audit_version(connection: Connection, model: str, selector: str) -> Au
         async with connection.track_servers():
             return await _compare_version(connection, version, decode_model(content))
     except NotFoundError as error:
-        # Raises CollectedError if retention, and not data loss, has removed the blob.
-        await connection.send_read(GetVersion(model, str(version.version)))
+        retained = await connection.send_read(ListVersions(model))
+        if all(other.manifest != version.manifest for other in retained):
+            raise CollectedError(
+                f"retention removed version {version.version} of model {model!r} during the audit"
+            ) from error
         return AuditReport(version, [f"stored data is missing: {error}"])
 
 

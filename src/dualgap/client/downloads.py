@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from dualgap.client.connection import Connection
 from dualgap.concurrency import run_blocking
-from dualgap.errors import UnavailableError
+from dualgap.errors import CollectedError, UnavailableError
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
@@ -37,7 +37,11 @@ async def download_version(
             f"{'https' if tls else 'http'}://{connection.address}"
             f"/v1/models/{quote(model, safe='')}/versions/{version.version}/weights"
         )
-        return version, await run_blocking(_fetch_verified, url, tls, socket_timeout)
+        content = await run_blocking(_fetch_verified, url, tls, socket_timeout)
+        if content is None:
+            error_type = CollectedError if selector.isdigit() else UnavailableError
+            raise error_type(f"version {version.version} of model {model!r} is no longer retained")
+        return version, content
 
     for socket_timeout in SOCKET_TIMEOUTS:
         with suppress(TimeoutError):
@@ -46,7 +50,8 @@ async def download_version(
     raise UnavailableError(f"no server sent model {model!r} within timeout={socket_timeout} s")
 
 
-def _fetch_verified(url: str, tls: TlsContext | None, timeout: float) -> bytes:
+def _fetch_verified(url: str, tls: TlsContext | None, timeout: float) -> bytes | None:
+    """Return None if retention has removed the weights."""
     # Unlike the default opener, this one uses no proxy and cannot be redirected to another scheme.
     opener = urllib.request.OpenerDirector()
     for handler in (
@@ -62,6 +67,8 @@ def _fetch_verified(url: str, tls: TlsContext | None, timeout: float) -> bytes:
             content: bytes = response.read()
     except urllib.error.HTTPError as error:
         error.close()
+        if error.code == CollectedError.http_status:
+            return None
         raise UnavailableError(f"GET {error.url} failed: {error}") from error
     except (OSError, http.client.HTTPException) as error:
         if isinstance(getattr(error, "reason", error), TimeoutError):

@@ -1,0 +1,55 @@
+"""Versions that retention has removed, and warm starts on other labels."""
+
+import itertools
+
+import pytest
+
+from dualgap import Client
+from dualgap.client import audits
+from dualgap.errors import CollectedError, MissingBlobError
+from tests.client.problems import compute_objective, create_problem, wait_until
+
+
+def test_download_of_collected_version_is_not_retried(shared_cluster, shared_client, unique_name):
+    shared_client.import_matrix(unique_name, *create_problem())
+    shared_client.train_model(unique_name, unique_name, gap=1e-9)
+    assert shared_client.get_version(unique_name, 1).version == 1
+    numbers = itertools.cycle([1, 2, 3])  # More versions than a server caches.
+    with Client(shared_cluster.urls) as client, pytest.raises(CollectedError, match="retained"):
+        wait_until(lambda: client.download_model(unique_name, next(numbers)) is None)
+
+
+def test_audit_reports_no_mismatch_for_collected_version(shared_client, unique_name, monkeypatch):
+    shared_client.import_matrix(unique_name, *create_problem())
+    shared_client.train_model(unique_name, unique_name, gap=1e-9)
+    collected, download_version = shared_client.get_version(unique_name, 1), audits.download_version
+
+    async def download_collected_version(*arguments):
+        return collected, (await download_version(*arguments))[1]
+
+    async def raise_missing_blob(*arguments):
+        raise MissingBlobError("no server stores the blob")
+
+    monkeypatch.setattr(audits, "download_version", download_collected_version)
+    monkeypatch.setattr(audits, "read_duals", raise_missing_blob)
+    with pytest.raises(CollectedError):
+        shared_client.audit_version(unique_name)
+
+
+@pytest.mark.parametrize("loss", ["logistic", "hinge"])
+def test_warm_start_is_certified_when_retained_rows_change_class(shared_client, unique_name, loss):
+    """Label 1 is positive beside label 0, and negative beside label 2."""
+    matrix, labels = create_problem()
+    datasets = [f"{unique_name}-{label}" for label in range(3)]
+    for label, dataset in enumerate(datasets):
+        is_selected = labels == label % 2
+        shared_client.import_matrix(dataset, matrix[is_selected], [label] * is_selected.sum())
+    options = {"loss": loss, "l2": 0.01}
+    first = shared_client.train_model(unique_name, datasets[:2], **options)
+    second = shared_client.train_model(unique_name, datasets[1:], warm_start=True, **options)
+    model = shared_client.download_model(unique_name)
+    primal = compute_objective(matrix, 2 - labels, model.weights, model.intercept, loss, 0, 0.01)
+    assert model.metadata.class_labels == (1, 2)
+    assert second.primal == pytest.approx(primal, abs=1e-9)
+    assert second.dual <= first.primal  # Exchanging the classes leaves the optimum unchanged.
+    assert shared_client.audit_version(unique_name).is_match
