@@ -62,7 +62,7 @@ class GarbageCollector:
     def __init__(self, term: Term) -> None:
         self._report: tuple[ServerStates, MaintenanceReport] | None = None
         self._term = term
-        self._references: dict[Digest, References] = {}
+        self._references: dict[Digest, References | None] = {}
         self._recent_stamps: deque[tuple[float, int]] = deque()
         self._horizon_limit = 0
 
@@ -82,7 +82,7 @@ class GarbageCollector:
             start_time, states = get_loop_time(), self._get_server_states()
             try:
                 await self._scan_blobs()
-            except (UnavailableError, NotFoundError) as error:
+            except UnavailableError as error:
                 logger.warning("storage_scan_failed error=%r", str(error))
             scan_seconds = get_loop_time() - start_time
             next_time = get_loop_time() + min(MAX_SCAN_SECONDS, SCAN_SECONDS + 10 * scan_seconds)
@@ -99,15 +99,20 @@ class GarbageCollector:
         await writer.advance_horizon(self._horizon_limit)
         root_digest, horizon = writer.pointer.digest, writer.root.horizon
         assert root_digest is not None
-        referenced = await self.find_referenced_blobs(root_digest, writer.root)
+        referenced, is_complete = await self._find_referenced_blobs(root_digest, writer.root)
         states = self._get_server_states()
-        self._report = states, await maintain_blobs(self._term.blobs, referenced, horizon)
+        # An incomplete list of references allows repairs, but no deletion and no clean report.
+        report = await maintain_blobs(self._term.blobs, referenced, horizon if is_complete else 0)
+        if is_complete or report.missing_count:
+            self._report = states, report
 
-    async def find_referenced_blobs(self, root_digest: Digest, root: Root) -> list[Digest]:
-        """Raises if any record is unreadable, so that a partial result never causes a deletion."""
-        visited = {root_digest: list_references(root)}
+    async def _find_referenced_blobs(
+        self, root_digest: Digest, root: Root
+    ) -> tuple[list[Digest], bool]:
+        """Return the blobs that readable records reference, and whether all records were read."""
+        level = list_references(root)
+        visited: dict[Digest, References | None] = {root_digest: level}
         referenced: References = {root_digest: Root}
-        level = visited[root_digest]
         while level:
             referenced.update(level)
             records = {key: kind for key, kind in level.items() if kind and key not in visited}
@@ -115,12 +120,22 @@ class GarbageCollector:
                 self._read_references(*item) for item in records.items()
             )
             visited.update(zip(records, children, strict=True))
-            level = {key: kind for references in children for key, kind in references.items()}
+            level = {
+                key: kind
+                for references in filter(None, children)
+                for key, kind in references.items()
+            }
         self._references = visited
-        return list(referenced)
+        return list(referenced), None not in visited.values()
 
-    async def _read_references(self, digest: Digest, record_type: type[Record]) -> References:
-        if digest in self._references:
-            return self._references[digest]
-        record: Record = await self._term.blobs.get_record(digest, record_type, RECORD_TIMEOUT)
+    async def _read_references(
+        self, digest: Digest, record_type: type[Record]
+    ) -> References | None:
+        if (references := self._references.get(digest)) is not None:
+            return references
+        try:
+            record: Record = await self._term.blobs.get_record(digest, record_type, RECORD_TIMEOUT)
+        except (UnavailableError, NotFoundError) as error:
+            logger.warning("record_unreadable digest=%s error=%r", digest, str(error))
+            return None
         return list_references(record)
