@@ -24,6 +24,7 @@ from dualgap.protocol.api import (
     OpenImport,
     SubmitJob,
 )
+from dualgap.protocol.duplicates import list_identities, number_copies, remove_duplicates
 from dualgap.protocol.import_planning import (
     PartitionPlan,
     SourceDescription,
@@ -80,15 +81,20 @@ async def import_sources(
             lease.stamp,
         )
         writes = (sources[index].write_partition(plan) for index, plan in plans.items())
-        added = tuple(await gather_results(writes))
+        identities = set(compute_identities(descriptions, negative_sampling_rate))
+        known = [part for part in stored.partitions if part.identity in identities]
+        written = number_copies(await gather_results(writes), known)
+        added = remove_duplicates([*stored.partitions, *written])[len(stored.partitions) :]
         if added:
             await connection.send_write(
                 AddPartitions(dataset, stored.specification, added, lease.stamp)
             )
-        identities = set(compute_identities(descriptions, negative_sampling_rate))
-        skipped = tuple(part for part in stored.partitions if part.identity in identities)
-        others = tuple(part for part in stored.partitions if part.identity not in identities)
-        return ImportResult(added, skipped, others)
+        identities.update(*map(list_identities, written))
+        skipped: list[Partition] = []
+        others: list[Partition] = []
+        for part in stored.partitions:
+            (others if identities.isdisjoint(list_identities(part)) else skipped).append(part)
+        return ImportResult(added, tuple(skipped), tuple(others))
 
     return await _run_with_lease(connection, write_and_commit)
 

@@ -1,13 +1,11 @@
 """Sources that are rows in the client's memory."""
 
 import asyncio
-import dataclasses
 from collections.abc import Mapping
-
-import xxhash
 
 from dualgap.client.imports import Source
 from dualgap.data.parallel import count_cores
+from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows
 from dualgap.data.specification import FeatureSpecification
 from dualgap.node.importer import write_segments
@@ -15,6 +13,7 @@ from dualgap.node.segments import encode_segments
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
 from dualgap.protocol.records import Partition
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.digests import compute_digest
 
 # One partition is encoded while the last segment of another is written.
 CONCURRENT_PARTITION_COUNT = 2
@@ -37,9 +36,7 @@ def open_rows(
 
 
 def _describe_rows(rows: Rows, name: str, feature_count: int) -> SourceDescription:
-    hasher = xxhash.xxh3_128(f"{rows.row_count}x{feature_count}".encode())
-    for field in dataclasses.fields(rows):
-        hasher.update(getattr(rows, field.name))
-    return SourceDescription(
-        name, hasher.hexdigest(), FeatureSpecification(), rows.row_count, feature_count
-    )
+    hasher = RowHasher()
+    hasher.add_rows(rows)
+    digest = compute_digest(f"{hasher.get_digest()}x{feature_count}".encode())
+    return SourceDescription(name, digest, FeatureSpecification(), rows.row_count, feature_count)

@@ -16,11 +16,15 @@ PUT_RETRY_SECONDS = 30.0
 
 
 class Segment(msgspec.Struct, frozen=True):
-    """A blob of consecutive encoded blocks, and the summary of their rows."""
+    """A blob of consecutive encoded blocks, and the summary of their rows.
+
+    rows_digest covers the rows of this segment and of all earlier ones.
+    """
 
     content: memoryview
     blocks: tuple[BlockReference, ...]
     summary: RowSummary
+    rows_digest: str
 
 
 Segments = Generator[Segment, None, None]
@@ -35,8 +39,11 @@ async def write_partition(
     """
     blocks: list[BlockReference] = []
     summaries = []
+    rows_digest = ""
 
     async def put_segment(segment: Segment) -> None:
+        nonlocal rows_digest
+        rows_digest = segment.rows_digest
         blocks.extend(segment.blocks)
         summaries.append(segment.summary)
         await retry_unavailable(
@@ -53,7 +60,13 @@ async def write_partition(
     summary = merge_summaries(summaries)
     feature_count = max(plan.source.feature_count, summary.feature_count)
     return Partition(
-        plan.identity, plan.source.name, digest, summary, feature_count, plan.negative_sampling_rate
+        plan.identity,
+        plan.source.name,
+        digest,
+        summary,
+        feature_count,
+        plan.negative_sampling_rate,
+        rows_digest,
     )
 
 

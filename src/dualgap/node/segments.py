@@ -6,6 +6,7 @@ from functools import partial
 
 from dualgap.data.blocks import encode_block, split_into_blocks
 from dualgap.data.parallel import run_in_order
+from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.summary import RowSummary, merge_summaries, summarize_rows
 from dualgap.node.importer import Segment, Segments
@@ -34,27 +35,29 @@ def encode_segments(batches: Iterable[Rows], rows_per_block: int, thread_count: 
     tasks = (partial(_encode_run, rows, rows_per_block) for rows in runs)
     members: list[_EncodedRun] = []
     byte_count = 0
-    for run in run_in_order(tasks, min(thread_count, MAX_ENCODER_THREAD_COUNT)):
+    hasher = RowHasher()
+    for rows, run in run_in_order(tasks, min(thread_count, MAX_ENCODER_THREAD_COUNT)):
         run_byte_count = sum(len(content) for content, _, _ in run.blocks)
         if members and byte_count + run_byte_count > MAX_SEGMENT_BYTES:
-            yield _pack_segment(members)
+            yield _pack_segment(members, hasher.get_digest())
             members, byte_count = [], 0
         members.append(run)
+        hasher.add_rows(rows)
         byte_count += run_byte_count
     if members:
-        yield _pack_segment(members)
+        yield _pack_segment(members, hasher.get_digest())
 
 
-def _encode_run(rows: Rows, rows_per_block: int) -> _EncodedRun:
+def _encode_run(rows: Rows, rows_per_block: int) -> tuple[Rows, _EncodedRun]:
     starts = range(0, rows.row_count, rows_per_block)
     blocks = (slice_rows(rows, start, start + rows_per_block) for start in starts)
-    return _EncodedRun(
+    return rows, _EncodedRun(
         [(encode_block(block), block.row_count, block.nonzero_count) for block in blocks],
         summarize_rows(rows),
     )
 
 
-def _pack_segment(runs: list[_EncodedRun]) -> Segment:
+def _pack_segment(runs: list[_EncodedRun], rows_digest: str) -> Segment:
     blocks = [block for run in runs for block in run.blocks]
     segment = b"".join(content for content, _, _ in blocks)
     digest = compute_digest(segment)
@@ -65,4 +68,4 @@ def _pack_segment(runs: list[_EncodedRun]) -> Segment:
         references.append(BlockReference(location, row_count, nonzero_count))
         offset += len(content)
     summary = merge_summaries(run.summary for run in runs)
-    return Segment(memoryview(segment), tuple(references), summary)
+    return Segment(memoryview(segment), tuple(references), summary, rows_digest)

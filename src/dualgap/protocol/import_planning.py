@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import msgspec
 
 from dualgap.data.specification import FeatureSpecification
-from dualgap.errors import ConflictError
+from dualgap.protocol.duplicates import require_same_sampling_rate
 from dualgap.protocol.records import Partition
 from dualgap.storage.digests import Digest, compute_digest
 
@@ -79,12 +79,8 @@ def plan_partitions(
         known = stored_by_content.get(identity.rpartition("-")[0])
         if known is None:
             new_identities[index] = identity
-        elif known.negative_sampling_rate != negative_sampling_rate:
-            raise ConflictError(
-                f"{sources[index].name}: negative_sampling_rate={negative_sampling_rate}, but the "
-                f"same rows are stored as partition {known.name!r} with "
-                f"{known.negative_sampling_rate}; delete that partition first"
-            )
+        else:
+            require_same_sampling_rate(sources[index].name, negative_sampling_rate, known)
     if not new_identities:
         return {}
     row_counts = [partition.summary.row_count for partition in stored]

@@ -3,11 +3,13 @@
 import math
 from collections.abc import Mapping
 
+from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.objective import resolve_objective
 from dualgap.data.sampling import reweight_summary
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary, merge_summaries
 from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.protocol.transitions import validate_name
@@ -15,7 +17,6 @@ from dualgap.solver.problem import create_problem
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
 MIN_SHARD_FEATURES = 16_384
-MAX_FEATURE_COUNT = 2**31 - 1
 
 
 def validate_options(options: JobOptions) -> None:
@@ -43,11 +44,11 @@ def create_plan(
 ) -> Plan:
     """previous is the plan of the warm start's source. A file in two datasets counts once."""
     specification = datasets[options.datasets[0]].specification
-    by_identity: dict[str, Partition] = {}
     for name, dataset in datasets.items():
         require_specification(specification, dataset.specification, f"dataset {name!r}")
-        by_identity.update((partition.identity, partition) for partition in dataset.partitions)
-    partitions = tuple(by_identity.values())
+    partitions = remove_duplicates(
+        partition for dataset in datasets.values() for partition in dataset.partitions
+    )
     if options.expected_partitions not in (None, len(partitions)):
         raise ConflictError(
             f"expected_partitions={options.expected_partitions}, "

@@ -30,7 +30,8 @@ class BlockList(msgspec.Struct, frozen=True):
 class Partition(msgspec.Struct, frozen=True):
     """An imported file. identity hashes its content and read options, so imports are idempotent.
 
-    feature_count is the declared column count, at least summary.feature_count.
+    feature_count is the declared column count, at least summary.feature_count. rows_identity hashes
+    the parsed rows, so it is equal for a recompressed copy. It is empty if there are no rows.
     """
 
     identity: str
@@ -39,6 +40,7 @@ class Partition(msgspec.Struct, frozen=True):
     summary: RowSummary
     feature_count: int
     negative_sampling_rate: float = 1.0
+    rows_identity: str = ""
 
 
 class Dataset(msgspec.Struct, frozen=True):

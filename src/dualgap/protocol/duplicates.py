@@ -1,0 +1,51 @@
+"""Recognizes partitions that hold the same rows, so that no row counts twice."""
+
+import itertools
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from dualgap.errors import ConflictError
+from dualgap.protocol.records import Partition
+
+
+def list_identities(partition: Partition) -> list[str]:
+    """Two partitions are duplicates if they share one of these."""
+    return [identity for identity in (partition.identity, partition.rows_identity) if identity]
+
+
+def number_copies(written: Iterable[Partition], skipped: Iterable[Partition]) -> list[Partition]:
+    """Append an occurrence number to each rows_identity: the files of one import are distinct."""
+    used = {partition.rows_identity for partition in skipped}
+    numbered = []
+    for partition in written:
+        if digest := partition.rows_identity:
+            candidates = map(f"{digest}-{{}}".format, itertools.count())
+            identity = next(candidate for candidate in candidates if candidate not in used)
+            used.add(identity)
+            partition = replace(partition, rows_identity=identity)
+        numbered.append(partition)
+    return numbered
+
+
+def remove_duplicates(partitions: Iterable[Partition]) -> tuple[Partition, ...]:
+    """Keep the first of each group of duplicates."""
+    by_identity: dict[str, Partition] = {}
+    distinct = []
+    for partition in partitions:
+        identities = list_identities(partition)
+        if known := next(filter(None, map(by_identity.get, identities)), None):
+            require_same_sampling_rate(partition.name, partition.negative_sampling_rate, known)
+        else:
+            distinct.append(partition)
+            by_identity.update(dict.fromkeys(identities, partition))
+    return tuple(distinct)
+
+
+def require_same_sampling_rate(name: str, negative_sampling_rate: float, known: Partition) -> None:
+    if negative_sampling_rate != known.negative_sampling_rate:
+        raise ConflictError(
+            f"{name}: negative_sampling_rate={negative_sampling_rate}, but the same rows are "
+            f"stored as partition {known.name!r} with {known.negative_sampling_rate}; "
+            "delete that partition first"
+        )

@@ -1,0 +1,56 @@
+"""The same rows must not enter a dataset or a job twice."""
+
+import gzip
+
+import pytest
+
+from dualgap.errors import ConflictError
+from tests.client.problems import write_partitions
+
+
+def compress_file(path, modification_time):
+    compressed_path = path.with_suffix(".libsvm.gz")
+    compressed_path.write_bytes(gzip.compress(path.read_bytes(), mtime=modification_time))
+    return compressed_path
+
+
+@pytest.mark.parametrize("replaces_others", [False, True])
+def test_recompressed_copy_is_skipped(shared_client, tmp_path, unique_name, replaces_others):
+    paths = write_partitions(tmp_path, 2, row_count=20_000)
+    stored = shared_client.import_files(unique_name, paths[0]).added
+    for modification_time in (1, 2):
+        copies = [compress_file(path, modification_time) for path in paths]
+        result = shared_client.import_files(
+            unique_name, copies, expected_partitions=7, replace=replaces_others
+        )
+        assert (result.skipped, result.others) == (stored, ())
+        stored += result.added
+        assert len(stored) == 2 and shared_client.get_dataset(unique_name).partitions == stored
+
+
+def test_copies_within_one_import_are_separate_partitions(shared_client, tmp_path, unique_name):
+    (path,) = write_partitions(tmp_path, 1)
+    shared_client.import_files(unique_name, path)
+    for modification_time in (1, 2):
+        shared_client.import_files(unique_name, [compress_file(path, modification_time), path])
+        assert len(shared_client.get_dataset(unique_name).partitions) == 2
+
+
+def test_copies_in_two_datasets_count_once(shared_client, tmp_path, unique_name):
+    (path,) = write_partitions(tmp_path, 1)
+    datasets = [f"{unique_name}-plain", f"{unique_name}-compressed"]
+    shared_client.import_files(datasets[0], path)
+    shared_client.import_files(datasets[1], compress_file(path, 1))
+    shared_client.train_model(unique_name, datasets)
+    assert shared_client.download_model(unique_name).metadata.row_count == 200
+
+
+def test_rows_with_two_sampling_rates_are_refused(shared_client, tmp_path, unique_name):
+    (path,) = write_partitions(tmp_path, 1)
+    datasets = [f"{unique_name}-complete", f"{unique_name}-sampled"]
+    shared_client.import_files(datasets[0], path)
+    shared_client.import_files(datasets[1], path, negative_sampling_rate=0.5)
+    with pytest.raises(ConflictError, match="negative_sampling_rate"):
+        shared_client.train_model(unique_name, datasets)
+    with pytest.raises(ConflictError, match="negative_sampling_rate"):
+        shared_client.import_files(datasets[1], compress_file(path, 1))
