@@ -62,3 +62,14 @@ class UnavailableError(DualgapError):
 
 class DiskFullError(UnavailableError):
     """A server has no space for a write."""
+
+
+class InternalError(UnavailableError):
+    """A handler raised an unexpected exception. Another node may succeed, but a retry may not."""
+
+    exit_status = 1
+    http_status = 500
+
+
+class UnknownRequestError(InvalidInputError, UnavailableError):
+    """A node does not serve a request. It may have taken the address of a node of another role."""

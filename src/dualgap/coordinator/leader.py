@@ -125,6 +125,10 @@ class Leader:
                 raise UnavailableError(f"resigning because {reason}")
             with contextlib.suppress(UnavailableError):
                 await self._operations.run_exclusively(self._operations.archive_jobs)
+                report = self._collector.report
+                await self._term.registry.expire_nodes(
+                    report is not None and not report.missing_count
+                )
 
     def _find_resignation_reason(self) -> str | None:
         membership = self._membership
@@ -143,7 +147,7 @@ class Leader:
 
     def _get_status(self) -> api.ClusterStatus:
         self._update_server_set()
-        report, members = self._collector.report, self._membership.members
+        report, members = self._collector.report, self._term.registry.list_known_nodes()
         return api.ClusterStatus(
             leader=self._term.context.node_id,
             nodes=tuple(self._get_node_status(members[node_id]) for node_id in sorted(members)),

@@ -15,7 +15,7 @@ from dualgap.coordinator.root_writer import RootWriter
 from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
-from dualgap.node.leader_link import LeaderLink
+from dualgap.node.leader_link import LeaderLink, list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply, LeaderRedirect, NodeLoad
 from dualgap.storage.lease import LeaderLease
@@ -130,16 +130,14 @@ class Coordinator:
 
     async def _start_term(self) -> Term:
         """Commit a new epoch, which makes every pending swap of earlier leaders fail."""
-        servers = await self._link.discover_servers()
+        nodes = await list_registered_nodes(self.context.metadata)
+        self._link.use_registered_servers(nodes)
         pointer = await self._register.recover_pointer()
         root = await self.reader.read_root_at(pointer)
         writer = RootWriter(self._register, self.blobs, pointer, root)
         leader = f"{self.context.node_id}/{self.context.incarnation}"
         await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))
-        term = Term(self.context, self.blobs, self.reader, writer)
-        for server in servers:
-            term.membership.add_registered_node(server)
-        return term
+        return Term(self.context, self.blobs, self.reader, writer, nodes)
 
     async def _maintain_mark_holders(self) -> None:
         while True:

@@ -14,6 +14,7 @@ from dualgap.coordinator.term import Term
 from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT, read_manifest
 from dualgap.protocol import api, transitions
+from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.manifest import Manifest, inherit_groups
 from dualgap.protocol.planning import create_plan, require_specification, validate_options
 from dualgap.protocol.records import (
@@ -86,11 +87,9 @@ class Operations:
             dataset = await self._reader.read_dataset(root, request.dataset)
         owner = f"dataset {request.dataset!r}"
         require_specification(request.specification, dataset.specification, owner)
-        partitions = {partition.identity: partition for partition in dataset.partitions}
-        for partition in request.partitions:
-            partitions.setdefault(partition.identity, partition)
+        partitions = remove_duplicates(dataset.partitions + request.partitions)
         if len(partitions) > len(dataset.partitions):
-            dataset = replace(dataset, partitions=tuple(partitions.values()))
+            dataset = replace(dataset, partitions=partitions)
             await self._store_dataset(request, dataset, request.stamp)
         else:
             await self._commit_request(request, lambda root: root)
@@ -155,7 +154,7 @@ class Operations:
 
     async def drain_node(self, request: api.DrainNode) -> None:
         node_ids = set(self._writer.root.drained_nodes)
-        if request.node_id not in node_ids | self._term.membership.members.keys():
+        if request.node_id not in node_ids | self._term.registry.list_known_nodes().keys():
             raise NotFoundError(f"node {request.node_id!r} does not exist")
         node_ids.discard(request.node_id)
         if request.is_draining:
@@ -181,6 +180,8 @@ class Operations:
                 return replace(root, jobs=remaining, job_archive=digest)
 
             await self._writer.commit_change(remove_jobs, stamp)
+        for job in finished:
+            self._term.submission_times.pop(job.options.job_id, None)
 
     async def _archive_rounds(self, job: Job) -> None:
         # The last round of an active job stays in the root, because it still receives its gap.

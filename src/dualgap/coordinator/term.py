@@ -3,12 +3,14 @@
 import logging
 
 from dualgap.concurrency import TaskCache
+from dualgap.coordinator.node_registry import NodeRegistry
 from dualgap.coordinator.reads import StateReader
 from dualgap.coordinator.root_writer import RootWriter
-from dualgap.errors import DualgapError, MissingBlobError, UnavailableError
+from dualgap.errors import DualgapError, InternalError, MissingBlobError, UnavailableError
 from dualgap.node.committed_state import read_blocks
 from dualgap.node.context import NodeContext
 from dualgap.protocol import transitions
+from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Block, Plan
 from dualgap.protocol.membership import Membership
 from dualgap.protocol.records import Job, JobState, Partition
@@ -23,13 +25,19 @@ SERVER_DISCOVERY_SECONDS = 30.0
 
 class Term:
     def __init__(
-        self, context: NodeContext, blobs: BlobClient, reader: StateReader, writer: RootWriter
+        self,
+        context: NodeContext,
+        blobs: BlobClient,
+        reader: StateReader,
+        writer: RootWriter,
+        registered_nodes: list[NodeIdentity],
     ) -> None:
         self.context = context
         self.blobs = blobs
         self.reader = reader
         self.writer = writer
         self.membership = Membership()
+        self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
         self._id_counter = 0
         self._blocks = TaskCache[tuple[Partition, ...], list[Block]](2)
@@ -43,7 +51,7 @@ class Term:
         """A missing blob may be on a server that a new leader does not know yet."""
         if isinstance(error, MissingBlobError):
             return self.membership.time < SERVER_DISCOVERY_SECONDS
-        return isinstance(error, UnavailableError)
+        return isinstance(error, UnavailableError) and not isinstance(error, InternalError)
 
     def get_elapsed_seconds(self, job: Job) -> float:
         """Return the time since submission. It excludes time without a leader."""

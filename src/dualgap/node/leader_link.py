@@ -29,16 +29,20 @@ Reply = TypeVar("Reply")
 HEARTBEAT_TIMEOUT = 1.0
 DISCOVERY_SECONDS = 0.5
 REGISTRATION_SECONDS = 10.0
+REGISTRATION_PREFIX = "nodes/"
 # A node releases a job's memory when no job is active and it has had no work for this long.
 IDLE_SECONDS = 5.0
 
 
 def get_registration_key(role: Role, node_id: str) -> str:
-    return f"nodes/{role}/{node_id}"
+    return f"{REGISTRATION_PREFIX}{role}/{node_id}"
 
 
-async def list_registered_nodes(metadata: MetadataStore, role: Role) -> list[NodeIdentity]:
-    values = await metadata.list_values(get_registration_key(role, ""))
+async def list_registered_nodes(
+    metadata: MetadataStore, role: Role | None = None
+) -> list[NodeIdentity]:
+    prefix = get_registration_key(role, "") if role else REGISTRATION_PREFIX
+    values = await metadata.list_values(prefix)
     return [msgspec.msgpack.decode(values[key], type=NodeIdentity) for key in sorted(values)]
 
 
@@ -73,14 +77,12 @@ class LeaderLink:
             raise UnavailableError(f"node {self.identity.node_id} has not found a leader")
         return await self._context.network.call(self._leader_address, request, timeout)
 
-    async def discover_servers(self) -> list[NodeIdentity]:
+    def use_registered_servers(self, nodes: list[NodeIdentity]) -> None:
         """Use every registered server, which a new leader needs to read the root."""
-        metadata = self._context.metadata
-        nodes = await list_registered_nodes(metadata, "server")
+        nodes = [node for node in nodes if node.role == "server"]
         servers = tuple(ServerInfo(node.node_id, node.address, node.zone) for node in nodes)
-        self.blobs.server_set = ServerSet(servers, metadata.replica_count)
+        self.blobs.server_set = ServerSet(servers, self._context.metadata.replica_count)
         self._server_set_id = None
-        return nodes
 
     async def run(self) -> None:
         await gather_results([self._renew_registration(), self._follow_leaders()])
@@ -90,9 +92,9 @@ class LeaderLink:
         while self.identity.role != "worker":
             await asyncio.sleep(REGISTRATION_SECONDS)
             with contextlib.suppress(UnavailableError):
-                await self._register_node()
+                await self.register_node()
 
-    async def _register_node(self) -> None:
+    async def register_node(self) -> None:
         key = get_registration_key(self.identity.role, self.identity.node_id)
         await self._context.metadata.put_value(key, msgspec.msgpack.encode(self.identity))
 
@@ -111,11 +113,13 @@ class LeaderLink:
     async def _discover_nodes(self) -> None:
         if self.identity.role != "worker":
             # This repeats during every election, because a rolled-back store loses registrations.
-            await self._register_node()
+            await self.register_node()
         coordinators = await list_registered_nodes(self._context.metadata, "coordinator")
         self._coordinator_addresses = [node.address for node in coordinators]
         if self.identity.role != "worker" and self._server_set_id is None:
-            await self.discover_servers()
+            self.use_registered_servers(
+                await list_registered_nodes(self._context.metadata, "server")
+            )
 
     async def _send_heartbeats(self, address: str) -> str | None:
         """Return when address stops answering as the leader, with the address that it suggests."""

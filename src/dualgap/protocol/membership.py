@@ -94,7 +94,12 @@ class Membership:
 
     def is_majority_unreachable(self, role: Role) -> bool:
         members = self.list_members(role)
-        members = [member for member in members if member.sent_byte_count is not None]
+        members = [
+            member
+            for member in members
+            if member.sent_byte_count is not None
+            and member.identity.node_id not in self.drained_nodes
+        ]
         return 2 * sum(map(self._is_reachable, members)) < len(members)
 
     def get_server_set(self, replica_count: int) -> ServerSet:

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from dualgap.errors import InternalError, UnavailableError
 from dualgap.protocol.heartbeats import AttemptId
 from dualgap.protocol.manifest import Block, DualGroup, ShardParts
 from dualgap.solver.parameters import (
@@ -63,6 +64,10 @@ class TransferFailure(msgspec.Struct, frozen=True, tag=True):
     message: str
     server_address: str | None
     is_storage_full: bool = False
+    is_internal_error: bool = False
+
+    def create_error(self) -> UnavailableError:
+        return (InternalError if self.is_internal_error else UnavailableError)(self.message)
 
 
 class RunAttempt(Request[Ready | TransferFailure], frozen=True):

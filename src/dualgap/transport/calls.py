@@ -7,7 +7,11 @@ from typing import Any, Generic, Protocol, TypeVar, get_args
 
 import msgspec
 
-from dualgap.errors import InvalidInputError, PermissionDeniedError
+from dualgap.errors import (
+    InvalidInputError,
+    PermissionDeniedError,
+    UnknownRequestError,
+)
 
 Message = TypeVar("Message")
 Reply = TypeVar("Reply")
@@ -86,7 +90,7 @@ class Router:
     async def dispatch_request(self, name: str, body: bytes | memoryview, access: Access) -> Any:
         """Decode body as the request called name, and return its handler's result."""
         if name not in self._routes:
-            raise InvalidInputError(f"this node does not serve request {name!r}")
+            raise UnknownRequestError(f"this node does not serve request {name!r}")
         decoder, handler, required_access = self._routes[name]
         if access < required_access:
             raise PermissionDeniedError(

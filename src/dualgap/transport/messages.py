@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from dualgap.errors import DualgapError, InvalidInputError, UnavailableError
+from dualgap.errors import DualgapError, InternalError, InvalidInputError
 from dualgap.transport.calls import Access, Request, Router, decode_message, get_reply_decoder
 from dualgap.transport.frames import ERROR, MAX_MESSAGE_SIZE, REPLY
 
@@ -60,7 +60,7 @@ async def serve_request(
         return ERROR, encode_error(error)
     except Exception as error:
         logger.exception("handler_failed request=%s", name)
-        return ERROR, encode_error(UnavailableError(f"the handler of {name} failed: {error!r}"))
+        return ERROR, encode_error(InternalError(f"the handler of {name} failed: {error!r}"))
 
 
 def decode_response(request: Request[Any], kind: int, body: bytes | memoryview) -> Any:

@@ -6,7 +6,7 @@ import numpy as np
 import xxhash
 
 from dualgap.concurrency import gather_results, run_blocking
-from dualgap.errors import DiskFullError, UnavailableError
+from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.duals import Duals, encode_duals
 from dualgap.node.phase_timer import PhaseTimer
@@ -52,7 +52,8 @@ class WorkerJob:
                     )
                 return await self._stage_update(request, exchange, payloads, duals, timer)
         except ShardUnavailableError as error:
-            return TransferFailure(str(error), error.address)
+            is_internal = isinstance(error.__cause__, InternalError)
+            return TransferFailure(str(error), error.address, is_internal_error=is_internal)
         except UnavailableError as error:
             return TransferFailure(str(error), None, isinstance(error, DiskFullError))
 

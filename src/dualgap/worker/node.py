@@ -1,11 +1,13 @@
 """The worker: holds one job's blocks and runs the leader's newest attempt on them."""
 
 import asyncio
+import math
 
 from dualgap.concurrency import gather_results, start_shared_task
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
+from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.heartbeats import AttemptId, NodeLoad
 from dualgap.protocol.messages import LoadBlocks, Ready, RunAttempt, TransferFailure
 from dualgap.storage.block_cache import BlockCache
@@ -29,7 +31,12 @@ class Worker:
         add_operation_handlers(context, self._link.blobs, self._block_cache)
 
     async def run(self) -> None:
-        await gather_results([self._link.run(), self._release_idle_jobs()])
+        await gather_results([self._link.run(), self._release_idle_jobs(), self._register_files()])
+
+    async def _register_files(self) -> None:
+        """Make every leader list this worker while it is absent, so that no import omits it."""
+        if self._context.import_directory is not None:
+            await retry_unavailable(self._link.register_node, math.inf)
 
     async def _release_idle_jobs(self) -> None:
         while True:

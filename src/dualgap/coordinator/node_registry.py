@@ -1,0 +1,44 @@
+"""Remembers registered nodes that a leader has not heard from, and forgets long absent ones."""
+
+import logging
+
+from dualgap.node.leader_link import get_registration_key
+from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.protocol.membership import Member, Membership
+from dualgap.storage.metadata import MetadataStore
+
+logger = logging.getLogger(__name__)
+
+DRAINED_EXPIRY_SECONDS = 600.0
+ABSENT_EXPIRY_SECONDS = 24 * 3600.0
+
+
+class NodeRegistry:
+    """Expiry is safe for a node that still runs: it sends heartbeats and registers again."""
+
+    def __init__(
+        self, metadata: MetadataStore, membership: Membership, registered_nodes: list[NodeIdentity]
+    ) -> None:
+        self._metadata = metadata
+        self._membership = membership
+        self._registered = {node.node_id: Member(node, 0.0) for node in registered_nodes}
+        for node in registered_nodes:
+            if node.role == "server":
+                membership.add_registered_node(node)
+
+    def list_known_nodes(self) -> dict[str, Member]:
+        return self._registered | self._membership.members
+
+    async def expire_nodes(self, are_blobs_reachable: bool) -> None:
+        """An absent server is kept unless are_blobs_reachable, as it may have the only copy."""
+        membership = self._membership
+        for node_id, member in self.list_known_nodes().items():
+            role, is_drained = member.identity.role, node_id in membership.drained_nodes
+            expiry_seconds = DRAINED_EXPIRY_SECONDS if is_drained else ABSENT_EXPIRY_SECONDS
+            is_expired = membership.time - member.last_heartbeat_time > expiry_seconds
+            if is_expired and (role != "server" or are_blobs_reachable):
+                membership.members.pop(node_id, None)
+                self._registered[node_id] = member  # Remains until the deletion has succeeded.
+                await self._metadata.delete_value(get_registration_key(role, node_id))
+                del self._registered[node_id]
+                logger.info("node_expired node=%s", node_id)
