@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 CALLEE = """
 from dualgap.kernels import compile_kernel
 
@@ -22,15 +24,38 @@ print(forward_value(), "cached" if forward_value.stats.cache_hits else "compiled
 """
 
 
-def test_cached_kernel_is_recompiled_when_a_callee_in_another_file_changes(tmp_path):
-    def run_caller():
-        program = f"import sys; sys.path.append({str(tmp_path)!r}); import example.caller"
-        return subprocess.check_output([sys.executable, "-c", program], text=True).strip()
-
+@pytest.fixture
+def run_caller(tmp_path):
     package_directory = tmp_path / "example"
     package_directory.mkdir()
     (package_directory / "caller.py").write_text(CALLER)
-    (package_directory / "callee.py").write_text(CALLEE.format(value=1))
-    assert [run_caller(), run_caller()] == ["1 compiled", "1 cached"]
-    (package_directory / "callee.py").write_text(CALLEE.format(value=22))
-    assert run_caller() == "22 compiled"
+
+    def run_caller(value, setup="pass"):
+        (package_directory / "callee.py").write_text(CALLEE.format(value=value))
+        program = (
+            f"import sys; sys.path.append({str(tmp_path)!r}); "
+            f"from numba.core import caching; {setup}; import example.caller"
+        )
+        return subprocess.check_output([sys.executable, "-c", program], text=True).strip()
+
+    return run_caller
+
+
+def test_cached_kernel_is_recompiled_when_a_callee_in_another_file_changes(run_caller):
+    assert [run_caller(1), run_caller(1)] == ["1 compiled", "1 cached"]
+    assert run_caller(22) == "22 compiled"
+
+
+def test_interrupted_cache_write_does_not_revive_old_code(run_caller):
+    """Numba writes the index before the code, and reuses the file names of the previous source."""
+    assert run_caller(1) == "1 compiled"
+    run_caller(22, "caching.IndexDataCacheFile._save_data = lambda *arguments: None")
+    assert run_caller(22) == "22 compiled"
+
+
+def test_kernels_run_without_a_writable_cache_directory(run_caller, tmp_path, monkeypatch):
+    regular_file = tmp_path / "example" / "__pycache__"
+    regular_file.touch()
+    for name in ("NUMBA_CACHE_DIR", "XDG_CACHE_HOME"):
+        monkeypatch.setenv(name, str(regular_file))
+    assert run_caller(1) == "1 compiled"

@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import logging
 import re
 import sys
 from collections.abc import Callable
@@ -11,6 +12,8 @@ from typing import Any, TypeVar, cast
 import numba
 import xxhash
 
+logger = logging.getLogger(__name__)
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 
@@ -18,14 +21,27 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
     """Return a numba.njit decorator that caches machine code and releases the GIL."""
 
     def decorate_function(function: Function) -> Function:
-        kernel = numba.njit(cache=True, nogil=True, error_model="numpy", **options)(function)
+        kernel = numba.njit(nogil=True, error_model="numpy", **options)(function)
+        try:
+            kernel.enable_caching()
+        except RuntimeError:
+            _warn_of_missing_cache()
+            return cast(Function, kernel)
+        # These attributes are private; tests/test_kernels.py fails if Numba stops using them.
+        cache_file, digest = kernel._cache._cache_file, _compute_source_digest(function.__module__)
         # Numba validates cached code against the kernel's own file only, although that code
-        # contains the kernels, constants and tuple layouts of other files. This attribute is
-        # private; tests/test_kernels.py fails if Numba stops using it.
-        kernel._cache._cache_file._source_stamp = _compute_source_digest(function.__module__)
+        # contains the kernels, constants and tuple layouts of other files.
+        cache_file._source_stamp = digest
+        # Numba writes the index before the code, so a new index must not name a file of old code.
+        cache_file._data_name_pattern = f"{digest[:8]}-{cache_file._data_name_pattern}"
         return cast(Function, kernel)
 
     return decorate_function
+
+
+@functools.cache
+def _warn_of_missing_cache() -> None:
+    logger.warning("kernels compile at every start; set NUMBA_CACHE_DIR to a writable directory")
 
 
 @functools.cache
