@@ -40,7 +40,9 @@ def test_sqlite_implements_the_contract(tmp_path):
     asyncio.run(run_test())
 
 
-def test_etcd_with_tls_implements_the_contract_and_rejoins(tmp_path):
+def test_etcd_with_tls_implements_the_contract_and_rejoins(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_NAME", "other")  # etcd exits if it inherits this variable.
+
     async def run_test():
         async with EtcdCluster(tmp_path, tmp_path / "tls") as cluster:
             await cluster.read_from_all_members("key")

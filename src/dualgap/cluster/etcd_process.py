@@ -126,6 +126,12 @@ def _build_command(settings: EtcdSettings, existing_peer_urls: Sequence[str]) ->
     return [find_etcd_executable(), *(f"--{name}={value}" for name, value in options.items())]
 
 
+def _build_environment() -> dict[str, str]:
+    """etcd exits if an ETCD_ variable repeats a flag, and sends Raft messages to HTTP_PROXY."""
+    excluded = re.compile(r"ETCD_(?!UNSUPPORTED_ARCH).*|.*_PROXY", re.IGNORECASE)
+    return {name: value for name, value in os.environ.items() if not excluded.fullmatch(name)}
+
+
 @contextlib.contextmanager
 def run_etcd(
     settings: EtcdSettings, existing_peer_urls: Sequence[str]
@@ -137,6 +143,7 @@ def run_etcd(
     with subprocess.Popen(
         _build_command(settings, existing_peer_urls),
         stdin=subprocess.DEVNULL,
+        env=_build_environment(),
         preexec_fn=functools.partial(kill_on_parent_exit, os.getpid()),
     ) as process:
         try:
