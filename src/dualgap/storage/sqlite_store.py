@@ -1,8 +1,10 @@
 """A MetadataStore in one SQLite file that all processes of a machine share."""
 
 import asyncio
+import contextlib
+import fcntl
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
@@ -32,6 +34,12 @@ def _replace_value(connection: sqlite3.Connection, key: str, value: bytes) -> No
     connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
 
 
+def _is_retryable(error: sqlite3.DatabaseError | OSError) -> bool:
+    if isinstance(error, OSError):
+        return isinstance(error, BlockingIOError)
+    return error.sqlite_errorcode & 0xFF in RETRYABLE_CODES
+
+
 class _Session:
     """A connection that opens on first use and runs one operation at a time in a thread."""
 
@@ -46,11 +54,10 @@ class _Session:
             try:
                 async with self._lock:
                     return await run_blocking(lambda: operation(self._open_connection()))
-            except sqlite3.DatabaseError as error:
+            except (sqlite3.DatabaseError, OSError) as error:
                 # SQLite bypasses its busy handler where waiting could deadlock, as when two
                 # processes enable WAL mode at once, so the retry loop is here.
-                primary_code = error.sqlite_errorcode & 0xFF
-                if primary_code not in RETRYABLE_CODES or get_loop_time() >= deadline:
+                if not _is_retryable(error) or get_loop_time() >= deadline:
                     raise UnavailableError(f"SQLite database {self._path}: {error}") from error
             await asyncio.sleep(RETRY_INTERVAL)
 
@@ -82,13 +89,14 @@ class SqliteStore:
         self.replica_count = 1
         self._reader = _Session(path)
         self._writer = _Session(path)
+        self._lock_path = Path(f"{path}-lock")
 
     async def read_value(self, key: str) -> bytes | None:
         return await self._reader.run_operation(lambda connection: _select_value(connection, key))
 
     async def swap_value(self, key: str, expected: bytes | None, value: bytes) -> bytes | None:
         def swap_row(connection: sqlite3.Connection) -> bytes | None:
-            with connection:
+            with self._exclude_writers(), connection:
                 connection.execute("BEGIN IMMEDIATE")
                 if (current := _select_value(connection, key)) != expected:
                     return current
@@ -101,7 +109,8 @@ class SqliteStore:
         def put_row(connection: sqlite3.Connection) -> None:
             # A repeated registration takes no write lock, which a paused process would retain.
             if _select_value(connection, key) != value:
-                _replace_value(connection, key, value)
+                with self._exclude_writers():
+                    _replace_value(connection, key, value)
 
         await self._writer.run_operation(put_row)
 
@@ -113,12 +122,23 @@ class SqliteStore:
         )
 
     async def delete_value(self, key: str) -> None:
-        await self._writer.run_operation(
-            lambda connection: connection.execute(
-                "DELETE FROM entries WHERE key = ?", (key,)
-            ).close()
-        )
+        def delete_row(connection: sqlite3.Connection) -> None:
+            with self._exclude_writers():
+                connection.execute("DELETE FROM entries WHERE key = ?", (key,))
+
+        await self._writer.run_operation(delete_row)
 
     async def close(self) -> None:
         await self._reader.close()
         await self._writer.close()
+
+    @contextlib.contextmanager
+    def _exclude_writers(self) -> Iterator[None]:
+        """Unlike SQLite's write lock, this one also covers the checkpoint that follows a commit.
+
+        Up to SQLite 3.51.2, a commit during another connection's checkpoint can be lost (the
+        "WAL-reset bug").
+        """
+        with self._lock_path.open("ab") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            yield
