@@ -15,6 +15,14 @@ class InvalidInputError(DualgapError, ValueError):
     http_status = 400
 
 
+class InvalidRowError(InvalidInputError):
+    """Row row_index of a batch is invalid. A reader translates the index to a file position."""
+
+    def __init__(self, cause: str, row_index: int = 0) -> None:
+        super().__init__(cause)
+        self.row_index = row_index
+
+
 class NotFoundError(InvalidInputError):
     """The named model, version, job, dataset, node or blob does not exist."""
 

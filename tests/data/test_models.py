@@ -171,7 +171,9 @@ def test_evaluate_takes_the_positive_label_from_the_model(tmp_path, class_labels
     assert metrics["auc"] == 1
     assert metrics["calibration_ratio"] == pytest.approx(10 * expit(-0.75) + expit(1.25))
     write_file(tmp_path / "third", "3 0:1\n")
-    with pytest.raises(InvalidInputError, match="third: label 3 is not one of the model's classes"):
+    with pytest.raises(
+        InvalidInputError, match="third, line 1: label 3 is not one of the model's classes"
+    ):
         evaluate_files([tmp_path], model)
 
 
@@ -224,3 +226,14 @@ def test_predict_never_shifts_positional_columns(tmp_path, run_predict):
     assert "--no-label" in run_predict(model, "5\ta\n6\tb\n")
     assert run_predict(model, "5\ta\n6\tb\n", "--no-label") == expected
     assert "not in the file" in run_predict(model, "label\tx\ty\n" + path.read_text())
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [("rows.svm", "1 0:1\n# comment\n\n7 0:1\n"), ("rows.csv", "label,a\n1,x\n\n7,y\n")],
+)
+def test_evaluate_names_the_line_of_an_unknown_label(tmp_path, name, text):
+    path = write_file(tmp_path / name, text)
+    model = create_model([1], specification=resolve_specification(path, ReadOptions()))
+    with pytest.raises(InvalidInputError, match=f"{name}, line 4: label 7"):
+        evaluate_files([path], model)

@@ -7,9 +7,9 @@ import scipy.sparse
 from numpy.typing import ArrayLike, NDArray
 
 from dualgap.data.limits import MAX_FEATURE_COUNT
-from dualgap.data.normalization import InvalidRowError, merge_entries, normalize_rows
+from dualgap.data.normalization import merge_entries, normalize_rows
 from dualgap.data.rows import Rows
-from dualgap.errors import InvalidInputError
+from dualgap.errors import InvalidInputError, InvalidRowError
 
 
 def create_rows(matrix: Any, labels: ArrayLike, weights: ArrayLike | None = None) -> Rows:

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.labels import validate_labels
 from dualgap.data.model_file import Model, ModelMetadata, compute_sigmoid
 from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError
@@ -114,17 +115,10 @@ def report_metrics(metadata: ModelMetadata, sums: MetricSums) -> dict[str, float
 
 
 def find_positives(metadata: ModelMetadata, labels: NDArray[np.float64]) -> NDArray[np.bool_]:
-    """Return a mask of the positive labels. The codings 0/1 and -1/+1 are interchangeable."""
+    """Return a mask of the positive labels."""
     assert metadata.class_labels is not None
-    negative, positive = metadata.class_labels
-    is_standard = positive == 1 and negative in (0, -1)
-    is_known = np.isin(labels, (-1, 0, 1) if is_standard else (negative, positive))
-    if not is_known.all():
-        raise InvalidInputError(
-            f"label {labels[~is_known][0]:g} is not one of the model's classes, "
-            f"{negative:g} and {positive:g}"
-        )
-    return np.asarray(labels == positive)
+    validate_labels(metadata.class_labels, labels)
+    return np.asarray(labels == metadata.class_labels[1])
 
 
 def _build_histogram(

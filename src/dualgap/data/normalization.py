@@ -5,20 +5,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.labels import validate_labels
 from dualgap.data.limits import MAX_MAGNITUDE, MAX_ROW_NONZERO_COUNT
 from dualgap.data.rows import Rows
-from dualgap.errors import InvalidInputError
+from dualgap.errors import InvalidRowError
 from dualgap.kernels import compile_kernel
 
 MAX_RANK_SORT_LENGTH = 128
-
-
-class InvalidRowError(InvalidInputError):
-    """Row row_index of a batch is invalid. A reader translates the index to a file position."""
-
-    def __init__(self, cause: str, row_index: int = 0) -> None:
-        super().__init__(cause)
-        self.row_index = row_index
 
 
 def normalize_rows(
@@ -27,6 +20,7 @@ def normalize_rows(
     values: NDArray[Any],
     labels: NDArray[Any],
     weights: NDArray[Any] | None = None,
+    class_labels: tuple[float, float] | None = None,
 ) -> tuple[Rows, int]:
     """Sort indices, sum duplicates, and drop zeros and zero-weight rows.
 
@@ -39,6 +33,8 @@ def normalize_rows(
     labels = np.asarray(labels, np.float64) + 0.0  # Copies, and replaces -0.0 by 0.0.
     weights = np.ones(len(labels)) if weights is None else np.array(weights, np.float64)
     _validate_entries(offsets, values, labels, weights)
+    if class_labels is not None:
+        validate_labels(class_labels, labels, weights)
 
     binary_offsets, valued_offsets = np.zeros_like(offsets), np.zeros_like(offsets)
     binary_indices, valued_indices = np.empty_like(indices), np.empty_like(indices)

@@ -22,7 +22,11 @@ class Objective(msgspec.Struct, frozen=True):
 
 
 def resolve_objective(
-    loss: str, l1: str | None, l2: str | None, fit_intercept: bool, weight_sum: float
+    loss: str,
+    l1: str | float | None,
+    l2: str | float | None,
+    fit_intercept: bool,
+    weight_sum: float,
 ) -> Objective:
     """Parse penalties such as "1e-6" and "10/n", where n is weight_sum.
 
@@ -43,9 +47,10 @@ def resolve_objective(
     return Objective(cast(Loss, loss), l1_value, l2_value, fit_intercept)
 
 
-def _parse_penalty(name: str, text: str | None, weight_sum: float) -> float:
-    if text is None:
+def _parse_penalty(name: str, penalty: str | float | None, weight_sum: float) -> float:
+    if penalty is None:
         return 0.0
+    text = str(penalty)
     numerator, separator, denominator = text.partition("/")
     try:
         value = float(numerator)

@@ -11,7 +11,6 @@ from pathlib import Path
 
 from dualgap.data.formats.detection import detect_source_type
 from dualgap.data.formats.source import ReadRequest, Source
-from dualgap.data.normalization import InvalidRowError
 from dualgap.data.parallel import run_in_order
 from dualgap.data.rows import Rows
 from dualgap.data.specification import (
@@ -19,7 +18,7 @@ from dualgap.data.specification import (
     ReadOptions,
     require_same_specification,
 )
-from dualgap.errors import InvalidInputError
+from dualgap.errors import InvalidInputError, InvalidRowError
 
 logger = logging.getLogger(__name__)
 
@@ -65,10 +64,11 @@ def open_source(
     options: ReadOptions,
     model_specification: FeatureSpecification | None = None,
     needs_labels: bool = True,
+    class_labels: tuple[float, float] | None = None,
 ) -> Source:
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
     with _translate_errors(path):
-        request = ReadRequest(Path(path), options, model_specification, needs_labels)
+        request = ReadRequest(Path(path), options, model_specification, needs_labels, class_labels)
         source = detect_source_type(request)(request)
     if model_specification is not None:
         require_same_specification(

@@ -53,12 +53,14 @@ def evaluate_files(
     parts: list[MetricSums] = []
     unmerged_bin_count = 0
     for path in list_partition_files(paths):
-        source = open_source(path, options or ReadOptions(), model.metadata.specification)
+        source = open_source(
+            path,
+            options or ReadOptions(),
+            model.metadata.specification,
+            class_labels=model.metadata.class_labels,
+        )
         for rows in read_source(source, count_cores()):
-            try:
-                parts.append(_evaluate_rows(model, rows, negative_sampling_rate))
-            except InvalidInputError as error:
-                raise InvalidInputError(f"{path}: {error}") from error
+            parts.append(_evaluate_rows(model, rows, negative_sampling_rate))
             unmerged_bin_count += len(parts[-1].bins)
             if unmerged_bin_count > 2 * MAX_BIN_COUNT:
                 parts, unmerged_bin_count = [merge_metric_sums(parts, MAX_BIN_COUNT)], 0

@@ -8,8 +8,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from dualgap.data.formats.text import quote_text
-from dualgap.data.normalization import InvalidRowError
-from dualgap.errors import InvalidInputError
+from dualgap.errors import InvalidInputError, InvalidRowError
 
 MISSING_NUMBERS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
 BOOLEAN_NUMBERS = {"false": "0", "true": "1"}

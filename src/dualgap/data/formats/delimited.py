@@ -24,8 +24,8 @@ from dualgap.data.formats.text import (
     read_chunks,
 )
 from dualgap.data.limits import MAX_TABLE_ROW_BYTE_COUNT
-from dualgap.data.normalization import InvalidRowError
 from dualgap.data.specification import FeatureSpecification
+from dualgap.errors import InvalidRowError
 from dualgap.kernels import compile_kernel
 
 CHUNK_BYTE_COUNT = 2**23
@@ -58,7 +58,7 @@ class DelimitedSource(Source):
         return find_last_line_end(text)
 
     def _parse_chunk(self, chunk: memoryview) -> Batch:
-        delimiter, needs_labels = self._layout.delimiter, self.request.needs_labels
+        delimiter = self._layout.delimiter
         text = np.frombuffer(chunk, np.uint8)
         has_quotes = QUOTE in text
         arrays = self._split_cells(chunk, has_quotes and has_quoting(delimiter))
@@ -70,7 +70,7 @@ class DelimitedSource(Source):
             arrays = _drop_blank_rows(arrays)
         columns = dict(zip(self._layout.stored_names, arrays, strict=True))
         try:
-            rows = hash_columns(columns, self._hashing, needs_labels, delimiter == ";")
+            rows = hash_columns(columns, self._hashing, self.request, delimiter == ";")
         except InvalidRowError as error:
             lines = bytes(chunk).splitlines(keepends=True)
             records = split_records(lines, delimiter, None if has_labels else len(arrays))

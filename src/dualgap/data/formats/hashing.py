@@ -15,6 +15,7 @@ from dualgap.data.formats.cells import (
     convert_required_numbers,
     encode_categories,
 )
+from dualgap.data.formats.source import ReadRequest
 from dualgap.data.normalization import normalize_rows
 from dualgap.data.rows import Rows
 from dualgap.data.specification import ColumnHashing
@@ -29,13 +30,13 @@ def hash_keys(keys: Collection[bytes], hashing: ColumnHashing) -> NDArray[np.uin
 def hash_columns(
     columns: Mapping[str, Any],
     hashing: ColumnHashing,
-    needs_labels: bool,
+    request: ReadRequest,
     has_decimal_comma: bool = False,
 ) -> Rows:
     """Convert Arrow arrays of equal length, keyed by normalized name. Collisions are summed."""
     row_count = len(next(iter(columns.values())))
     labels, weights = np.zeros(row_count), None
-    if needs_labels:
+    if request.needs_labels:
         name = hashing.label_column
         labels = convert_required_numbers(columns[name], name, has_decimal_comma)
         if hashing.weight_column is not None:
@@ -58,4 +59,6 @@ def hash_columns(
         indices[field] = hash_keys(keys.to_numpy(zero_copy_only=False), hashing).take(positions)
         values[field] = (pc.binary_length(categories).to_numpy() > 0).take(positions)
     offsets = np.arange(row_count + 1) * field_count
-    return normalize_rows(offsets, indices.T.ravel(), values.T.ravel(), labels, weights)[0]
+    return normalize_rows(
+        offsets, indices.T.ravel(), values.T.ravel(), labels, weights, request.class_labels
+    )[0]

@@ -24,7 +24,7 @@ from dualgap.data.formats.text import (
     read_chunks,
 )
 from dualgap.data.limits import MAX_FEATURE_COUNT
-from dualgap.data.normalization import InvalidRowError
+from dualgap.errors import InvalidRowError
 from dualgap.kernels import compile_kernel
 
 CHUNK_BYTE_COUNT = 2**21

@@ -19,8 +19,8 @@ from dualgap.data.formats.source import (
     ReadRequest,
 )
 from dualgap.data.limits import MAX_FEATURE_COUNT, MAX_ROW_NONZERO_COUNT
-from dualgap.data.normalization import InvalidRowError, find_out_of_range, find_row
-from dualgap.errors import InvalidInputError
+from dualgap.data.normalization import find_out_of_range, find_row
+from dualgap.errors import InvalidInputError, InvalidRowError
 
 OFFSET_READ_COUNT = 2**17
 BATCH_ENTRY_COUNT = 2**19

@@ -32,9 +32,9 @@ from dualgap.data.formats.source import (
     Source,
 )
 from dualgap.data.limits import MAX_FEATURE_COUNT
-from dualgap.data.normalization import InvalidRowError, find_row
+from dualgap.data.normalization import find_row
 from dualgap.data.specification import FeatureSpecification
-from dualgap.errors import InvalidInputError
+from dualgap.errors import InvalidInputError, InvalidRowError
 
 INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
 COLUMN_COUNT_KEY = b"column_count"
@@ -118,7 +118,7 @@ class TableParquetSource(ParquetSource):
         self._used_names = list_used_columns(self._hashing, request.needs_labels)
 
     def _convert_columns(self, columns: Mapping[str, Any]) -> Batch:
-        rows = hash_columns(columns, self._hashing, self.request.needs_labels)
+        rows = hash_columns(columns, self._hashing, self.request)
         return Batch(rows, 0, len(next(iter(columns.values()))))
 
 

@@ -10,15 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.data.limits import MAX_FEATURE_COUNT
-from dualgap.data.normalization import (
-    InvalidRowError,
-    find_out_of_range,
-    find_row,
-    normalize_rows,
-)
+from dualgap.data.normalization import find_out_of_range, find_row, normalize_rows
 from dualgap.data.rows import Rows
 from dualgap.data.specification import ColumnHashing, FeatureSpecification, ReadOptions
-from dualgap.errors import InvalidInputError
+from dualgap.errors import InvalidInputError, InvalidRowError
 
 LABEL_OPTIONS = ("label_column", "weight_column")
 HASHING_OPTIONS = ("numeric_columns", "categorical_columns", "ignore_columns", "numeric_transform")
@@ -30,12 +25,14 @@ class ReadRequest:
     """model_specification supplies what options leave unstated.
 
     Without needs_labels, labels may be absent and row weights are not read, so no row is dropped.
+    With class_labels, a row of another class is an error.
     """
 
     path: Path
     options: ReadOptions
     model_specification: FeatureSpecification | None
     needs_labels: bool
+    class_labels: tuple[float, float] | None
 
     @property
     def model_hashing(self) -> ColumnHashing | None:
@@ -121,5 +118,6 @@ class IndexedSource(Source):
             values,
             np.zeros(row_count) if labels is None else labels,
             weights,
+            self.request.class_labels,
         )
         return Batch(rows, duplicate_count, row_count)

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.data.limits import MAX_LINE_BYTE_COUNT
-from dualgap.data.normalization import InvalidRowError
+from dualgap.errors import InvalidRowError
 
 LINE_FEED, CARRIAGE_RETURN = b"\n\r"
 ESTIMATE_BYTE_COUNT = 2**22
