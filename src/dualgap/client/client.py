@@ -208,10 +208,13 @@ class Client:
         source = self.get_version(source_model, version)
         return self._send_write(api.PromoteVersion(model, source_model, str(source.version)))
 
-    def delete_model(self, model: str) -> None:
-        """Delete all versions. Later versions of the same name continue their numbering."""
+    def delete_model(self, model: str, *, is_temporary: bool = False) -> None:
+        """Delete all versions. Later versions of the same name continue their numbering.
+
+        is_temporary also deletes the version counter, for a name that is never used again.
+        """
         self.list_versions(model)
-        self._send_write(api.DeleteModel(model))
+        self._send_write(api.DeleteModel(model, is_temporary))
 
     def download_model(self, model: str, version: int | str = "certified") -> "Model":
         from dualgap.data.model_file import decode_model

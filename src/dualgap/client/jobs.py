@@ -30,8 +30,7 @@ def create_job_options(
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid job options: {error}") from error
     # The cluster parses penalties only once it knows n, which can be after a long import.
-    l1, l2 = (None if value is None else str(value) for value in (result.l1, result.l2))
-    resolve_objective(result.loss, l1, l2, result.fit_intercept, weight_sum=1.0)
+    resolve_objective(result.loss, result.l1, result.l2, result.fit_intercept, weight_sum=1.0)
     return result
 
 

@@ -32,4 +32,4 @@ def train_on_matrix(
 def _remove_model(client: Client, name: str) -> None:
     with suppress(NotFoundError):
         client.cancel_job(name)
-        client.delete_model(name)
+        client.delete_model(name, is_temporary=True)

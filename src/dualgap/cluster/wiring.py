@@ -6,11 +6,13 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 
+import psutil
 from aiohttp import web
 
 from dualgap.cluster.settings import NodeSettings
 from dualgap.coordinator import http as coordinator_http
 from dualgap.coordinator.node import Coordinator
+from dualgap.data.parallel import count_cores
 from dualgap.node.context import NodeContext
 from dualgap.server import http as server_http
 from dualgap.server.node import Server
@@ -51,6 +53,7 @@ async def serve_role(
             metadata=metadata,
             scheme="https" if tls else "http",
             import_directory=settings.import_directory,
+            memory_byte_count=psutil.virtual_memory().total * settings.core_count // count_cores(),
         )
         node, application = _create_node(settings, context)
         create_http_protocol = None

@@ -149,7 +149,8 @@ class Operations:
 
     async def delete_model(self, request: api.DeleteModel) -> None:
         await self._commit_request(
-            request, lambda root: transitions.delete_model(root, request.model)
+            request,
+            lambda root: transitions.delete_model(root, request.model, request.is_temporary),
         )
 
     async def drain_node(self, request: api.DrainNode) -> None:
@@ -199,11 +200,11 @@ class Operations:
     ) -> Digest:
         blobs = self._term.blobs
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
-        server_count = len(self._term.membership.list_available_nodes("server"))
+        servers = self._term.membership.list_available_nodes("server").values()
         previous, previous_plan = None, None
         if source is not None:
             previous, previous_plan = await read_manifest(blobs, source.manifest)
-        plan = create_plan(options, datasets, server_count, previous_plan)
+        plan = create_plan(options, datasets, servers, previous_plan)
         blocks = await self._term.read_blocks(plan)
         previous_blocks = await self._term.read_blocks(previous_plan) if previous_plan else []
         manifest = Manifest(

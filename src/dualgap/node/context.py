@@ -27,5 +27,6 @@ class NodeContext:
     metadata: MetadataStore
     scheme: str = "http"
     import_directory: Path | None = None
+    memory_byte_count: int | None = None
     get_wall_time: Callable[[], float] = time.time
     get_monotonic_time: Callable[[], float] = time.monotonic

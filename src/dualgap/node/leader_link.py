@@ -51,7 +51,12 @@ class LeaderLink:
 
     def __init__(self, context: NodeContext, role: Role, get_load: Callable[[], NodeLoad]) -> None:
         self.identity = NodeIdentity(
-            context.node_id, role, context.address, context.zone, context.incarnation
+            context.node_id,
+            role,
+            context.address,
+            context.zone,
+            context.incarnation,
+            context.memory_byte_count,
         )
         self.blobs = BlobClient(context.network)
         self._context = context

@@ -161,6 +161,7 @@ class PromoteVersion(Change[Version], frozen=True):
 
 
 class DeleteModel(Change[None], frozen=True):
-    """Release all versions of a model. Its version counter is kept."""
+    """Release all versions of a model. Its version counter is kept unless is_temporary."""
 
     model: str
+    is_temporary: bool = False

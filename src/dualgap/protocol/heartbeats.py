@@ -17,6 +17,7 @@ class NodeIdentity(msgspec.Struct, frozen=True):
     address: str
     zone: str
     incarnation: str
+    memory_byte_count: int | None = None
 
 
 class NodeLoad(msgspec.Struct, frozen=True):

@@ -1,7 +1,7 @@
 """Validates a submitted job and fixes its problem."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.objective import resolve_objective
@@ -10,6 +10,7 @@ from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary, merge_summaries
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol.duplicates import remove_duplicates
+from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.protocol.transitions import validate_name
@@ -17,6 +18,8 @@ from dualgap.solver.problem import create_problem
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
 MIN_SHARD_FEATURES = 16_384
+# A lower bound. The peak, during the sweep, is about 350 bytes.
+MIN_SERVER_BYTES_PER_FEATURE = 200
 
 
 def validate_options(options: JobOptions) -> None:
@@ -40,7 +43,10 @@ def require_specification(
 
 
 def create_plan(
-    options: JobOptions, datasets: Mapping[str, Dataset], server_count: int, previous: Plan | None
+    options: JobOptions,
+    datasets: Mapping[str, Dataset],
+    servers: Collection[NodeIdentity],
+    previous: Plan | None,
 ) -> Plan:
     """previous is the plan of the warm start's source. A file in two datasets counts once."""
     specification = datasets[options.datasets[0]].specification
@@ -63,14 +69,16 @@ def create_plan(
         raise InvalidInputError(
             f"features={feature_count}, but the rows need {summary.feature_count} features"
         )
-    shard_count = max(1, min(server_count, math.ceil(feature_count / MIN_SHARD_FEATURES)))
+    shard_count = max(1, min(len(servers), math.ceil(feature_count / MIN_SHARD_FEATURES)))
     if previous is not None:
         _validate_warm_start(options, specification, previous)
         feature_count = max(feature_count, previous.problem.feature_count)
         shard_count = previous.problem.shard_count
 
-    l1, l2 = (None if value is None else str(value) for value in (options.l1, options.l2))
-    objective = resolve_objective(options.loss, l1, l2, options.fit_intercept, summary.weight_sum)
+    _require_memory(feature_count, servers)
+    objective = resolve_objective(
+        options.loss, options.l1, options.l2, options.fit_intercept, summary.weight_sum
+    )
     previous_problem = previous.problem if previous else None
     problem = create_problem(
         objective,
@@ -82,6 +90,17 @@ def create_plan(
         previous_problem,
     )
     return Plan(options.job_id, problem, previous_problem, specification, partitions)
+
+
+def _require_memory(feature_count: int, servers: Collection[NodeIdentity]) -> None:
+    """A job outlives the servers that it exhausts, so it would stop each of them in turn."""
+    required = MIN_SERVER_BYTES_PER_FEATURE * feature_count
+    available = sum(server.memory_byte_count or math.inf for server in servers)
+    if servers and required > available:
+        raise InvalidInputError(
+            f"{feature_count} features need more than {required / 1e9:.1f} GB of memory, but the "
+            f"servers have {available / 1e9:.1f} GB; use smaller feature indices or more servers"
+        )
 
 
 def _summarize_partitions(partitions: tuple[Partition, ...], options: JobOptions) -> RowSummary:

@@ -202,11 +202,14 @@ def promote_version(
     )
 
 
-def delete_model(root: Root, model: str) -> Root:
+def delete_model(root: Root, model: str, is_temporary: bool = False) -> Root:
     if model not in root.models:
         raise NotFoundError(f"model {model!r} does not exist")
     require_idle_model(root, model)
-    return replace(root, models={**root.models, model: replace(root.models[model], versions=())})
+    models = {**root.models, model: replace(root.models[model], versions=())}
+    if is_temporary:
+        del models[model]
+    return replace(root, models=models)
 
 
 def compute_gap(bounds: Bounds, previous: Version | None) -> float:
