@@ -54,6 +54,12 @@ class Cluster:
         for node_id in node_ids:
             del self.pids[node_id]
 
+    def replace_disk(self, node_id: str, source: Path | None = None) -> None:
+        """Give a stopped node a copy of source, or an empty disk."""
+        shutil.rmtree(self.data_directories[node_id])
+        if source is not None:
+            shutil.copytree(source, self.data_directories[node_id])
+
     def wait_for_connection(self, client_pid: int, coordinator: str) -> None:
         process, port = psutil.Process(client_pid), urlsplit(self.urls[coordinator]).port
         wait_until(
@@ -179,12 +185,6 @@ class ProxiedCluster(Cluster):
         shutil.copytree(self.data_directories[node_id], destination)
         self.resume_nodes([node_id])
         return destination
-
-    def replace_disk(self, node_id: str, source: Path | None = None) -> None:
-        """Give a stopped node a copy of source, or an empty disk."""
-        shutil.rmtree(self.data_directories[node_id])
-        if source is not None:
-            shutil.copytree(source, self.data_directories[node_id])
 
     def isolate_nodes(self, node_ids: Collection[str], *roles: str) -> tuple[Rule, Rule]:
         """Cut nodes off from the nodes of roles, by default from all others."""

@@ -98,10 +98,12 @@ def compute_optimum(dataset: Dataset, objective: Objective, feature_count: int) 
     matrix, labels = sparse.vstack(matrices, format="csr"), np.concatenate(label_parts)
     row_weights = np.concatenate(weight_parts) / dataset.weight_sum
     curvature = 1.0 if objective.loss == "squared" else float(np.var(labels > 0))
-    curvatures = curvature * (matrix.power(2).T @ row_weights) + objective.l2
-    scales = np.maximum(curvatures, 1e-12) ** -0.5
+    curvatures = curvature * (matrix.power(2).T @ row_weights) + objective.l2 + objective.l1
+    # With bounds, the first trial step is the whole gradient. Columns are collinear, so without the
+    # factor that step overshoots, and L-BFGS-B can end far from the optimum.
+    scales = 0.1 * curvatures**-0.5
     signs = np.array([1.0, -1.0] if objective.l1 else [1.0])[:, None]
-    intercept_scale = objective.fit_intercept * curvature**-0.5
+    intercept_scale = objective.fit_intercept * 0.1 * curvature**-0.5
 
     def compute_value_and_gradient(variables: np.ndarray) -> tuple[float, np.ndarray]:
         parts = variables[:-1].reshape(len(signs), feature_count) * scales
@@ -122,7 +124,7 @@ def compute_optimum(dataset: Dataset, objective: Objective, feature_count: int) 
         jac=True,
         method="L-BFGS-B",
         bounds=[(0, None)] * size + [(None, None)] if objective.l1 else None,
-        options={"maxiter": 3000, "maxcor": 20, "ftol": 1e-14, "gtol": 1e-9},
+        options={"maxiter": 1000, "maxcor": 20, "ftol": 1e-14, "gtol": 1e-9},
     )
     return float(result.fun)
 

@@ -28,3 +28,15 @@ def test_old_disks_cannot_roll_back_reads(open_proxied_scenario, tmp_path):
         scenario.wait_for_rounds()
         cluster.resume_nodes([restored])
         cluster.wait_for_voting_member(restored)
+
+
+def test_commits_survive_the_loss_of_all_members_data(open_proxied_scenario):
+    with open_proxied_scenario() as scenario, scenario.run_endless_job():
+        cluster = scenario.cluster
+        members = cluster.list_nodes("metadata")
+        cluster.kill_nodes(members)
+        for member in members:
+            cluster.replace_disk(member)
+        cluster.start_nodes(members)
+        for member in members:
+            cluster.wait_for_voting_member(member)

@@ -10,14 +10,25 @@ from tests.faults.reference import list_partitions
 SMALL_DISK_SIZE = 256 << 20
 
 
-def wait_for_repair(scenario, server):
-    """The status describes the last complete scan, so wait for one that has included server."""
+def wait_for_repair(scenario):
+    """Do what the operations manual says: wait until no blob is reported as under-replicated."""
+
+    def get_repaired_status():
+        status = scenario.client.get_status()
+        return status if status["under_replicated_blob_count"] == 0 else None
+
+    assert wait_until(get_repaired_status, "three replicas")["missing_blob_count"] == 0
+
+
+def restart_server(scenario, server, is_empty=False, **start_options):
+    cluster = scenario.cluster
+    cluster.kill_nodes([server])
+    wait_until(lambda: not scenario.get_nodes()[server]["is_live"], f"the absence of {server}")
+    if is_empty:
+        cluster.replace_disk(server)
+    cluster.start_nodes([server], **start_options)
     scenario.wait_for_live_nodes()
-    for _ in range(2):
-        scenario.cluster.wait_for_message(messages.BLOB_LISTING, [server])
-    get_status = scenario.client.get_status
-    wait_until(lambda: get_status()["under_replicated_blob_count"] == 0, "three replicas")
-    assert not get_status()["missing_blob_count"]
+    wait_for_repair(scenario)
 
 
 def test_rounds_continue_while_any_one_server_is_paused(open_proxied_scenario):
@@ -32,15 +43,24 @@ def test_rounds_continue_while_any_one_server_is_paused(open_proxied_scenario):
 def test_every_server_can_be_replaced_by_an_empty_one(open_proxied_scenario):
     with open_proxied_scenario() as scenario:
         cluster, version = scenario.cluster, scenario.certify_model()["version"]
+        wait_for_repair(scenario)
         with scenario.run_endless_job():
-            wait_for_repair(scenario, "server-0")
             for server in cluster.list_nodes("server"):
-                cluster.kill_nodes([server])
-                cluster.replace_disk(server)
-                cluster.start_nodes([server])
-                wait_for_repair(scenario, server)
+                restart_server(scenario, server, is_empty=True)
         require_success(scenario.client.download_model(scenario.model, version))
         require_success(scenario.client.audit_version(scenario.model, version))
+
+
+def test_status_reports_three_replicas_only_after_repair(open_launched_scenario):
+    """With three servers, each must hold the rows before the next one can be replaced."""
+    with open_launched_scenario(worker_count=1) as scenario:
+        cluster = scenario.cluster
+        scenario.certify_model()
+        wait_for_repair(scenario)
+        for server in cluster.list_nodes("server"):
+            restart_server(scenario, server, is_empty=True)
+            assert injection.measure_directory_size(cluster.data_directories[server] / "blobs")
+        scenario.audit_head()
 
 
 def test_slow_and_then_full_server_is_skipped(open_proxied_scenario, click_directory, tmp_path):
@@ -51,12 +71,9 @@ def test_slow_and_then_full_server_is_skipped(open_proxied_scenario, click_direc
         server = cluster.wait_for_message(messages.UPDATE_SLICE)
         with injection.slow_down_node(cluster, server, factor=20):
             scenario.wait_for_rounds(10)
-        cluster.kill_nodes([server])
-        prefix = injection.create_small_disk_prefix(
-            cluster.data_directories[server], SMALL_DISK_SIZE
-        )
-        cluster.start_nodes([server], prefix)
-        wait_for_repair(scenario, server)
+        directory = cluster.data_directories[server]
+        prefix = injection.create_small_disk_prefix(directory, SMALL_DISK_SIZE)
+        restart_server(scenario, server, command_prefix=prefix)
         injection.fill_small_disk(cluster, server, SMALL_DISK_SIZE)
         wait_until(
             lambda: scenario.get_nodes()[server]["free_byte_count"] < 16 << 20, "a full disk"
@@ -65,9 +82,7 @@ def test_slow_and_then_full_server_is_skipped(open_proxied_scenario, click_direc
         scenario.wait_for_rounds(10)
         cluster.require_running_nodes()
         # The restart unmounts the full disk, so the server returns with its old one.
-        cluster.kill_nodes([server])
-        cluster.start_nodes([server])
-        wait_for_repair(scenario, server)
+        restart_server(scenario, server)
         require_success(client.read_dataset("full-disk"))
 
 
@@ -82,7 +97,8 @@ def test_corrupt_replicas_are_never_served(open_proxied_scenario):
             require_success(scenario.client.audit_version(scenario.model, version))
             cluster.kill_nodes([server, "worker-0"])
             cluster.start_nodes([server, "worker-0"])
-            wait_for_repair(scenario, server)
+            scenario.wait_for_live_nodes()
+            wait_for_repair(scenario)
             scenario.wait_for_all_workers()
         require_success(scenario.client.download_model(scenario.model, version))
 
