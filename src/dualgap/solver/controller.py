@@ -41,7 +41,7 @@ from dualgap.solver.tuning import TUNINGS
 # sustain an oscillation.
 _GAIN_HALF_LIFE = 50
 _MIN_GAIN_FACTOR = 0.1
-_MAX_RESIDUAL_IMBALANCE = 3.0
+_MIN_RESIDUAL_LOG_RATIO, _MAX_RESIDUAL_LOG_RATIO = -3.0, 8.0
 # Beyond this imbalance, rho is far too small, and it rises faster than max_increase.
 _RECOVERY_IMBALANCE, _MAX_RECOVERY = 3.0, 2.0
 _MAX_RHO_RANGE = 1e12
@@ -209,11 +209,11 @@ def _observe_gap(
     min_gap = 1e-16 * problem.constant_loss
     gap, row_residual = max(gap, min_gap), max(row_residual, min_gap)
     log_ratio = math.log(row_residual) - math.log(max(gap - row_residual, min_gap))
-    limit = _MAX_RESIDUAL_IMBALANCE
+    log_ratio = min(_MAX_RESIDUAL_LOG_RATIO, max(_MIN_RESIDUAL_LOG_RATIO, log_ratio))
     is_finishing = log_ratio < 0 and row_residual < tuning.finish_share * problem.target_gap
     return replace(
         controller,
-        residual_imbalance=tuning.residual_weight * min(limit, max(-limit, log_ratio))
+        residual_imbalance=tuning.residual_weight * log_ratio
         - tuning.finish_bias * is_finishing,
         precision=refine_precision(
             problem, controller.precision, gap, row_residual + movement, rounding_residual
@@ -240,6 +240,7 @@ def _adapt_rho(
     change = min(tuning.max_increase, max(-tuning.max_decrease, tuning.gain * imbalance))
     change += tuning.gain * min(_MAX_RECOVERY, max(0.0, imbalance - _RECOVERY_IMBALANCE))
     change *= max(_MIN_GAIN_FACTOR, 1 / (1 + controller.step_count / _GAIN_HALF_LIFE))
+    change *= controller.safeguard.acceleration
     # Rows that missed this step converge only slowly once rho is small, so wait for them.
     change *= (sum(report.processed_row_count for report in reports) / problem.row_count) ** 4
     ratio = controller.rho_scale * math.exp(change) / controller.initial_rho_scale

@@ -1,6 +1,6 @@
 """Stall detection, which makes the accelerated method converge.
 
-Momentum can sustain an oscillation, mostly on nonsmooth problems, so a short stall reduces it. A
+Momentum and the adaptation of rho can sustain an oscillation, so a short stall reduces both. A
 long stall starts the fallback, the proximal point method, which provably drives the gap to 0 and
 runs until the gap has improved. The best gap therefore falls by _MIN_PROGRESS infinitely often.
 """
@@ -18,7 +18,7 @@ _FALLBACK_TIMEOUT, _FALLBACK_TIMEOUT_SHARE = 500, 0.5
 
 
 class Safeguard(msgspec.Struct, frozen=True):
-    """acceleration multiplies every momentum and the over-relaxation.
+    """acceleration multiplies every momentum, the over-relaxation and the changes of rho.
 
     gap and movement are the values at their last progress. gap_step is the step of the gap's last
     progress, and progress_step that of either value's. Only steps with an estimate are counted.
