@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Bytes, ColumnCodes, Floats
+from dualgap.solver.arrays import Bytes, Codes, Floats
 from dualgap.solver.model_function import compute_column_metric, compute_weight
 from dualgap.solver.parameters import AnchorRule, Metric
 from dualgap.solver.penalty import apply_soft_threshold
@@ -31,28 +31,31 @@ class Anchor(NamedTuple):
 def create_anchor(
     rule: AnchorRule,
     metric: Metric,
-    codes: ColumnCodes,
+    codes: Codes,
     has_intercept: bool,
     shared: Floats,
     weights: Floats,
-) -> Anchor:
+) -> tuple[Anchor, Floats]:
     """Return the anchor whose model is a damped proximal gradient step from weights.
 
     With center = weights, the step would be v_j / rho_j, which overshoots on frequent features.
+    Also return the withheld part, rho_j * (weights_j - center_j), which the first pass adds
+    gradually as its drift. That pass therefore solves the problem anchored at weights.
     """
-    center = np.empty(len(weights))
+    center, withheld = np.empty(len(weights)), np.empty(len(weights))
     for position in range(len(weights)):
         column = compute_column_metric(metric, codes[position], has_intercept and position == 0)
         start, damping = weights[position], rule.initial_damping * column.hessian
         shifted = shared[position] + (column.rho + damping) * start
         weight = apply_soft_threshold(shifted, column.l1) / (column.strength + damping)
-        center[position] = start + (damping * (start - weight) / column.rho if damping else 0.0)
-    return Anchor(center, weights, np.zeros(len(weights), np.uint8))
+        withheld[position] = damping * (weight - start)
+        center[position] = start - (withheld[position] / column.rho if damping else 0.0)
+    return Anchor(center, weights, np.zeros(len(weights), np.uint8)), withheld
 
 
 @compile_kernel()
 def solve_anchored_problem(
-    metric: Metric, codes: ColumnCodes, has_intercept: bool, shared: Floats, center: Floats
+    metric: Metric, codes: Codes, has_intercept: bool, shared: Floats, center: Floats
 ) -> Floats:
     """Return the unquantized weights for the new v and the old anchor."""
     solution = np.empty(len(shared))
@@ -65,7 +68,7 @@ def solve_anchored_problem(
 @compile_kernel()
 def measure_step(
     metric: Metric,
-    codes: ColumnCodes,
+    codes: Codes,
     has_intercept: bool,
     anchor: Anchor,
     base_weights: Floats,

@@ -7,8 +7,7 @@ from numpy.typing import NDArray
 
 Buffer = bytes | memoryview
 Bytes = NDArray[np.uint8]
-Codes = NDArray[np.uint16]
-ColumnCodes = NDArray[np.uint32]
+Codes = NDArray[np.uint32]
 Indices = NDArray[np.uint32]
 Words = NDArray[np.uint64]
 Integers = NDArray[np.int64]

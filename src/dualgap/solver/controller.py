@@ -67,7 +67,8 @@ class ControllerState(msgspec.Struct, frozen=True):
 
 
 def create_controller(problem: Problem, previous: ControllerState | None) -> ControllerState:
-    return ControllerState(rho_scale=previous.rho_scale if previous else 0.0)
+    """Ignore previous: a job ends with a rho that suits only its last steps."""
+    return ControllerState()
 
 
 def plan_step(
@@ -173,7 +174,7 @@ def _start_solving(
     column_count = max(1, sum(total.column_count for total in totals))
     ratio_sum = math.fsum(total.ratio_sum for total in totals) or 1.0
     initial = tuning.initial_rho * ratio_sum / math.sqrt(column_count * problem.row_count)
-    rho_scale = min(initial, tuning.warm_rho * controller.rho_scale) or initial
+    rho_scale = initial * (1.0 if problem.previous_dual_unit is None else tuning.warm_rho)
     return ControllerState(
         rho_scale=rho_scale,
         initial_rho_scale=initial,
@@ -213,8 +214,7 @@ def _observe_gap(
     is_finishing = log_ratio < 0 and row_residual < tuning.finish_share * problem.target_gap
     return replace(
         controller,
-        residual_imbalance=tuning.residual_weight * log_ratio
-        - tuning.finish_bias * is_finishing,
+        residual_imbalance=tuning.residual_weight * log_ratio - tuning.finish_bias * is_finishing,
         precision=refine_precision(
             problem, controller.precision, gap, row_residual + movement, rounding_residual
         ),
@@ -290,7 +290,8 @@ def _create_metric(
         min_intercept_rho=0.0,
         primal_resolution=primal_resolution,
         dual_resolution=dual_resolution,
-        local_momentum=_get_acceleration(problem, controller) * (controller.step_count > 0),
+        local_momentum=_get_acceleration(problem, controller),
         linear_friction=tuning.linear_friction,
         root_friction=tuning.root_friction,
+        is_initial=float(controller.step_count == 0),
     )

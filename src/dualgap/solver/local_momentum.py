@@ -8,6 +8,8 @@ step. The worker therefore continues the part of its last change that differed f
 The pass adds slope_j to the local point gradually, so that all rows share the correction. These
 terms cancel in the sum over workers, so they do not interact with the anchor's momentum. They only
 steer the local solver: a worker that has lost its last change uses a slope of 0.
+
+The first step has no last change. Its slope is the drift from create_anchor.
 """
 
 import math
@@ -15,7 +17,7 @@ import math
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import ColumnCodes, Floats, Integers
+from dualgap.solver.arrays import Codes, Floats, Integers
 from dualgap.solver.model_function import ColumnMetric, compute_column_metric, convert_to_grid
 from dualgap.solver.parameters import Metric
 
@@ -27,6 +29,8 @@ _DRIFT_SPACING_FACTOR = 4.0
 
 @compile_kernel(forceinline=True)
 def compute_local_momentum(metric: Metric, column: ColumnMetric) -> float:
+    if metric.is_initial:
+        return 1.0
     ratio = column.strength / column.hessian
     friction = metric.linear_friction * ratio + metric.root_friction * math.sqrt(ratio)
     is_used = (ratio * _MIN_HESSIAN_RATIO < 1.0) & (column.spacing > 0.0)
@@ -36,7 +40,7 @@ def compute_local_momentum(metric: Metric, column: ColumnMetric) -> float:
 
 @compile_kernel()
 def compute_drifts(
-    metric: Metric, codes: ColumnCodes, has_intercept: bool, changes: Floats, included_share: float
+    metric: Metric, codes: Codes, has_intercept: bool, changes: Floats, included_share: float
 ) -> Integers:
     """Encode the total change of v_j / (l2 + rho_j), scaled up to all workers.
 

@@ -43,6 +43,7 @@ class _SlopeState(enum.Enum):
     INVALID = enum.auto()
     PENDING = enum.auto()
     VALID = enum.auto()
+    INITIAL = enum.auto()
 
 
 @dataclasses.dataclass
@@ -114,6 +115,8 @@ class LocalProblem:
         self._model_indices[shard_index] = NO_BASE
         is_valid = header.has_drifts and self._slope_states[shard_index] == _SlopeState.PENDING
         self._slope_states[shard_index] = _SlopeState.VALID if is_valid else _SlopeState.INVALID
+        if header.metric.is_initial:
+            self._slope_states[shard_index], is_valid = _SlopeState.INITIAL, False
         byte_count = apply_differences(
             content,
             header.metric,
@@ -241,8 +244,10 @@ class LocalProblem:
         should_stop: Callable[[], bool],
     ) -> StepResult:
         new_duals = duals.astype(np.int64)
-        has_slopes = self._stepped_checksum == _compute_checksum(new_duals) and all(
-            state == _SlopeState.VALID for state in self._slope_states
+        is_committed = self._stepped_checksum == _compute_checksum(new_duals)
+        has_slopes = all(
+            state == _SlopeState.INITIAL or (state == _SlopeState.VALID and is_committed)
+            for state in self._slope_states
         )
         self._stepped_checksum = None
         try:

@@ -1,6 +1,6 @@
 """The model as a function of v, the anchor c, the column statistics and a Metric.
 
-    H_j      = curvature * S_j,   S_j = sum_i weight_i * x_ij^2, rounded up to a 16-bit code
+    H_j      = curvature * S_j,   S_j = sum_i weight_i * x_ij^2, rounded up to a 24-bit code
     M_j      = the mean of x_ij^2 over the column's entries, rounded to a power of two
     rho_j    = rho_scale * H_j^rho_exponent * M_j^magnitude_exponent
     l1_j     = l1 - min(l1 / 2, l1_margin * sqrt(rho_j))
@@ -17,12 +17,14 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Codes, ColumnCodes, Floats
+from dualgap.solver.arrays import Codes, Floats
 from dualgap.solver.intrinsics import cast_to_bits, cast_to_float
 from dualgap.solver.parameters import Metric
 from dualgap.solver.penalty import apply_soft_threshold
 
-_CODE_SHIFT = 48  # A scale code is the exponent and the top 4 mantissa bits of a float64.
+# A scale code is the exponent and the top 13 mantissa bits of a float64. Its rounding error is the
+# share of v that a step leaves unresolved.
+_CODE_SHIFT, _CODE_BITS = 39, 24
 _EXPONENT_MASK = 0x7FF << 52
 _MIN_HESSIAN = 1e-100
 _MAX_GRID_INDEX = 2.0**61
@@ -44,23 +46,23 @@ class ColumnMetric(NamedTuple):
 
 def encode_scales(square_sums: Floats, rounds_up: bool) -> Codes:
     offset = (1 << _CODE_SHIFT) - 1 if rounds_up else 0
-    return ((square_sums.view(np.int64) + offset) >> _CODE_SHIFT).astype(np.uint16)
+    return ((square_sums.view(np.int64) + offset) >> _CODE_SHIFT).astype(np.uint32)
 
 
-def encode_columns(square_sums: Floats, weight_sums: Floats) -> ColumnCodes:
-    """Return 24-bit codes: the biased exponent of M_j above the scale code of S_j."""
+def encode_columns(square_sums: Floats, weight_sums: Floats) -> Codes:
+    """Return the biased exponent of M_j above the scale code of S_j."""
     mean_squares = np.divide(
         square_sums, weight_sums, out=np.ones(len(square_sums)), where=weight_sums > 0
     )
     exponents = np.clip(np.frexp(0.75 * mean_squares)[1] + _MAGNITUDE_BIAS, 0, 255)
-    codes: ColumnCodes = exponents.astype(np.uint32) << 16 | encode_scales(square_sums, True)
+    codes: Codes = exponents.astype(np.uint32) << _CODE_BITS | encode_scales(square_sums, True)
     return codes
 
 
 @compile_kernel(forceinline=True)
 def decode_scale(code: int) -> float:
     """Return S_j of a scale code or a column code."""
-    return cast_to_float(np.int64(code) << _CODE_SHIFT)
+    return abs(cast_to_float(np.int64(code) << _CODE_SHIFT))
 
 
 @compile_kernel(forceinline=True)
@@ -68,7 +70,9 @@ def compute_column_metric(metric: Metric, code: int, is_intercept: bool) -> Colu
     hessian = max(metric.curvature * decode_scale(code), _MIN_HESSIAN)
     # The bits of a float approximate its logarithm, which gives a reproducible power.
     logarithm = metric.rho_exponent * (cast_to_bits(hessian) - _ONE_BITS)
-    logarithm += metric.magnitude_exponent * (((np.int64(code) >> 16) - _MAGNITUDE_BIAS) << 52)
+    logarithm += metric.magnitude_exponent * (
+        ((np.int64(code) >> _CODE_BITS) - _MAGNITUDE_BIAS) << 52
+    )
     rho = metric.rho_scale * cast_to_float(_ONE_BITS + np.int64(logarithm))
     l1, l2 = metric.l1 - min(0.5 * metric.l1, metric.l1_margin * math.sqrt(rho)), metric.l2
     if is_intercept:
@@ -83,7 +87,7 @@ def compute_column_metric(metric: Metric, code: int, is_intercept: bool) -> Colu
 
 
 @compile_kernel()
-def sum_hessian_ratios(metric: Metric, codes: ColumnCodes) -> float:
+def sum_hessian_ratios(metric: Metric, codes: Codes) -> float:
     """Return the sum of H_j / rho_j over the nonempty columns."""
     total = 0.0
     for code in codes:
@@ -113,7 +117,7 @@ def compute_weight(column: ColumnMetric, shared: float, center: float) -> float:
 
 @compile_kernel()
 def compute_model(
-    metric: Metric, codes: ColumnCodes, has_intercept: bool, shared: Floats, center: Floats
+    metric: Metric, codes: Codes, has_intercept: bool, shared: Floats, center: Floats
 ) -> tuple[Floats, Floats]:
     """Return the quantized points and the weights."""
     points, weights = np.empty(len(shared)), np.empty(len(shared))

@@ -2,8 +2,8 @@
 
 After the header, each touched position has one varint: its grid index minus the grid index
 nearest to the point that the worker already has. A full payload starts from points of 0, and has
-the positions' 3-byte column codes before the varints. A difference from the preceding step is
-followed by the drifts of the positions that have local momentum, as varints.
+the positions' column codes before the varints. A job's first model, and a difference from
+the preceding step, end with the drifts of the positions that have local momentum, as varints.
 """
 
 import struct
@@ -17,7 +17,6 @@ from dualgap.solver.arrays import (
     Buffer,
     Bytes,
     Codes,
-    ColumnCodes,
     Floats,
     Indices,
     Integers,
@@ -43,7 +42,7 @@ from dualgap.solver.parameters import Metric
 
 NO_BASE = -1
 _HEADER = struct.Struct(f"<ii{len(Metric._fields)}d")
-_CODE_SIZE = 3
+_CODE_SIZE = 4
 
 
 class ModelHeader(NamedTuple):
@@ -55,7 +54,7 @@ class ModelHeader(NamedTuple):
 
     @property
     def has_drifts(self) -> bool:
-        return NO_BASE < self.base_index == self.step_index - 1
+        return bool(self.metric.is_initial) or NO_BASE < self.base_index == self.step_index - 1
 
 
 def encode_model_payload(
@@ -63,22 +62,21 @@ def encode_model_payload(
     features: FeatureList,
     differences: Integers,
     drifts: Integers,
-    codes: ColumnCodes,
+    codes: Codes,
 ) -> bytes:
     prefix = _HEADER.pack(header.base_index, header.step_index, *header.metric)
     output = np.empty(2 * MAX_VARINT_SIZE * features.count, np.uint8)
     size = 0
     if header.base_index == NO_BASE:
-        size = _write_codes(features.words, codes, output)
+        size = _CODE_SIZE * features.count
+        _select_codes(features.words, codes, output[:size].view(np.uint32))
     size = _write_varints(features.words, differences, False, output, size)
     if header.has_drifts:
         size = _write_varints(features.words, drifts, True, output, size)
     return prefix + output[:size].data
 
 
-def decode_model_payload(
-    payload: Buffer, count: int
-) -> tuple[ModelHeader, ColumnCodes | None, Bytes]:
+def decode_model_payload(payload: Buffer, count: int) -> tuple[ModelHeader, Codes | None, Bytes]:
     """Return the header, the column codes of a full payload, and the varints of count positions."""
     if len(payload) < _HEADER.size:
         raise InvalidInputError(f"a model payload of {len(payload)} bytes has no header")
@@ -89,12 +87,12 @@ def decode_model_payload(
         return header, None, content
     if len(content) < _CODE_SIZE * count:
         raise InvalidInputError(f"a model payload has fewer than {count} column codes")
-    return header, _read_codes(content, count), content[_CODE_SIZE * count :]
+    return header, content[: _CODE_SIZE * count].view(np.uint32), content[_CODE_SIZE * count :]
 
 
 @compile_kernel()
 def compute_differences(
-    metric: Metric, codes: ColumnCodes, has_intercept: bool, points: Floats, base_points: Floats
+    metric: Metric, codes: Codes, has_intercept: bool, points: Floats, base_points: Floats
 ) -> Integers:
     differences = np.empty(len(points), np.int64)
     for position in range(len(points)):
@@ -123,25 +121,14 @@ def _write_varints(
 
 
 @compile_kernel()
-def _write_codes(words: Integers, codes: ColumnCodes, output: Bytes) -> int:
+def _select_codes(words: Integers, codes: Codes, output: Codes) -> None:
     cursor = 0
     for word_index in range(len(words)):
         word = np.uint64(words[word_index])
         while word:
-            code = codes[64 * word_index + count_trailing_zeros(word)]
-            output[cursor], output[cursor + 1], output[cursor + 2] = code, code >> 8, code >> 16
-            cursor += _CODE_SIZE
+            output[cursor] = codes[64 * word_index + count_trailing_zeros(word)]
+            cursor += 1
             word &= word - np.uint64(1)
-    return cursor
-
-
-@compile_kernel()
-def _read_codes(content: Bytes, count: int) -> ColumnCodes:
-    codes = np.empty(count, np.uint32)
-    for index in range(count):
-        cursor = _CODE_SIZE * index
-        codes[index] = content[cursor] | content[cursor + 1] << 8 | content[cursor + 2] << 16
-    return codes
 
 
 @compile_kernel()
@@ -153,7 +140,7 @@ def apply_differences(
     has_own_changes: bool,
     has_intercept: bool,
     has_column_safety_factors: bool,
-    codes: ColumnCodes,
+    codes: Codes,
     local_scale_codes: Codes,
     record_indices: Indices,
     records: Records,
@@ -188,6 +175,6 @@ def apply_differences(
         # Reading and then discarding avoids a branch that cannot be predicted.
         drift, next_cursor = read_varint(content, cursor)
         cursor += (next_cursor - cursor) * (momenta[index] > 0)
-        slope = momenta[index] * (decode_drift(drift, spacing) - record.gain * record.slope)
-        record.slope = slope if has_own_changes else 0.0
+        own_change = record.gain * record.slope if has_own_changes else np.float32(0.0)
+        record.slope = momenta[index] * (decode_drift(drift, spacing) - own_change)
     return cursor

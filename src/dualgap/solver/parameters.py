@@ -11,7 +11,7 @@ class Metric(NamedTuple):
 
     l1 and l2 are the solver's penalties, in sum-loss units. A primal_resolution of 0 turns
     quantization off. The defaults give a model without thresholds, which sweeps use. The last
-    three fields do not affect the weights; see compute_local_momentum.
+    four fields do not affect the weights; see compute_local_momentum.
     """
 
     l1: float = 0.0
@@ -28,6 +28,7 @@ class Metric(NamedTuple):
     local_momentum: float = 0.0
     linear_friction: float = 0.0
     root_friction: float = 0.0
+    is_initial: float = 0.0
 
 
 class AnchorMode(enum.IntEnum):

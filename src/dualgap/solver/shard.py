@@ -16,7 +16,7 @@ from dualgap.solver.anchor import (
     move_anchor,
     solve_anchored_problem,
 )
-from dualgap.solver.arrays import Buffer, ColumnCodes, Floats, Integers
+from dualgap.solver.arrays import Buffer, Codes, Floats, Integers
 from dualgap.solver.certificate import summarize_shard
 from dualgap.solver.codecs import (
     compress_bytes,
@@ -117,7 +117,7 @@ class ShardState(ABC):
 
     summary: ShardSummary
     metric: Metric
-    codes: ColumnCodes
+    codes: Codes
     drifts: Integers
     points: Floats
     weights: Floats
@@ -202,12 +202,11 @@ class SweepState(ShardState):
             return SweepState(*identity, self.limbs + total.limbs, self.weights)
         limbs, statistics = self.limbs[:1] + total.limbs[:1], self._get_next_statistics(total)
         shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
-        anchor = create_anchor(
+        anchor, withheld = create_anchor(
             step.rule, step.metric, statistics.codes, self.shard_index == 0, shared, self.weights
         )
-        return ModelState(
-            *identity, limbs, statistics, anchor, self.drifts, step.metric, step.repair
-        )
+        drifts = compute_drifts(step.metric, statistics.codes, self.shard_index == 0, withheld, 1.0)
+        return ModelState(*identity, limbs, statistics, anchor, drifts, step.metric, step.repair)
 
     def encode_parts(self) -> list[bytes]:
         return [self._encode_state(None, [self.weights])]
@@ -266,8 +265,9 @@ class ModelState(ShardState):
 
     def _compute_solution(self, limbs: Integers) -> Floats:
         shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
+        center = self.anchor.solution if self.metric.is_initial else self.anchor.center
         return solve_anchored_problem(
-            self.metric, self.codes, self.shard_index == 0, shared, self.anchor.center
+            self.metric, self.codes, self.shard_index == 0, shared, center
         )
 
     def apply_step(self, total: UpdateSum, step: ShardStep) -> ShardState:

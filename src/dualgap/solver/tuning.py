@@ -10,69 +10,111 @@ from dualgap.data.objective import Loss
 
 class Tuning(NamedTuple):
     # The first rho_scale, relative to the scale at which rho_j is about H_j.
-    initial_rho: float = 400.0
-    # A warm start's first rho_scale, relative to the last one of the previous job.
-    warm_rho: float = 1.0
+    initial_rho: float
+    # A warm start's first rho_scale, relative to that of a cold start.
+    warm_rho: float
     # See Metric.
-    rho_exponent: float = 0.6
-    magnitude_exponent: float = 0.28
-    intercept_factor: float = 0.057
+    rho_exponent: float
+    magnitude_exponent: float
+    intercept_factor: float
     # See AnchorRule.
-    initial_damping: float = 7.0
-    base_momentum: float = 0.34
-    streak_momentum: float = 0.35
-    streak_length: float = 17.0
-    growth_momentum: float = 0.0
-    intercept_momentum: float = 0.64
+    initial_damping: float
+    base_momentum: float
+    streak_momentum: float
+    streak_length: float
+    growth_momentum: float
+    intercept_momentum: float
     # See compute_local_momentum.
-    linear_friction: float = 0.35
-    root_friction: float = 0.14
+    linear_friction: float
+    root_friction: float
     # See StepParameters.
-    curvature_factor: float = 0.62
+    curvature_factor: float
     # The ratio of dual to primal movement at which rho_scale does not change.
-    movement_ratio: float = 1.1
+    movement_ratio: float
     # The weight of the movement of the workers' column sums, relative to that of their rows.
-    column_weight: float = 0.005
+    column_weight: float
     # The weight of log(row residual / feature residual), relative to log(movement ratio).
-    residual_weight: float = 0.42
+    residual_weight: float
     # Once the row residual is below finish_share * target_gap, finish_bias lowers rho_scale.
-    finish_share: float = 0.25
-    finish_bias: float = 1.6
+    finish_share: float
+    finish_bias: float
     # The change of log(rho_scale) per unit of imbalance, and its limits.
-    gain: float = 0.2
-    max_decrease: float = 1.0
-    max_increase: float = 0.05
+    gain: float
+    max_decrease: float
+    max_increase: float
     # The share of the target gap that the L1 margin costs.
-    margin_share: float = 0.4
+    margin_share: float
     # The squared quantum and the model's grid, relative to the remaining error.
-    quantum_share: float = 0.03
-    model_resolution: float = 0.03
+    quantum_share: float
+    model_resolution: float
 
 
 TUNINGS: dict[Loss, Tuning] = {
-    "logistic": Tuning(),
+    "logistic": Tuning(
+        initial_rho=330.0,
+        warm_rho=0.15,
+        rho_exponent=0.53,
+        magnitude_exponent=0.28,
+        intercept_factor=0.045,
+        initial_damping=20.0,
+        base_momentum=0.38,
+        streak_momentum=0.4,
+        streak_length=13.0,
+        growth_momentum=0.05,
+        intercept_momentum=0.95,
+        linear_friction=0.37,
+        root_friction=0.17,
+        curvature_factor=0.58,
+        movement_ratio=1.7,
+        column_weight=0.15,
+        residual_weight=0.46,
+        finish_share=0.6,
+        finish_bias=1.6,
+        gain=0.2,
+        max_decrease=0.7,
+        max_increase=0.05,
+        margin_share=0.4,
+        quantum_share=0.03,
+        model_resolution=0.03,
+    ),
     "squared": Tuning(
-        initial_rho=220.0,
-        intercept_factor=0.1,
-        base_momentum=0.55,
-        streak_length=8.0,
-        growth_momentum=0.1,
-        intercept_momentum=0.9,
-        linear_friction=0.5,
-        root_friction=0.25,
-        curvature_factor=0.7,
-        movement_ratio=0.4,
-        column_weight=0.05,
-        residual_weight=0.25,
-        gain=0.15,
-        max_decrease=0.3,
-        max_increase=0.1,
+        initial_rho=430.0,
+        warm_rho=0.1,
+        rho_exponent=0.56,
+        magnitude_exponent=0.29,
+        intercept_factor=0.049,
+        initial_damping=23.0,
+        base_momentum=0.67,
+        streak_momentum=0.29,
+        streak_length=8.3,
+        growth_momentum=0.02,
+        intercept_momentum=0.91,
+        linear_friction=0.3,
+        root_friction=0.3,
+        curvature_factor=0.72,
+        movement_ratio=0.16,
+        column_weight=0.044,
+        residual_weight=0.29,
+        finish_share=0.21,
+        finish_bias=1.4,
+        gain=0.14,
+        max_decrease=0.46,
+        max_increase=0.049,
+        margin_share=0.35,
+        quantum_share=0.03,
+        model_resolution=0.03,
     ),
     "hinge": Tuning(
         initial_rho=60.0,
+        warm_rho=0.1,
+        rho_exponent=0.6,
+        magnitude_exponent=0.28,
         intercept_factor=0.15,
         initial_damping=28.0,
+        base_momentum=0.34,
         streak_momentum=0.09,
+        streak_length=17.0,
+        growth_momentum=0.0,
         intercept_momentum=0.95,
         linear_friction=3.3,
         root_friction=0.3,
@@ -83,6 +125,10 @@ TUNINGS: dict[Loss, Tuning] = {
         finish_share=0.6,
         finish_bias=0.85,
         gain=0.14,
+        max_decrease=1.0,
         max_increase=0.15,
+        margin_share=0.4,
+        quantum_share=0.03,
+        model_resolution=0.03,
     ),
 }

@@ -1,0 +1,237 @@
+"""Print the table of docs/convergence.md and draw its plot, from the product's solver code.
+
+    python -m benchmarks.round_table --plot docs/convergence.svg
+
+Every exchange counts as a round: the setup sweep and the round that evaluates the final model too.
+"""
+
+import argparse
+import dataclasses
+import functools
+import itertools
+import multiprocessing
+import os
+import statistics
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+from scipy.optimize import minimize
+from scipy.special import expit
+
+from benchmarks.simulation import Simulation, generate_partitions, split_partitions
+from dualgap.data.generator import PARTITION_KEYS, GeneratorSettings, generate_partition
+from dualgap.data.matrices import convert_to_csr
+from dualgap.data.objective import Loss, Objective
+from dualgap.data.rows import Rows, concatenate_rows
+from dualgap.solver.warmup import load_kernels
+
+# The constants in solver/tuning.py were chosen on seeds below 1,000.
+SEEDS = (1001, 1002, 1003)
+TARGET_GAP = 1e-4
+BLOCKS_PER_WORKER = 64
+MAX_ROUND_COUNT = 400
+PLOTTED_ROUND_COUNT = 200
+WINDOW_LENGTH, WINDOW_STEP = 96, 4
+
+
+@dataclasses.dataclass(frozen=True)
+class Case:
+    """The penalties are in sum-loss units."""
+
+    name: str
+    loss: Loss
+    l1: float
+    l2: float
+    target_round_count: int
+    has_counter_column: bool = False
+
+
+CASES = (
+    Case("logistic, `l2*n` = 10", "logistic", 0, 10, 15),
+    Case("logistic, `l2*n` = 100", "logistic", 0, 100, 15),
+    Case("logistic, `l2*n` = 1", "logistic", 0, 1, 25),
+    Case("logistic, `l1*n` = 4, `l2*n` = 0.1", "logistic", 4, 0.1, 25),
+    Case("logistic, `l2*n` = 10, unscaled counter", "logistic", 0, 10, 20, True),
+    Case("logistic, `l1*n` = 4", "logistic", 4, 0, 80),
+    Case("elastic net, `l1*n` = `l2*n` = 10", "squared", 10, 10, 50),
+    Case("lasso, `l1*n` = 20", "squared", 20, 0, 80),
+    Case("hinge, `l2*n` = 10", "hinge", 0, 10, 120),
+)
+
+
+def create_settings(case: Case, row_count: int, **options) -> GeneratorSettings:
+    if case.loss == "hinge":  # By default the constant classifier is nearly optimal.
+        options |= {"positive_rate": 0.2, "signal": 3.0}
+    return GeneratorSettings(
+        row_count,
+        row_count // 80,
+        has_counter_column=case.has_counter_column,
+        is_regression=case.loss == "squared",
+        **({"partition_count": 400} | options),
+    )
+
+
+def create_simulation(
+    case: Case, blocks: dict[int, Rows], worker_count: int, **options
+) -> Simulation:
+    row_count = sum(rows.row_count for rows in blocks.values())
+    objective = Objective(case.loss, case.l1 / row_count, case.l2 / row_count, True)
+    return Simulation(blocks, objective, worker_count, target_gap=TARGET_GAP, **options)
+
+
+def generate_blocks(settings: GeneratorSettings, worker_count: int) -> dict[int, Rows]:
+    return split_partitions(generate_partitions(settings), worker_count * BLOCKS_PER_WORKER)
+
+
+def count_rounds(simulation: Simulation) -> float:
+    """Return the number of rounds to a certificate, or infinity."""
+    for record in simulation.run_rounds(MAX_ROUND_COUNT):
+        if record.gap is not None and record.gap <= TARGET_GAP:
+            return record.index
+    return float("inf")
+
+
+def count_case_rounds(row_count: int, worker_count: int, case: Case, key: str, seed: int) -> float:
+    settings = create_settings(case, row_count, partition_key=key, seed=seed)
+    return count_rounds(
+        create_simulation(case, generate_blocks(settings, worker_count), worker_count)
+    )
+
+
+def generate_windows(settings: GeneratorSettings, worker_count: int) -> list[dict[int, Rows]]:
+    """Return the blocks before and after the window moves. A block keeps its id."""
+    block_size = settings.row_count / (worker_count * BLOCKS_PER_WORKER)
+    block_ids = itertools.count()
+    partitions = []
+    for index in range(settings.partition_count + WINDOW_STEP):
+        rows = generate_partition(settings, index)
+        blocks = split_partitions([rows], max(1, round(rows.row_count / block_size)))
+        partitions.append([(next(block_ids), block) for block in blocks.values()])
+    windows = partitions[:-WINDOW_STEP], partitions[WINDOW_STEP:]
+    return [dict(itertools.chain(*window)) for window in windows]
+
+
+def count_warm_rounds(row_count: int, worker_count: int, seed: int) -> list[float]:
+    """Return the cold and warm rounds after a window step, and then after halving l2."""
+    case = CASES[0]
+    settings = create_settings(case, row_count, partition_count=WINDOW_LENGTH, seed=seed)
+    old_blocks, new_blocks = generate_windows(settings, worker_count)
+    first = create_simulation(case, old_blocks, worker_count)
+    count_rounds(first)
+    return [
+        count_rounds(create_simulation(*change, worker_count, previous=previous))
+        for change in ((case, new_blocks), (dataclasses.replace(case, l2=case.l2 / 2), old_blocks))
+        for previous in (None, first)
+    ]
+
+
+def compute_lbfgs_bounds(rows: Rows, feature_count: int, l2: float) -> list[float]:
+    """Return |gradient|^2 / (2 * l2 * n) after each evaluation of the logistic objective.
+
+    The bound treats the intercept as penalized, which favors L-BFGS.
+    """
+    matrix, rate = convert_to_csr(rows, feature_count), rows.labels.mean()
+    squares = np.r_[rows.row_count, matrix.power(2).sum(axis=0)]
+    scales = 1 / np.sqrt(rate * (1 - rate) * squares + l2)
+    bounds = []
+
+    def evaluate_objective(scaled: np.ndarray) -> tuple[float, np.ndarray]:
+        intercept, weights = np.split(scaled * scales, [1])
+        margins = matrix @ weights + intercept + np.log(rate / (1 - rate))
+        residuals = expit(margins) - rows.labels
+        gradient = np.r_[residuals.sum(), matrix.T @ residuals + l2 * weights]
+        bounds.append(gradient @ gradient / (2 * l2 * rows.row_count))
+        loss = np.logaddexp(0, margins).sum() - margins @ rows.labels
+        return loss + l2 / 2 * weights @ weights, gradient * scales
+
+    options = {"maxfun": PLOTTED_ROUND_COUNT, "ftol": 0, "gtol": 0}
+    minimize(
+        evaluate_objective, np.zeros(len(scales)), jac=True, method="L-BFGS-B", options=options
+    )
+    return bounds[: PLOTTED_ROUND_COUNT - 1]
+
+
+def compute_gap_curve(row_count: int, worker_count: int, method: str) -> np.ndarray:
+    """Return the best gap from round 2 on, up to a certificate. Round 1 computes column sums."""
+    case = CASES[0]
+    settings = create_settings(case, row_count, seed=SEEDS[0])
+    blocks = generate_blocks(settings, worker_count)
+    if method == "L-BFGS":
+        rows = concatenate_rows(list(blocks.values()))
+        gaps = compute_lbfgs_bounds(rows, settings.feature_count, case.l2)
+    else:
+        simulation = create_simulation(case, blocks, worker_count, method=method)
+        gaps = [record.gap for record in simulation.run_rounds(PLOTTED_ROUND_COUNT)][1:]
+    best_gaps = np.minimum.accumulate(gaps)
+    return best_gaps[: np.count_nonzero(best_gaps > TARGET_GAP) + 1]
+
+
+def draw_plot(path: Path, title: str, curves: dict[str, np.ndarray]) -> None:
+    import matplotlib
+    from matplotlib.figure import Figure
+
+    figure = Figure(figsize=(7, 4), layout="constrained")
+    axes = figure.subplots()
+    for label, gaps in curves.items():
+        axes.semilogy(np.arange(len(gaps)) + 2, gaps, label=label)
+    axes.axhline(TARGET_GAP, color="gray", linestyle=":")
+    axes.set(xlabel="round", ylabel="certified gap", title=title, xlim=(0, None), ylim=(5e-5, 1))
+    axes.legend()
+    with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "dualgap"}):
+        figure.savefig(path, metadata={"Date": None})
+
+
+def format_counts(counts: Sequence[float]) -> str:
+    return ", ".join(f"{count:g}" for count in counts)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rows", type=int, default=2_000_000)
+    parser.add_argument("--workers", type=int, default=400)
+    parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1))
+    parser.add_argument("--plot", type=Path, help="the SVG file to write")
+    arguments = parser.parse_args()
+    size = arguments.rows, arguments.workers
+    load_kernels()
+    with multiprocessing.Pool(arguments.processes, maxtasksperchild=1) as pool:
+        print(
+            "| Problem | Target | Median | " + " | ".join(f"By {key}" for key in PARTITION_KEYS),
+            "|",
+        )
+        print("|---" * (3 + len(PARTITION_KEYS)) + "|")
+        for case in CASES:
+            function = functools.partial(count_case_rounds, *size, case)
+            counts = pool.starmap(function, itertools.product(PARTITION_KEYS, SEEDS), 1)
+            cells = map(format_counts, np.reshape(counts, (-1, len(SEEDS))).tolist())
+            median = statistics.median(counts)
+            print(
+                f"| {case.name} | {case.target_round_count} | {median:g} | {' | '.join(cells)} |",
+                flush=True,
+            )
+        print("\n| Change | Cold | Warm |\n|---|---|---|")
+        results = pool.map(functools.partial(count_warm_rounds, *size), SEEDS)
+        columns = [format_counts(column) for column in zip(*results, strict=True)]
+        print(
+            f"| {WINDOW_STEP} of {WINDOW_LENGTH} partitions replaced | {columns[0]} | {columns[1]} |"
+        )
+        print(f"| `l2*n` from 10 to 5 | {columns[2]} | {columns[3]} |\n", flush=True)
+        if arguments.plot:
+            labels = {
+                "anchored": "dualgap (anchored CoCoA+)",
+                "L-BFGS": "diagonally preconditioned L-BFGS",
+                "cocoa+": "textbook CoCoA+",
+            }
+            results = pool.map(functools.partial(compute_gap_curve, *size), labels)
+            curves = dict(zip(labels.values(), results, strict=True))
+            for label, gaps in curves.items():
+                print(f"{label}: gap {gaps[-1]:.1e} after {len(gaps) + 1} rounds")
+            title = (
+                f"Logistic loss, l2*n = 10, {arguments.rows:,} rows, {arguments.workers} workers"
+            )
+            draw_plot(arguments.plot, title, curves)
+
+
+if __name__ == "__main__":
+    main()
