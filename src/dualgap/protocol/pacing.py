@@ -65,7 +65,8 @@ class Pacing:
         return min(MAX_RETRY_SECONDS, RETRY_SECONDS * self._abort_count)
 
     def record_round(self, seconds: float) -> None:
-        self._round_seconds.append(seconds)
+        """Clipping keeps a first round that a fault delayed from inflating every timeout."""
+        self._round_seconds.append(min(seconds, 2 * self.get_deadline_seconds()))
         self._timeout_factor = 1
         self._abort_count = 0
 
