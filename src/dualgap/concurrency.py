@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from typing import Any, Generic, ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar
 
 Parameters = ParamSpec("Parameters")
 Item = TypeVar("Item")
@@ -104,35 +104,3 @@ class Notifier:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 await self._event.wait()
-
-
-class TaskCache(Generic[Item, Result]):
-    """An LRU cache in which concurrent callers share one computation. Failures are not cached."""
-
-    def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
-        self._futures: dict[Item, asyncio.Future[Result]] = {}
-
-    async def get_result(
-        self, key: Item, compute_result: Callable[[], Coroutine[Any, Any, Result]]
-    ) -> Result:
-        future = self._futures.get(key)
-        if future is None or has_task_failed(future):
-            future = start_shared_task(compute_result())
-        self._insert_future(key, future)
-        return await asyncio.shield(future)
-
-    def find_result(self, key: Item) -> Result | None:
-        future = self._futures.get(key)
-        return future.result() if future and future.done() and not has_task_failed(future) else None
-
-    def put_result(self, key: Item, result: Result) -> None:
-        future = asyncio.get_running_loop().create_future()
-        future.set_result(result)
-        self._insert_future(key, future)
-
-    def _insert_future(self, key: Item, future: asyncio.Future[Result]) -> None:
-        self._futures.pop(key, None)
-        self._futures[key] = future
-        if len(self._futures) > self._capacity:
-            del self._futures[next(iter(self._futures))]

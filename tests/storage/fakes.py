@@ -5,7 +5,7 @@ import copy
 import errno
 import functools
 import random
-import selectors
+import re
 from collections import Counter
 
 import msgspec
@@ -17,43 +17,17 @@ from dualgap.storage.blob_service import BlobService
 from dualgap.storage.marks import MarkService
 from dualgap.storage.placement import ServerInfo, ServerSet
 from dualgap.storage.root_register import RootRegister
-from dualgap.storage.tasks import TaskSet
+from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Access, Router, get_reply_decoder
-
-
-class VirtualSelector(selectors.DefaultSelector):
-    now = 0.0
-
-    def select(self, timeout=None):
-        assert timeout is not None, "deadlock: no task is runnable and no timer is pending"
-        self.now += timeout
-        return []
-
-
-class VirtualLoop(asyncio.SelectorEventLoop):
-    """Advances time instead of sleeping, and runs each blocking call after a random delay."""
-
-    def __init__(self):
-        self.selector = VirtualSelector()
-        self.random = random.Random(0)
-        super().__init__(self.selector)
-
-    def time(self):
-        return self.selector.now
-
-    def run_in_executor(self, executor, function, *arguments):
-        async def run_function():
-            await asyncio.sleep(self.random.uniform(0, 0.002))
-            return function(*arguments)
-
-        return self.create_task(run_function())
+from tests.simulation import disk as simulated_disk
+from tests.simulation.loop import Scheduler
 
 
 def use_virtual_time(test):
     @functools.wraps(test)
     def run_test(*arguments, **keywords):
-        with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-            runner.run(asyncio.wait_for(test(*arguments, **keywords), 3600))
+        scheduler = Scheduler(random.Random(0), blocking_seconds=0.001)
+        scheduler.run_coroutine(asyncio.wait_for(test(*arguments, **keywords), 3600))
 
     return run_test
 
@@ -65,36 +39,24 @@ async def measure_duration(awaitable):
     return loop.time() - start_time
 
 
-class MemoryDisk:
+class MemoryDisk(simulated_disk.MemoryDisk):
+    """Adds a capacity. A write that exceeds it stores the part that fits, and fails."""
+
     def __init__(self):
-        self.files = {}
-        self.durable_files = {}
-        self.capacity = 1 << 40
+        super().__init__()
+        self.capacity = simulated_disk.DEFAULT_FREE_BYTE_COUNT
         self.sync_count = 0
 
-    def list_files(self):
-        return {name: len(content) for name, content in self.files.items()}
-
-    def read_file(self, name, offset, length):
-        if name not in self.files:
-            raise FileNotFoundError(errno.ENOENT, name)
-        return self.files[name][offset : offset + length]
-
     def write_file(self, name, offset, parts):
-        old = self.files.get(name, b"").ljust(offset, b"\0")
         content = b"".join(parts)
-        written = content[: len(old) - offset + max(0, self.get_free_byte_count())]
-        self.files[name] = old[:offset] + written + old[offset + len(written) :]
-        if len(written) < len(content):
+        limit = max(0, self.list_files().get(name, 0) - offset) + max(0, self.get_free_byte_count())
+        super().write_file(name, offset, [content[:limit]])
+        if limit < len(content):
             raise OSError(errno.ENOSPC, "No space left on device")
 
     def sync_file(self, name):
         self.sync_count += 1
-        self.durable_files[name] = self.files[name]
-
-    def delete_file(self, name):
-        self.files.pop(name, None)
-        self.durable_files.pop(name, None)
+        super().sync_file(name)
 
     def get_used_byte_count(self):
         return sum(self.list_files().values())
@@ -103,15 +65,15 @@ class MemoryDisk:
         return self.capacity - self.get_used_byte_count()
 
     def copy_durable_state(self):
-        disk = copy.deepcopy(self)
-        disk.files = dict(disk.durable_files)
+        disk = copy.copy(self)
+        disk.restore_snapshot(self.create_snapshot())
         return disk
 
     def corrupt_bytes(self, pattern):
-        assert any(pattern in content for content in self.files.values())
-        for files in self.files, self.durable_files:
-            for name, content in files.items():
-                files[name] = content.replace(pattern, bytes([pattern[0] ^ 1]) + pattern[1:])
+        assert any(pattern in file.content for file in self.files.values())
+        for name, file in self.files.items():
+            for match in re.finditer(re.escape(pattern), file.content):
+                self.corrupt_byte(name, match.start())
 
 
 class MemoryStore:

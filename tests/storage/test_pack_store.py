@@ -45,10 +45,10 @@ async def test_torn_duplicate_never_hides_an_acknowledged_blob():
     await store.write_blobs([create_blob(0)])
     ((name, durable_size),) = disk.list_files().items()
     await store.write_blobs([create_blob(0, stamp=2)])
-    content = disk.files[name]
+    content = disk.files[name].content
     for size in range(durable_size, len(content)):
         for torn_content in content[:size], content[:size].ljust(len(content), b"\0"):
-            disk.files = {name: torn_content}
+            disk.restore_snapshot({name: torn_content})
             await open_store(disk).write_blobs([create_blob(1)])
             await assert_blobs_stored(disk, [create_blob(0), create_blob(1)])
 

@@ -1,11 +1,11 @@
 """Start, inspect or stop a cluster whose nodes are separate processes on this machine."""
 
 import argparse
-import json
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from dualgap.cli.output import print_json, print_table
 from dualgap.cluster.layout import METADATA_KINDS
 from dualgap.cluster.local import LocalCluster, LocalNode
 from dualgap.errors import UnavailableError
@@ -83,10 +83,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     leader_id = None if arguments.action == "stop" else _find_leader(cluster)
     descriptions = [_describe_node(node, leader_id) for node in nodes]
     if arguments.json:
-        print(json.dumps({"url": urls[0], "urls": urls, "nodes": descriptions}))
+        print_json({"url": urls[0], "urls": urls, "nodes": descriptions})
         return 0
     if arguments.action == "status":
-        _print_nodes(descriptions)
+        records = (node | {"state": _get_state(node)} for node in descriptions)
+        print_table(records, ("id", "address", "pid", "state"))
     _print_summary(urls, descriptions)
     return 0
 
@@ -113,11 +114,8 @@ def _describe_node(node: LocalNode, leader_id: str | None) -> dict[str, Any]:
     return description
 
 
-def _print_nodes(nodes: list[dict[str, Any]]) -> None:
-    print(f"{'ID':<16}{'ADDRESS':<18}{'PID':<9}STATE")
-    for node in nodes:
-        state = "leader" if node.get("leader") else "running" if node["running"] else "stopped"
-        print(f"{node['id']:<16}{node['address']:<18}{node['pid']:<9}{state}")
+def _get_state(node: dict[str, Any]) -> str:
+    return "leader" if node.get("leader") else "running" if node["running"] else "stopped"
 
 
 def _print_summary(urls: list[str], nodes: list[dict[str, Any]]) -> None:

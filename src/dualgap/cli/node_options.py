@@ -10,8 +10,8 @@ from dualgap.cluster.settings import (
     NodeRole,
     NodeSettings,
     format_sqlite_endpoint,
-    get_core_count,
 )
+from dualgap.data.parallel import count_cores
 from dualgap.errors import InvalidInputError
 from dualgap.transport.addresses import (
     format_address,
@@ -89,7 +89,7 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         listen=arguments.listen,
         advertise=advertise,
         metadata_endpoints=_resolve_endpoints(arguments),
-        core_count=get_core_count(),
+        core_count=count_cores(),
         node_id=arguments.node_id,
         zone=arguments.zone,
         tls_directory=arguments.tls_directory and arguments.tls_directory.resolve(),

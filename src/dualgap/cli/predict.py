@@ -1,8 +1,6 @@
 """Print one prediction per row: a probability for the logistic loss, otherwise the margin."""
 
 import argparse
-import os
-import signal
 import sys
 from pathlib import Path
 
@@ -12,8 +10,6 @@ from dualgap.cli.read_options import add_read_arguments, get_read_options
 from dualgap.data.model_file import load_model
 from dualgap.data.scoring import predict_files
 from dualgap.data.writers import write_lines
-
-BROKEN_PIPE_EXIT_STATUS = 128 + signal.SIGPIPE
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -38,12 +34,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         get_read_options(arguments), is_label_absent=arguments.no_label
     )
     model = load_model(arguments.weights)
-    try:
-        for predictions in predict_files(arguments.files, model, options):
-            write_lines(sys.stdout.buffer, predictions)
-        sys.stdout.buffer.flush()
-    except BrokenPipeError:
-        # The consumer, such as head, has exited. The interpreter flushes stdout again at exit.
-        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
-        return BROKEN_PIPE_EXIT_STATUS
+    for predictions in predict_files(arguments.files, model, options):
+        write_lines(sys.stdout.buffer, predictions)
     return 0

@@ -23,8 +23,6 @@ from dualgap.transport.frames import REQUEST
 from dualgap.transport.messages import decode_response, encode_request
 
 STREAM_BUFFER_BYTES = 2**26
-# glibc would otherwise return each batch's arrays to the kernel, and fault them in again.
-ALLOCATOR_ENVIRONMENT = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**27)}
 
 
 class ForkServer:
@@ -45,7 +43,7 @@ class ForkServer:
                         [sys.executable, "-P", "-m", "dualgap.client.parser_process"],
                         stdin=remote.fileno(),
                         stdout=subprocess.DEVNULL,
-                        env=os.environ | NODE_ENVIRONMENT | ALLOCATOR_ENVIRONMENT | import_path,
+                        env=os.environ | NODE_ENVIRONMENT | import_path,
                         start_new_session=True,  # Ctrl-C must interrupt only the client.
                     )
                 self._control = control

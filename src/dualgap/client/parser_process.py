@@ -19,6 +19,7 @@ import numpy as np
 
 from dualgap.client import parser_messages as messages
 from dualgap.client.parser_messages import HEADER
+from dualgap.cluster.process_setup import configure_allocator, hide_blas
 from dualgap.data.blocks import encode_block
 from dualgap.data.normalization import normalize_rows
 from dualgap.data.readers import list_partition_files
@@ -27,6 +28,9 @@ from dualgap.node.source_files import describe_file, encode_file, inspect_file
 from dualgap.protocol.import_planning import SourceDescription, SourceFile
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.messages import serve_request
+
+MAX_REUSED_ARRAY_BYTES = 2**25
+MAX_FREE_HEAP_BYTES = 2**27
 
 
 class _Parser:
@@ -97,7 +101,7 @@ def run_fork_server() -> None:
 
 
 if __name__ == "__main__":
-    # Numba imports SciPy's BLAS only to test whether it is installed, and no kernel calls it.
-    sys.modules["scipy.linalg"] = None  # type: ignore[assignment]
-    run_fork_server()
+    configure_allocator(MAX_REUSED_ARRAY_BYTES, MAX_FREE_HEAP_BYTES)
+    with hide_blas():
+        run_fork_server()
     os._exit(0)  # The client's standard error stays open until every process has exited.

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from dualgap.client.client import AnyPath, Client
 from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT
-from dualgap.data.model_file import Model, compute_sigmoid
+from dualgap.data.model_file import Model
 from dualgap.errors import DualgapError, InvalidInputError
 
 logger = logging.getLogger(__name__)
@@ -86,7 +86,7 @@ class ModelReader:
         if not np.isfinite(margins).all():
             row_index = np.argmin(np.isfinite(margins))
             raise InvalidInputError(f"row index {row_index} has a value that is not finite")
-        return compute_sigmoid(margins) if model.metadata.objective.loss == "logistic" else margins
+        return model.convert_margins(margins)
 
     def refresh_model(self) -> bool:
         """Return whether a newer version was loaded. A failure is kept in last_error."""

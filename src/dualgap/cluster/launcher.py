@@ -36,7 +36,8 @@ from dualgap.cluster.processes import (
     kill_on_parent_exit,
     kill_process_groups,
 )
-from dualgap.cluster.settings import NodeSettings, format_sqlite_endpoint, get_core_count
+from dualgap.cluster.settings import NodeSettings, format_sqlite_endpoint
+from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, DualgapError
 
 OWNER_POLL_SECONDS = 0.2
@@ -74,7 +75,7 @@ def _create_settings(directory: Path, layout: Layout, nodes: list[NodeEntry]) ->
     members = layout.list_nodes("metadata")
     endpoints = tuple(map(layout.format_url, members)) or (format_sqlite_endpoint(directory),)
     core_counts = {
-        role: math.ceil(get_core_count() / len(layout.list_nodes(role)))
+        role: math.ceil(count_cores() / len(layout.list_nodes(role)))
         for role in {node.role for node in nodes}
     }
     return [

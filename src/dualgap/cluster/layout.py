@@ -12,12 +12,13 @@ import msgspec
 from dualgap.cluster.data_directory import open_lock_file
 from dualgap.cluster.ports import LOOPBACK_HOST
 from dualgap.cluster.processes import ProcessIdentity
-from dualgap.cluster.settings import NodeRole, get_core_count
+from dualgap.cluster.settings import NodeRole
 from dualgap.cluster.versioned_files import (
     VersionedRecord,
     read_versioned_file,
     write_versioned_file,
 )
+from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
 
 LAYOUT_FILE = "cluster.json"
@@ -121,7 +122,7 @@ def _add_default_counts(metadata: str, counts: dict[NodeRole, int]) -> dict[Node
         raise InvalidInputError(
             f"--metadata etcd needs at least {replica_count} servers, got {counts['server']}"
         )
-    core_count = get_core_count()
+    core_count = count_cores()
     worker_count = counts.get("worker", core_count)
     # A round costs two calls per pair of worker and server, so servers without a core of their own
     # only add work.

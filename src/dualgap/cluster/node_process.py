@@ -6,24 +6,24 @@ import gc
 import logging
 import resource
 import signal
-import sys
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from functools import cache
 from pathlib import Path
-from typing import Any
 
 import uvloop
 
-from dualgap.cluster.allocator import configure_allocator
 from dualgap.cluster.data_directory import open_data_directory
 from dualgap.cluster.etcd_supervisor import EtcdSettings, supervise_etcd
 from dualgap.cluster.logs import configure_logging
+from dualgap.cluster.process_setup import configure_allocator, hide_blas
 from dualgap.cluster.settings import NodeRole, NodeSettings
 from dualgap.transport.calls import prepare_decoders
 
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 10
+MAX_REUSED_ARRAY_BYTES = 192 * 2**20
+MAX_FREE_HEAP_BYTES = 512 * 2**20
 RoleFunction = Callable[[NodeSettings, str, Callable[[], None]], Awaitable[None]]
 
 
@@ -47,26 +47,12 @@ def _load_training_roles() -> RoleFunction:
     from dualgap.cluster.wiring import serve_role
     from dualgap.solver.warmup import load_kernels
 
-    # Numba imports SciPy's BLAS only to test whether it is installed. No kernel calls it, and it
-    # adds a fifth to the start-up time.
-    with _hide_module("scipy.linalg"):
+    with hide_blas():
         load_kernels()
     prepare_decoders()
     gc.freeze()
     gc.enable()
     return serve_role
-
-
-@contextlib.contextmanager
-def _hide_module(name: str) -> Iterator[None]:
-    """Make an import of name raise ImportError, unless it has already been imported."""
-    modules: dict[str, Any] = sys.modules
-    modules.setdefault(name, None)
-    try:
-        yield
-    finally:
-        if modules[name] is None:
-            del modules[name]
 
 
 async def _serve_metadata(
@@ -93,7 +79,7 @@ def run_node(
 ) -> None:
     """Run one node on the main thread until SIGTERM or SIGINT."""
     raise_open_file_limit()
-    configure_allocator()
+    configure_allocator(MAX_REUSED_ARRAY_BYTES, MAX_FREE_HEAP_BYTES, arena_count=1)
     with open_data_directory(settings) as node_id:
         configure_logging(node_id, log_path)
         serve_role = load_role(settings.role)

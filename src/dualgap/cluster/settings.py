@@ -19,13 +19,6 @@ NODE_ENVIRONMENT = {
 }
 
 
-def get_core_count() -> int:
-    """Return the number of cores that this process may use."""
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
-
-
 def format_sqlite_endpoint(directory: Path) -> str:
     """Return the metadata endpoint of the embedded store in directory."""
     return f"sqlite://{directory.resolve() / 'metadata.sqlite3'}"

@@ -1,11 +1,11 @@
 """The small JSON files that identify a data directory or a local cluster."""
 
-import os
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
+from dualgap.data.output_files import open_output
 from dualgap.errors import FormatVersionError, InvalidInputError
 
 DIRECTORY_FORMAT_VERSION = 1
@@ -37,14 +37,5 @@ def read_versioned_file(path: Path, record_type: type[Record]) -> Record | None:
 
 def write_versioned_file(path: Path, record: VersionedRecord) -> None:
     """Replace path atomically and durably. The caller holds the lock of its directory."""
-    temporary_path = path.with_suffix(".tmp")
-    with temporary_path.open("wb") as file:
-        file.write(msgspec.json.format(msgspec.json.encode(record)))
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
-    descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    with open_output(path) as stream:
+        stream.write(msgspec.json.format(msgspec.json.encode(record)))

@@ -11,12 +11,13 @@ from msgspec.structs import replace
 from dualgap.concurrency import start_shared_task
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
+from dualgap.data.specification import require_same_specification
 from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT, read_manifest
 from dualgap.protocol import api, transitions
 from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.manifest import Manifest, inherit_groups
-from dualgap.protocol.planning import create_plan, require_specification, validate_options
+from dualgap.protocol.planning import create_plan, validate_options
 from dualgap.protocol.records import (
     Dataset,
     Job,
@@ -86,7 +87,7 @@ class Operations:
         if request.dataset in root.datasets:
             dataset = await self._reader.read_dataset(root, request.dataset)
         owner = f"dataset {request.dataset!r}"
-        require_specification(request.specification, dataset.specification, owner)
+        require_same_specification(request.specification, dataset.specification, "import", owner)
         partitions = remove_duplicates(dataset.partitions + request.partitions)
         if len(partitions) > len(dataset.partitions):
             dataset = replace(dataset, partitions=partitions)

@@ -4,7 +4,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from dualgap.concurrency import TaskCache, gather_results
+from dualgap.concurrency import gather_results
 from dualgap.errors import CollectedError, NotFoundError, UnavailableError
 from dualgap.protocol import transitions
 from dualgap.protocol.api import GetDataset, GetVersion, ListDatasets, ListJobs, ListVersions
@@ -20,6 +20,7 @@ from dualgap.protocol.records import (
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.storage.root_register import RootPointer, RootRegister
+from dualgap.tasks import TaskCache
 
 Record = TypeVar("Record", bound=msgspec.Struct)
 READ_TIMEOUT = 2.0

@@ -2,7 +2,6 @@
 
 import logging
 
-from dualgap.concurrency import TaskCache
 from dualgap.coordinator.node_registry import NodeRegistry
 from dualgap.coordinator.reads import StateReader
 from dualgap.coordinator.root_writer import RootWriter
@@ -15,6 +14,7 @@ from dualgap.protocol.manifest import Block, Plan
 from dualgap.protocol.membership import Membership
 from dualgap.protocol.records import Job, JobState, Partition
 from dualgap.storage.blob_client import BlobClient
+from dualgap.tasks import TaskCache
 
 logger = logging.getLogger(__name__)
 # The interval at which the leader checks heartbeats and deadlines.

@@ -60,8 +60,10 @@ class Model:
         return compute_margins(rows, self.weights, self.intercept)
 
     def predict(self, rows: "Rows") -> NDArray[np.float64]:
+        return self.convert_margins(self.compute_margins(rows))
+
+    def convert_margins(self, margins: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return the positive class's probabilities for the logistic loss, else the margins."""
-        margins = self.compute_margins(rows)
         return compute_sigmoid(margins) if self.metadata.objective.loss == "logistic" else margins
 
     @functools.cached_property

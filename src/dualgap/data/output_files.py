@@ -1,4 +1,4 @@
-"""Atomic replacement of the files that commands write for users."""
+"""Atomic and durable replacement of files."""
 
 import contextlib
 import os
@@ -27,7 +27,17 @@ def open_output(path: Path) -> Iterator[BinaryIO]:
                 stream.flush()
                 os.fsync(stream.fileno())
             temporary_path.replace(target)
+            with contextlib.suppress(OSError):  # Some file systems cannot sync a directory.
+                sync_directory(target.parent)
         finally:
             temporary_path.unlink(missing_ok=True)
     except OSError as error:
         raise InvalidInputError(f"{path}: cannot write: {error.strerror or error}") from error
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

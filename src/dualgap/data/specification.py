@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from dualgap.data.limits import MAX_FEATURE_COUNT
-from dualgap.errors import InvalidInputError
+from dualgap.errors import ConflictError, InvalidInputError
 
 FileFormat = Literal["libsvm", "npz", "parquet", "csv"]
 NumericTransform = Literal["identity", "log"]
@@ -72,11 +72,6 @@ class FeatureSpecification(msgspec.Struct, frozen=True):
     index_base: int = 0
     hashing: ColumnHashing | None = None
 
-    @property
-    def min_feature_count(self) -> int:
-        """The length that a weight vector needs, whichever features the training rows contain."""
-        return self.hashing.modulus if self.hashing else 0
-
 
 def require_same_specification(
     actual: FeatureSpecification,
@@ -84,7 +79,7 @@ def require_same_specification(
     actual_source: str,
     expected_source: str,
 ) -> None:
-    """Raise InvalidInputError, naming both sources and each differing field, unless equal."""
+    """Raise ConflictError, naming both sources and each differing field, unless equal."""
     if actual == expected:
         return
     if actual.hashing and expected.hashing:
@@ -100,7 +95,7 @@ def require_same_specification(
         difference = "found feature indices, expected hashed columns"
     else:
         difference = f"index_base is {actual.index_base}, expected {expected.index_base}"
-    raise InvalidInputError(
+    raise ConflictError(
         f"{actual_source}: the feature specification differs from that of {expected_source}: "
         f"{difference}"
     )

@@ -6,7 +6,7 @@ from collections.abc import Collection, Mapping
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.objective import resolve_objective
 from dualgap.data.sampling import reweight_summary
-from dualgap.data.specification import FeatureSpecification
+from dualgap.data.specification import FeatureSpecification, require_same_specification
 from dualgap.data.summary import RowSummary, merge_summaries
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol.duplicates import remove_duplicates
@@ -35,13 +35,6 @@ def validate_options(options: JobOptions) -> None:
         raise InvalidInputError(f"features={options.features} exceeds {MAX_FEATURE_COUNT}")
 
 
-def require_specification(
-    actual: FeatureSpecification, expected: FeatureSpecification, owner: str
-) -> None:
-    if actual != expected:
-        raise ConflictError(f"feature specification {actual} differs from {expected} of {owner}")
-
-
 def create_plan(
     options: JobOptions,
     datasets: Mapping[str, Dataset],
@@ -51,7 +44,9 @@ def create_plan(
     """previous is the plan of the warm start's source. A file in two datasets counts once."""
     specification = datasets[options.datasets[0]].specification
     for name, dataset in datasets.items():
-        require_specification(specification, dataset.specification, f"dataset {name!r}")
+        require_same_specification(
+            dataset.specification, specification, f"dataset {name!r}", "the first dataset"
+        )
     partitions = remove_duplicates(
         partition for dataset in datasets.values() for partition in dataset.partitions
     )
@@ -119,7 +114,7 @@ def _validate_warm_start(
     options: JobOptions, specification: FeatureSpecification, previous: Plan
 ) -> None:
     owner = f"the certified version of model {options.model!r}"
-    require_specification(specification, previous.specification, owner)
+    require_same_specification(specification, previous.specification, "warm start", owner)
     if options.loss != previous.problem.objective.loss:
         raise ConflictError(
             f"warm start with loss={options.loss}, "

@@ -2,13 +2,14 @@
 
 import asyncio
 
-from dualgap.concurrency import TaskCache, run_blocking
+from dualgap.concurrency import run_blocking
 from dualgap.data.model_file import encode_model
 from dualgap.node.committed_state import RECORD_TIMEOUT, read_model
 from dualgap.node.leader_link import LeaderLink
 from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
 from dualgap.storage.digests import Digest, compute_digest
+from dualgap.tasks import TaskCache
 
 CACHED_FILE_COUNT = 2
 

@@ -1,6 +1,6 @@
 """The server: stores blobs, may hold the high-water mark, and hosts the shards sent to it."""
 
-from dualgap.concurrency import TaskCache, gather_results
+from dualgap.concurrency import gather_results
 from dualgap.errors import UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.context import NodeContext
@@ -23,6 +23,7 @@ from dualgap.storage.blob_service import BlobService
 from dualgap.storage.digests import Digest
 from dualgap.storage.disk import Disk
 from dualgap.storage.marks import MarkService
+from dualgap.tasks import TaskCache
 
 
 class Server:

@@ -4,13 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import (
-    TaskCache,
-    gather_results,
-    run_blocking,
-    run_computation,
-    start_shared_task,
-)
+from dualgap.concurrency import gather_results, run_blocking, run_computation, start_shared_task
 from dualgap.errors import UnavailableError
 from dualgap.node.committed_state import read_shard
 from dualgap.node.context import NodeContext
@@ -31,6 +25,7 @@ from dualgap.solver.parameters import ShardReduction
 from dualgap.solver.shard import FeatureList, ShardState, create_shard_state, decode_feature_list
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest, compute_digest
+from dualgap.tasks import TaskCache
 
 # The state that workers have applied, the base of the attempt, and the result of an aborted one.
 CACHED_STATE_COUNT = 3

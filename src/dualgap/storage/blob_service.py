@@ -55,10 +55,6 @@ class BlobService:
     def is_writable(self) -> bool:
         return self._disk.get_free_byte_count() > RECORD_RESERVE_SIZE
 
-    @property
-    def stored_byte_count(self) -> int:
-        return self._store.live_byte_count
-
     async def run(self) -> None:
         await run_blocking(self._store.load_index)
         self._index_loaded.set()

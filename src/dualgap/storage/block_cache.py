@@ -10,7 +10,7 @@ from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.disk import Disk
 from dualgap.storage.hedged_read import split_into_batches
 from dualgap.storage.pack_store import PackStore, StampedBlob
-from dualgap.storage.tasks import TaskSet
+from dualgap.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Protocol
 
+from dualgap.data.output_files import sync_directory
 from dualgap.storage.digests import Buffer
 
 
@@ -33,14 +34,6 @@ class Disk(Protocol):
         ...
 
     def get_free_byte_count(self) -> int: ...
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class FileDisk:

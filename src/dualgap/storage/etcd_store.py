@@ -9,7 +9,7 @@ from dualgap.concurrency import get_loop_time
 from dualgap.errors import UnavailableError
 from dualgap.storage.etcd_gateway import EtcdGateway, Message
 from dualgap.storage.metadata import OPERATION_TIMEOUT
-from dualgap.storage.tasks import CompletionQueue, TaskSet
+from dualgap.tasks import CompletionQueue, TaskSet
 
 KEY_PREFIX = b"dualgap/"
 HEDGE_DELAY = 0.15

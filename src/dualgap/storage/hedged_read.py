@@ -18,7 +18,7 @@ from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
 from dualgap.storage.range_stream import stream_ranges
 from dualgap.storage.server_health import HedgeTimer, ServerHealth
-from dualgap.storage.tasks import CompletionQueue, TaskSet
+from dualgap.tasks import CompletionQueue, TaskSet
 
 MAX_CONCURRENT_BATCHES = 8
 MAX_BATCH_RANGE_COUNT = 1024

@@ -14,7 +14,7 @@ from dualgap.storage.root_record import (
     RaiseMark,
     RootRecord,
 )
-from dualgap.storage.tasks import CompletionQueue, TaskSet
+from dualgap.tasks import CompletionQueue, TaskSet
 
 RAISE_TIMEOUT = 2.0
 PEEK_TIMEOUT = 1.0

@@ -14,7 +14,7 @@ from dualgap.storage.pack_format import encode_header, scan_pack
 from dualgap.storage.records import decode_record, encode_record
 from dualgap.storage.root_record import INITIAL_RECORD, MarkReply, PeekMark, RaiseMark, RootRecord
 from dualgap.storage.root_register import read_root_record
-from dualgap.storage.tasks import Batcher
+from dualgap.tasks import Batcher
 from dualgap.transport.calls import Router
 
 logger = logging.getLogger(__name__)

@@ -21,7 +21,7 @@ from dualgap.storage.pack_format import (
     read_extent,
     scan_pack,
 )
-from dualgap.storage.tasks import Batcher
+from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
 

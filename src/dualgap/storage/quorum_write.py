@@ -7,7 +7,7 @@ from dualgap.errors import DiskFullError, UnavailableError
 from dualgap.storage.blob_messages import PutBlob
 from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
 from dualgap.storage.server_health import HedgeTimer, ServerHealth
-from dualgap.storage.tasks import CompletionQueue
+from dualgap.tasks import CompletionQueue
 
 # Each multiple of this size adds one hedge delay to the time that a put may take.
 HEDGE_UNIT_SIZE = 2 << 20

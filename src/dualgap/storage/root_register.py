@@ -13,7 +13,7 @@ from dualgap.storage.mark_client import MarkClient, select_newest
 from dualgap.storage.metadata import MetadataStore
 from dualgap.storage.records import decode_record, encode_record
 from dualgap.storage.root_record import HOLDER_MAJORITY, INITIAL_RECORD, RootPointer, RootRecord
-from dualgap.storage.tasks import Batcher
+from dualgap.tasks import Batcher
 
 __all__ = ["ROOT_KEY", "RootPointer", "RootRegister", "read_root_record"]
 

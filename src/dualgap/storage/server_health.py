@@ -4,7 +4,7 @@ from dualgap.concurrency import get_loop_time
 from dualgap.errors import DiskFullError, UnavailableError
 from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.placement import ServerInfo
-from dualgap.storage.tasks import TaskSet
+from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Network, Reply, Request
 
 PROBE_INTERVAL = 1.0

@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager
 from typing import cast
 
 from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.connection import Connection, Endpoint
@@ -28,15 +29,12 @@ MAX_QUEUED_REPLY_BYTES = 1 << 30
 class _IncomingConnection(Connection):
     """Runs each request in its own task. Only the listener's shutdown cancels a handler."""
 
-    def __init__(
-        self, endpoint: Endpoint, router: Router, access: Access, tasks: set[asyncio.Task[None]]
-    ) -> None:
+    def __init__(self, endpoint: Endpoint, router: Router, access: Access, tasks: TaskSet) -> None:
         is_reader = access is Access.READER
         super().__init__(endpoint, MAX_READER_MESSAGE_SIZE if is_reader else MAX_MESSAGE_SIZE)
         self._router = router
         self._access = access
         self._tasks = tasks
-        self._loop = asyncio.get_running_loop()
         # For each running handler, by call id: whether the caller still awaits the response.
         self._is_awaited: dict[int, bool] = {}
 
@@ -62,9 +60,7 @@ class _IncomingConnection(Connection):
             self._send_message(ERROR, call_id, encode_error(error))
         else:
             self._is_awaited[call_id] = True
-            task = self._loop.create_task(self._serve_call(call_id, body))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            self._tasks.start_task(self._serve_call(call_id, body))
 
     async def _serve_call(self, call_id: int, body: bytes | memoryview) -> None:
         try:
@@ -135,7 +131,7 @@ async def open_listener(
     create_http_protocol: Callable[[], asyncio.Protocol] | None = None,
 ) -> AsyncIterator[None]:
     """Serve router on listening_socket, with the TLS settings and byte counters of network."""
-    tasks: set[asyncio.Task[None]] = set()
+    tasks = TaskSet()
     connections: weakref.WeakSet[_ProtocolDetector | _IncomingConnection] = weakref.WeakSet()
 
     def create_protocol(
@@ -164,6 +160,5 @@ async def open_listener(
         server.close()
         for connection in list(connections):
             connection.close()
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        tasks.cancel_tasks()
+        await tasks.join_tasks()

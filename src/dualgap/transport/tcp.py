@@ -5,6 +5,7 @@ import itertools
 from typing import cast
 
 from dualgap.errors import DualgapError, FormatVersionError, InvalidInputError, UnavailableError
+from dualgap.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Reply, Request, Router
 from dualgap.transport.connection import (
@@ -103,7 +104,7 @@ class TcpNetwork(Endpoint):
         self.tls = tls
         self._connections: dict[str, _OutgoingConnection] = {}
         self._local_routers: dict[str, Router] = {}
-        self._local_tasks: set[asyncio.Task[tuple[int, bytes]]] = set()
+        self._local_tasks = TaskSet()
 
     def add_local_router(self, address: str, router: Router) -> None:
         """Serve this network's own calls to address from router, without a socket."""
@@ -130,18 +131,19 @@ class TcpNetwork(Endpoint):
         self, router: Router, request: Request[Reply], timeout: float
     ) -> _Response:
         """As in a remote call, the handler gets a copy and outlives a cancelled caller."""
-        task = asyncio.create_task(serve_request(router, encode_request(request), Access.NODE))
-        self._local_tasks.add(task)
-        task.add_done_callback(self._local_tasks.discard)
+        task = self._local_tasks.start_task(
+            serve_request(router, encode_request(request), Access.NODE)
+        )
         await asyncio.wait([task], timeout=timeout)
         return task.result() if task.done() and not task.cancelled() else None
 
     async def close(self) -> None:
         """Close every connection. Pending calls raise UnavailableError."""
         connections, self._connections = self._connections.values(), {}
-        tasks = [*self._local_tasks, *(connection.connect_task for connection in connections)]
+        tasks = [connection.connect_task for connection in connections]
         for connection in connections:
             connection.fail_calls(UnavailableError("the network was closed"))
         for task in tasks:
             task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        self._local_tasks.cancel_tasks()
+        await asyncio.gather(*tasks, self._local_tasks.join_tasks(), return_exceptions=True)

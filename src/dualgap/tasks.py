@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Generic, TypeVar
 
+from dualgap.concurrency import has_task_failed, start_shared_task
+
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
@@ -40,8 +42,7 @@ class TaskSet:
 
     def _finish_task(self, task: asyncio.Task[Any]) -> None:
         del self._tasks[task]
-        if not task.cancelled():
-            task.exception()
+        has_task_failed(task)  # Marks an exception as retrieved.
 
 
 class CompletionQueue(Generic[Result]):
@@ -101,3 +102,35 @@ class Batcher(Generic[Item, Result]):
                 for _, future in batch:
                     if not future.done():
                         future.set_result(result)
+
+
+class TaskCache(Generic[Item, Result]):
+    """An LRU cache in which concurrent callers share one computation. Failures are not cached."""
+
+    def __init__(self, capacity: int) -> None:
+        self._capacity = capacity
+        self._futures: dict[Item, asyncio.Future[Result]] = {}
+
+    async def get_result(
+        self, key: Item, compute_result: Callable[[], Coroutine[Any, Any, Result]]
+    ) -> Result:
+        future = self._futures.get(key)
+        if future is None or has_task_failed(future):
+            future = start_shared_task(compute_result())
+        self._insert_future(key, future)
+        return await asyncio.shield(future)
+
+    def find_result(self, key: Item) -> Result | None:
+        future = self._futures.get(key)
+        return future.result() if future and future.done() and not has_task_failed(future) else None
+
+    def put_result(self, key: Item, result: Result) -> None:
+        future = asyncio.get_running_loop().create_future()
+        future.set_result(result)
+        self._insert_future(key, future)
+
+    def _insert_future(self, key: Item, future: asyncio.Future[Result]) -> None:
+        self._futures.pop(key, None)
+        self._futures[key] = future
+        if len(self._futures) > self._capacity:
+            del self._futures[next(iter(self._futures))]
