@@ -104,7 +104,7 @@ class AttemptRunner:
                 pool.evict_worker(worker_id, str(error))
         else:
             if isinstance(reply, TransferFailure):
-                pool.record_error(worker_id, UnavailableError(reply.message))
+                pool.record_error(worker_id, reply.create_error())
                 failures[worker_id] = reply
             elif attempt.accept_report(worker_id, reply, membership.time - start_time):
                 membership.record_sent_bytes(worker_id, reply.sent_byte_count)
@@ -117,8 +117,10 @@ class AttemptRunner:
         membership, pool = self._term.membership, self._workers
         elapsed_seconds = membership.time - start_time
         for worker_id in attempt.pending_workers:
-            running_attempt = membership.members[worker_id].load.running_attempt
-            if attempt.is_worker_late(elapsed_seconds, running_attempt):
+            load = membership.members[worker_id].load
+            if attempt.is_worker_isolated(elapsed_seconds, load.transfer_seconds):
+                pool.evict_worker(worker_id, f"waited {load.transfer_seconds:.2f} s for servers")
+            elif attempt.is_worker_late(elapsed_seconds, load.running_attempt):
                 pool.evict_worker(
                     worker_id, f"missed the deadline of {attempt.deadline_seconds:.2f} s"
                 )

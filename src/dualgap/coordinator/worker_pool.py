@@ -60,7 +60,7 @@ class WorkerPool:
         self._loads: dict[asyncio.Task[None], tuple[str, LoadBatch | None]] = {}
         self._expected_worker_count = len(set(previous_owners.values()))
         self._last_join_time = -math.inf
-        self._needs_rebalance = False
+        self._imbalance: float | None = None  # None until it is computed again.
         self._error_counts: dict[str, int] = {}
         self._admit_workers(term.membership.list_available_nodes("worker"))
 
@@ -71,7 +71,16 @@ class WorkerPool:
     def record_commit(self, manifest: Manifest, have_speeds_changed: bool) -> None:
         self.manifest, self.last_error = manifest, None
         self._error_counts.clear()
-        self._needs_rebalance |= have_speeds_changed
+        if have_speeds_changed:
+            self._imbalance = None
+        if self.scheduler.count_unowned_blocks() or self.scheduler.has_loads():
+            return
+        if self._imbalance is None:
+            self._imbalance = self.scheduler.compute_imbalance()
+        if self._pacing.record_imbalance(self._imbalance):
+            self._imbalance = 0.0
+            self._expected_worker_count = len(self.workers)
+            self._start_loads(self.scheduler.plan_rebalance(), None)
 
     def record_error(self, node_id: str, error: DualgapError) -> None:
         """Note a failed call. Errors that a retry does not clear eventually fail the job."""
@@ -110,14 +119,10 @@ class WorkerPool:
         if len(available) > len(self.workers):
             self._last_join_time = membership.time
             self._admit_workers(available)
-        if scheduler.count_unowned_blocks():
-            if self._is_membership_settled() and (loads := scheduler.plan_unowned_blocks()):
-                self._expected_worker_count = len(self.workers)
-                self._start_loads(loads, LoadBatch(membership.time, len(loads)))
-        elif self._needs_rebalance and not scheduler.has_loads():
-            self._needs_rebalance = False
+        can_assign = scheduler.count_unowned_blocks() and self._is_membership_settled()
+        if can_assign and (loads := scheduler.plan_unowned_blocks()):
             self._expected_worker_count = len(self.workers)
-            self._start_loads(scheduler.plan_rebalance(), None)
+            self._start_loads(loads, LoadBatch(membership.time, len(loads)))
 
     async def wait_for_owners(self, max_wait_seconds: float) -> None:
         """Return when all blocks are loaded, or after max_wait_seconds when most are."""
@@ -135,7 +140,7 @@ class WorkerPool:
             if worker_id not in self.workers:
                 self.workers[worker_id] = identity
                 self.scheduler.add_worker(worker_id)
-                self._needs_rebalance = True
+                self._imbalance = None
 
     def _is_membership_settled(self) -> bool:
         """Delay an assignment while workers are returning, so the first do not get all rows."""
@@ -189,7 +194,9 @@ class WorkerPool:
         if batch.finished_count == math.ceil(2 * batch.size / 3):
             if is_first_load:
                 pacing.load_seconds = max(pacing.load_seconds, seconds)
-            batch.expiry_time = batch.start_time + max(pacing.get_deadline_seconds(), 4 * seconds)
+            batch.expiry_time = batch.start_time + max(
+                pacing.get_deadline_seconds() / 2, 4 * seconds
+            )
         if self.scheduler.count_unowned_blocks() == 0:
             logger.info("blocks_loaded workers=%d seconds=%.2f", len(self.workers), seconds)
             self.changes.notify_waiters()

@@ -27,6 +27,7 @@ from dualgap.transport.calls import Request
 logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
 HEARTBEAT_TIMEOUT = 1.0
+READ_TIMEOUT = 4.0
 DISCOVERY_SECONDS = 0.5
 REGISTRATION_SECONDS = 10.0
 REGISTRATION_PREFIX = "nodes/"
@@ -77,10 +78,13 @@ class LeaderLink:
             if not self._is_training and get_loop_time() - self._last_work_time > IDLE_SECONDS:
                 return
 
-    async def call_leader(self, request: Request[Reply], timeout: float) -> Reply:
-        if self._leader_address is None:
-            raise UnavailableError(f"node {self.identity.node_id} has not found a leader")
-        return await self._context.network.call(self._leader_address, request, timeout)
+    async def call_coordinator(self, request: Request[Reply]) -> Reply:
+        """Send a read to the last known leader, and after a failure to each other coordinator."""
+        addresses = dict.fromkeys([self._leader_address, *self._coordinator_addresses])
+        for address in filter(None, addresses):
+            with contextlib.suppress(UnavailableError):
+                return await self._context.network.call(address, request, READ_TIMEOUT)
+        raise UnavailableError(f"no coordinator answered node {self.identity.node_id}")
 
     def use_registered_servers(self, nodes: list[NodeIdentity]) -> None:
         """Use every registered server, which a new leader needs to read the root."""

@@ -28,6 +28,7 @@ class Attempt:
         self.deadline_seconds = deadline_seconds
         self.pending_workers = dict.fromkeys(groups)
         self.included: dict[str, Ready] = {}
+        self._min_wait_seconds = 0.0
 
     def compute_blocks_per_worker(self) -> float:
         counts = (len(group.block_ids) for groups in self.groups.values() for group in groups)
@@ -39,7 +40,8 @@ class Attempt:
             return False
         if not self._has_ready_majority():
             # A worker is late only relative to its peers: when all are slow, nobody is evicted.
-            self.deadline_seconds = max(self.deadline_seconds, 2 * elapsed_seconds)
+            self._min_wait_seconds = 2 * elapsed_seconds
+            self.deadline_seconds = max(self.deadline_seconds, self._min_wait_seconds)
         del self.pending_workers[worker_id]
         self.included[worker_id] = ready
         return True
@@ -59,6 +61,11 @@ class Attempt:
         return elapsed_seconds > self.deadline_seconds and (
             self._has_ready_majority() or running_attempt != self.attempt_id
         )
+
+    def is_worker_isolated(self, elapsed_seconds: float, transfer_seconds: float) -> bool:
+        """Tell whether a worker that has waited transfer_seconds for servers cannot reach them."""
+        has_waited = self._has_ready_majority() and elapsed_seconds > self._min_wait_seconds
+        return has_waited and transfer_seconds > self.deadline_seconds / 2
 
     def _has_ready_majority(self) -> bool:
         return len(self.included) >= 2 * len(self.pending_workers)

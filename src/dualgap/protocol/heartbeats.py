@@ -21,11 +21,12 @@ class NodeIdentity(msgspec.Struct, frozen=True):
 
 
 class NodeLoad(msgspec.Struct, frozen=True):
-    """running_attempt is the attempt that a worker is executing."""
+    """A worker executes running_attempt; its current pull or push has taken transfer_seconds."""
 
     free_byte_count: int = 0
     is_writable: bool = True
     running_attempt: AttemptId | None = None
+    transfer_seconds: float = 0.0
 
 
 class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):

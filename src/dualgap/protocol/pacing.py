@@ -15,15 +15,19 @@ MIN_LOAD_BYTES_PER_SECOND = 1e6
 RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 2.0
 BUDGET_QUANTILE = 0.8
-BUDGET_FACTOR = 1.2
+BUDGET_FACTOR = 1.4
 # Time differences below this are scheduling noise.
 NOISE_SECONDS = 0.02
-SLOW_RATIO = 1.25
-FAST_RATIO = 0.7
+# A worker is slow if its relative speed is below SPEED_TOLERANCE in this many consecutive rounds.
+SLOW_ROUND_COUNT = 3
+SPEED_TOLERANCE = 0.75
+MIN_SPEED = 0.02
+REBALANCE_COST_FACTOR = 3
+MAX_IMBALANCED_ROUNDS = 30
 
 
 class Pacing:
-    """speeds holds each worker's throughput relative to a typical worker, where it is not 1."""
+    """speeds holds each worker's throughput relative to the median; the default is 1."""
 
     def __init__(self, initial_deadline_seconds: float) -> None:
         self.speeds: dict[str, float] = {}
@@ -34,7 +38,9 @@ class Pacing:
         self._seconds_per_block: float | None = None
         self._timeout_factor = 1
         self._abort_count = 0
-        self._last_ratios: dict[str, float] = {}
+        self._recent_speeds: dict[str, deque[float]] = {}
+        self._pass_seconds = 0.0
+        self._lost_seconds = 0.0
 
     def get_deadline_seconds(self) -> float:
         round_seconds = statistics.median_high(self._round_seconds)
@@ -82,34 +88,33 @@ class Pacing:
             ordered = sorted(pass_seconds.values())
             seconds = ordered[int(BUDGET_QUANTILE * (len(ordered) - 1))]
             self._seconds_per_block = seconds / blocks_per_worker
+            self._pass_seconds = seconds
 
     def update_speeds(self, pass_seconds: Mapping[str, float], loads: Mapping[str, int]) -> bool:
-        """Adjust the speed of workers that were slow, or fast, in two consecutive rounds.
-
-        Returns whether any speed changed. Moving blocks costs their receivers a rebuild, so a
-        single deviation, or one that is small against a round or a rebuild, is ignored.
-        """
-        if not pass_seconds:
-            return False
-        typical_seconds = statistics.median_low(pass_seconds.values())
-        min_difference = max(
-            NOISE_SECONDS, 0.15 * statistics.median(self._round_seconds), 0.5 * self.rebuild_seconds
-        )
-        if typical_seconds <= 0:
-            return False
-        typical_load = statistics.median(loads[worker_id] for worker_id in pass_seconds)
-        previous_ratios, self._last_ratios = self._last_ratios, {}
+        """Track the workers that were slow in all recent rounds. Returns whether speeds changed."""
+        noise_per_nonzero = NOISE_SECONDS / max(loads.values(), default=1)
+        rates = {
+            worker_id: 1 / (seconds / loads[worker_id] + noise_per_nonzero)
+            for worker_id, seconds in pass_seconds.items()
+        }
+        typical_rate = statistics.median_high(rates.values()) if rates else 1.0
         has_changed = False
-        for worker_id, seconds in pass_seconds.items():
-            if abs(seconds - typical_seconds) < min_difference and worker_id not in self.speeds:
-                continue
-            ratios = (seconds / typical_seconds, previous_ratios.get(worker_id, 1.0))
-            if min(ratios) > SLOW_RATIO or 0 < max(ratios) < FAST_RATIO:
-                ratio = min(ratios, key=lambda value: abs(value - 1))
-                self.speeds[worker_id] = min(
-                    1.5, max(0.02, loads[worker_id] / typical_load / ratio)
-                )
-                has_changed = True
-            else:
-                self._last_ratios[worker_id] = ratios[0]
+        for worker_id, rate in rates.items():
+            recent = self._recent_speeds.setdefault(worker_id, deque([1.0], SLOW_ROUND_COUNT))
+            recent.append(rate / typical_rate)
+            speed = 1.0 if max(recent) > SPEED_TOLERANCE else max(MIN_SPEED, *recent)
+            previous = self.speeds.get(worker_id, 1.0)
+            if min(speed, previous) <= SPEED_TOLERANCE * max(speed, previous):
+                self.speeds[worker_id], has_changed = speed, True
         return has_changed
+
+    def record_imbalance(self, imbalance: float) -> bool:
+        """Return whether rebalancing is due, after a round whose pass was longer by that fraction.
+
+        Every worker that gives or receives a block rebuilds its subproblem, and the round waits for
+        the slowest. Blocks therefore move only once the imbalance has cost as much as that will.
+        """
+        cost_seconds = REBALANCE_COST_FACTOR * self.rebuild_seconds
+        lost_seconds = max(imbalance * self._pass_seconds, cost_seconds / MAX_IMBALANCED_ROUNDS)
+        self._lost_seconds = self._lost_seconds + lost_seconds if imbalance else 0.0
+        return imbalance > 0 and self._lost_seconds >= cost_seconds

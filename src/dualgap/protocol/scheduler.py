@@ -105,11 +105,16 @@ class BlockScheduler:
             loads.setdefault(worker_id, []).append(block_id)
         return self._record_loads(loads)
 
+    def compute_imbalance(self) -> float:
+        """Return the fraction by which the longest pass exceeds a balanced one; 0 if tolerable."""
+        shares = self._compute_shares().values()
+        return 0.0 if all(MIN_SHARE <= share <= MAX_SHARE for share in shares) else max(shares) - 1
+
     def plan_rebalance(self) -> dict[str, list[int]]:
         """Return loads that equalize pass times. Requires that no block is unowned or loading."""
-        shares = self._compute_shares()
-        if all(MIN_SHARE <= share <= MAX_SHARE for share in shares.values()):
+        if not self.compute_imbalance():
             return {}
+        shares = self._compute_shares()
         scales = self._compute_share_scales()
         movable = {worker_id: sorted(blocks) for worker_id, blocks in self.owned_blocks.items()}
         donors = [(-share, worker_id) for worker_id, share in shares.items() if share > 1]

@@ -4,7 +4,7 @@ import asyncio
 
 from dualgap.concurrency import run_blocking
 from dualgap.data.model_file import encode_model
-from dualgap.node.committed_state import RECORD_TIMEOUT, read_model
+from dualgap.node.committed_state import read_model
 from dualgap.node.leader_link import LeaderLink
 from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
@@ -23,7 +23,7 @@ class ModelFiles:
 
     async def get_file(self, model: str, selector: str) -> tuple[bytes, Digest]:
         """Return the content and digest of a committed version's file."""
-        version = await self._link.call_leader(GetVersion(model, selector), RECORD_TIMEOUT)
+        version = await self._link.call_coordinator(GetVersion(model, selector))
         return await self._files.get_result(version, lambda: self._build_file(version))
 
     async def _build_file(self, version: Version) -> tuple[bytes, Digest]:

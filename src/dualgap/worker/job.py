@@ -1,11 +1,12 @@
 """A worker's part of an attempt: load, pull, solve, and stage the result."""
 
 import asyncio
+from collections.abc import Awaitable
 
 import numpy as np
 import xxhash
 
-from dualgap.concurrency import gather_results, run_blocking
+from dualgap.concurrency import Result, gather_results, run_blocking
 from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.duals import Duals, encode_duals
@@ -34,7 +35,11 @@ class WorkerJob:
         self._blobs = blobs
         self._exchange: ShardExchange | None = None
         self._lock = asyncio.Lock()
+        self._transfer_timer: PhaseTimer | None = None
         self._attempt_id: AttemptId | None = None
+
+    def get_transfer_seconds(self) -> float:
+        return self._transfer_timer.get_elapsed_seconds() if self._transfer_timer else 0.0
 
     async def run_attempt(self, request: RunAttempt) -> Ready | TransferFailure:
         self._attempt_id = request.attempt_id
@@ -44,7 +49,7 @@ class WorkerJob:
                 exchange = await self._assign_blocks(request)
                 duals = await self.blocks.get_duals(request.groups)
                 timer.end_phase("load")
-                payloads = await exchange.pull_model(request)
+                payloads = await self._time_transfer(exchange.pull_model(request))
                 timer.end_phase("pull")
                 if request.is_evaluation:
                     return await run_blocking(
@@ -56,6 +61,13 @@ class WorkerJob:
             return TransferFailure(str(error), error.address, is_internal_error=is_internal)
         except UnavailableError as error:
             return TransferFailure(str(error), None, isinstance(error, DiskFullError))
+
+    async def _time_transfer(self, transfer: Awaitable[Result]) -> Result:
+        self._transfer_timer = PhaseTimer(self._context.get_monotonic_time)
+        try:
+            return await transfer
+        finally:
+            self._transfer_timer = None
 
     async def _assign_blocks(self, request: RunAttempt) -> ShardExchange:
         block_ids = sorted(block_id for group in request.groups for block_id in group.block_ids)
@@ -102,7 +114,8 @@ class WorkerJob:
                 self.blocks.stage_duals(request.groups, staged_group, result.duals)
                 await self._blobs.put_blob(content, request.stamp, request.timeout)
 
-        await gather_results([write_duals(), exchange.push_updates(request, result.updates)])
+        transfers = [write_duals(), exchange.push_updates(request, result.updates)]
+        await self._time_transfer(gather_results(transfers))
         timer.end_phase("push")
         return Ready(
             attempt_id=request.attempt_id,

@@ -48,6 +48,7 @@ class Worker:
         return NodeLoad(
             self._disk.get_free_byte_count(),
             running_attempt=self._attempt_id if is_running else None,
+            transfer_seconds=self._job.get_transfer_seconds() if self._job else 0.0,
         )
 
     async def _load_blocks(self, request: LoadBlocks) -> None:
