@@ -39,7 +39,7 @@ def _add_start_arguments(parser: argparse.ArgumentParser) -> None:
         "--servers",
         type=int,
         metavar="S",
-        help="default: one per 8 workers, at most one per 4 cores, and at least 3 with etcd",
+        help="default: one per 4 workers, at most one per 4 cores, and at least 3 with etcd",
     )
     parser.add_argument("--coordinators", type=int, metavar="C", help="default: 1, or 3 with etcd")
     parser.add_argument(

@@ -126,7 +126,7 @@ def _add_default_counts(metadata: str, counts: dict[NodeRole, int]) -> dict[Node
     worker_count = counts.get("worker", core_count)
     # A round costs two calls per pair of worker and server, so servers without a core of their own
     # only add work.
-    server_count = min(math.ceil(worker_count / 8), core_count // 4)
+    server_count = min(math.ceil(worker_count / 4), core_count // 4)
     return {
         "metadata": REPLICA_COUNT if metadata == "etcd" else 0,
         "coordinator": replica_count,
