@@ -31,7 +31,8 @@ class Objective:
 
         The intercept requires duals that sum to 0. As in dualgap, they are therefore mixed with
         the largest duals of the lighter class. The gap omits the second-order cost of this mixing
-        in the rows' terms, which favours the peers.
+        in the rows' terms, which favours the peers. For a peer that must penalize w[0], the gap
+        of that objective counts if it is smaller.
         """
         results = self.executor.map(lambda part: self._loss_function(part, weights), self.parts)
         loss, loss_gradient = map(sum, zip(*results, strict=True))
@@ -39,7 +40,11 @@ class Objective:
         value = loss + (penalty_gradient * weights).sum() / 2
         gradient = loss_gradient + penalty_gradient
         direction = loss_gradient + self._class_sums[int(loss_gradient[0] > 0)]
-        gap = np.square(gradient - gradient[0] / direction[0] * direction).sum() / (2 * L2_SUM)
+        residuals = (
+            gradient - gradient[0] / direction[0] * direction,
+            loss_gradient + L2_SUM * weights,
+        )
+        gap = min(np.square(residual).sum() for residual in residuals) / (2 * L2_SUM)
         return value / self.row_count, gradient / self.row_count, gap / self.row_count
 
 

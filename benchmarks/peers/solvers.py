@@ -95,11 +95,11 @@ def prepare_spark(task: Task) -> Trainer:
 
 
 def prepare_vowpal_wabbit(task: Task) -> Trainer:
-    """Its preconditioned L-BFGS on a cache file. The effort is the number of passes."""
+    """One online pass over a cache file, then L-BFGS. The effort is the number of its passes."""
     from vowpalwabbit import Workspace
 
-    text_path, cache_path, model_path = (
-        task.scratch_directory / name for name in ("rows.vw", "rows.cache", "model.txt")
+    text_path, cache_path, online_path, model_path = (
+        task.scratch_directory / name for name in ("rows.vw", "rows.cache", "online", "model.txt")
     )
     with ProcessPoolExecutor(CORE_COUNT) as executor, text_path.open("wb") as stream:
         stream.writelines(executor.map(_convert_to_vowpal_wabbit, task.list_files()))
@@ -115,14 +115,10 @@ def prepare_vowpal_wabbit(task: Task) -> Trainer:
     run_workspace("--data", text_path, "--noop")
 
     def train_model(effort: int) -> np.ndarray:
+        run_workspace("--predict_only_model", "--final_regressor", online_path)
         options = ["--bfgs", "--l2", L2_SUM, "--termination", 0, "--passes", max(2, effort)]
-        run_workspace(
-            *options,
-            "--no_bias_regularization",
-            "--predict_only_model",
-            "--readable_model",
-            model_path,
-        )
+        options += ["--initial_regressor", online_path, "--no_bias_regularization"]
+        run_workspace(*options, "--predict_only_model", "--readable_model", model_path)
         weights = np.zeros(2**bit_count)
         for index, value in re.findall(r"^(\d+):(\S+)", model_path.read_text(), re.MULTILINE):
             weights[int(index)] = float(value)
