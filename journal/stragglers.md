@@ -1,0 +1,38 @@
+# Stragglers
+
+All runs: 100 one-core machines, 12 two-core servers, 100M rows x 1.25M features, 400 partitions,
+`l2*n = 10`, `benchmarks/stragglers`. A pass took about 0.23 s and a round 0.6 s.
+
+## First rules
+
+A worker 25% slower than the median in two rounds gave blocks away at once, a readmitted worker got
+blocks at once, and the budget was 1.2 times the 80th percentile. One run each:
+
+| Scenario | Rounds | Seconds | Seconds per round |
+|---|---|---|---|
+| none | 30 | 26.4 | 0.88 |
+| 1% 5x slower | 17 | 18.9 | 1.11 |
+| another 5% slow in each round | 15 | 26.0 | 1.73 |
+| 30% lost in round 5 | 11 | 16.6 | 1.51 |
+| none, waiting for all, no rebalancing | 79 | 53.7, 58.5 | 0.71 |
+| 1% slower, waiting for all | 79 | 85.5 | 1.08 |
+
+Wrong guess: that a move is cheap because the rows load in the background. Every worker that gives or
+receives one block rebuilds its feature numbering (0.25 to 0.4 s here, 5 to 10 s at full size) and
+pulls the whole model, and the round waits for it. Normal noise triggered a move in every third
+round, and with rotating stragglers a 5x slower worker was rebuilding in most rounds.
+
+The round counts show a separate fault: undisturbed, the solver of that commit oscillated at this
+size, and each rebuild helped it by discarding local momentum. No small test had shown this.
+
+## Second rules
+
+- A worker is slow only if it was below 75% of the median in each of three rounds.
+- The time lost to imbalance accumulates, and blocks move when it equals three rebuilds.
+- The budget is 1.4 times the 80th percentile, per block. Pass times varied by 30% between rounds on
+  all workers at once, and after 25% of the workers were lost the old budget cut off healthy ones.
+- Absence is detected after at most 4 s. With full-size loads the deadline was 30 s, so a round had
+  waited 15 s for workers whose blocks then reloaded in 3 s.
+- A worker that waits half a deadline for servers, after two thirds have finished, is evicted. In the
+  simulator, 3 of 10 workers cut off from the servers alone were replaced after up to 3.4 deadlines;
+  now after 0.7 to 1.99 (30 seeds). The margin is thin, because they can be found one after another.

@@ -1,0 +1,58 @@
+import pytest
+
+from dualgap.protocol.pacing import MAX_IMBALANCED_ROUNDS, Pacing
+
+LOADS = dict.fromkeys("abcde", 1000)
+
+
+def record_round(pacing, **seconds):
+    return pacing.update_speeds(dict.fromkeys(LOADS, 2.0) | seconds, LOADS)
+
+
+def count_rounds_until_rebalance(imbalance):
+    pacing = Pacing(0.0)
+    pacing.rebuild_seconds = 2.0
+    pacing.record_passes(dict.fromkeys(LOADS, 2.0), blocks_per_worker=64)
+    return next(count for count in range(1, 100) if pacing.record_imbalance(imbalance))
+
+
+def test_deadline_is_three_median_rounds_and_at_least_one_second():
+    pacing = Pacing(0.0)
+    assert pacing.get_deadline_seconds() == 1
+    for seconds in (1.5, 1.5, 1.5, 5.0):
+        pacing.record_round(seconds)
+    assert pacing.get_deadline_seconds() == 4.5
+    assert pacing.get_absence_seconds() == 2.25
+
+
+def test_deadline_covers_the_reload_of_thirty_percent():
+    pacing = Pacing(0.0)
+    pacing.load_seconds = 70.0
+    assert pacing.get_deadline_seconds() == pytest.approx(30)
+    assert pacing.get_absence_seconds() == 4
+
+
+def test_budget_ignores_a_straggler_and_grows_with_the_load():
+    pacing = Pacing(0.0)
+    pacing.record_passes(dict.fromkeys(LOADS, 2.0) | {"a": 10.0}, blocks_per_worker=64)
+    assert 2 < pacing.get_budget_seconds(64) < 3
+    assert 4 < pacing.get_budget_seconds(128) < 6
+
+
+def test_speed_falls_after_three_slow_rounds_and_recovers_after_one():
+    pacing = Pacing(0.0)
+    assert [record_round(pacing, a=10.0) for _ in range(4)] == [False, False, True, False]
+    assert pacing.speeds == {"a": pytest.approx(0.2, rel=0.02)}
+    assert record_round(pacing)
+    assert pacing.speeds == {"a": 1.0}
+
+
+def test_rotating_stragglers_change_no_speed():
+    pacing = Pacing(0.0)
+    assert not any(record_round(pacing, **{worker_id: 10.0}) for worker_id in "aabbacdea")
+
+
+def test_large_imbalance_moves_blocks_at_once_and_small_imbalance_eventually():
+    assert count_rounds_until_rebalance(4.0) == 1
+    assert 10 < count_rounds_until_rebalance(0.01) <= MAX_IMBALANCED_ROUNDS + 1
+    assert not Pacing(0.0).record_imbalance(0.0)
