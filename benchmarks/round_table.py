@@ -213,9 +213,8 @@ def main() -> None:
         print("\n| Change | Cold | Warm |\n|---|---|---|")
         results = pool.map(functools.partial(count_warm_rounds, *size), SEEDS)
         columns = [format_counts(column) for column in zip(*results, strict=True)]
-        print(
-            f"| {WINDOW_STEP} of {WINDOW_LENGTH} partitions replaced | {columns[0]} | {columns[1]} |"
-        )
+        change = f"{WINDOW_STEP} of {WINDOW_LENGTH} partitions replaced"
+        print(f"| {change} | {columns[0]} | {columns[1]} |")
         print(f"| `l2*n` from 10 to 5 | {columns[2]} | {columns[3]} |\n", flush=True)
         if arguments.plot:
             labels = {

@@ -1,6 +1,8 @@
 """Every gap is true against independent solvers, for every loss and penalty."""
 
 import dataclasses
+import functools
+import io
 import json
 from pathlib import Path
 
@@ -156,15 +158,22 @@ def list_reference_cases() -> list:
     return [
         pytest.param(case, id="{file}-{loss}-{l1:.0e}-{l2:.0e}-{intercept}".format(**case))
         for case in (json.loads(path.read_text()) if path.exists() else [])
-        if not case["file"].endswith((".vw", ".csv"))
     ]
 
 
+@functools.cache
+def load_reference_rows(name: str) -> Rows:
+    content = (
+        (DATA_DIRECTORY / name).read_bytes().replace(b"|f ", b"")
+    )  # Vowpal Wabbit's namespace.
+    matrix, labels = load_svmlight_file(io.BytesIO(content))
+    return create_rows(matrix, 2 * labels - 1 if set(labels) == {0, 1} else labels)
+
+
 @pytest.mark.parametrize("case", list_reference_cases())
-def test_gaps_are_true_against_recorded_optima(case):
-    matrix, labels = load_svmlight_file(DATA_DIRECTORY / case["file"])
-    rows = create_rows(matrix, 2 * labels - 1 if set(labels) == {0, 1} else labels)
+def test_reference_problems_certify_with_true_gaps(case):
+    rows = load_reference_rows(case["file"])
     objective = Objective(case["loss"], case["l1"], case["l2"], case["intercept"])
-    simulation = create_simulation(rows, objective, 4)
-    train_and_check_bounds(simulation, rows, case["primal_optimum"], 40)
+    simulation = create_simulation(rows, objective, 4, target_gap=1e-6)
+    assert train_and_check_bounds(simulation, rows, case["primal_optimum"], 3000).gap <= 1e-6
     assert simulation.audit_state().mismatches == []

@@ -1,0 +1,180 @@
+"""Every objective certifies on hard inputs, with absent workers, and in the fallback."""
+
+import dataclasses
+import functools
+
+import numpy as np
+import pytest
+from scipy import sparse
+
+from benchmarks import round_table
+from benchmarks.simulation import Simulation, generate_partitions
+from dualgap.data.generator import GeneratorSettings
+from dualgap.data.matrices import convert_to_csr, create_rows
+from dualgap.data.objective import LOSSES, Objective
+from dualgap.data.rows import Rows, concatenate_rows
+from dualgap.solver import controller, safeguard
+from dualgap.solver.audit import verify_step
+from dualgap.solver.parameters import AnchorMode
+from tests.solver.problems import compute_objective, create_simulation, generate_rows
+
+# In sum-loss units for rows of weight 1.
+PENALTIES = {"l2": (0.0, 1.0), "both": (1.0, 1.0), "l1": (2.0, 0.0)}
+
+
+def generate_clicks(row_count: int, feature_count: int, **options) -> Rows:
+    options = {"positive_rate": 0.2, "signal": 3.0} | options
+    settings = GeneratorSettings(row_count, feature_count, 8, **options)
+    return concatenate_rows(generate_partitions(settings))
+
+
+def transform_rows(transform_matrix, row_count: int = 400) -> Rows:
+    rows = generate_rows("logistic", row_count=row_count, is_weighted=False)
+    matrix = transform_matrix(convert_to_csr(rows, 30).toarray())
+    return create_rows(sparse.csr_array(matrix), rows.labels)
+
+
+def sort_by_label(rows: Rows) -> Rows:
+    order = np.argsort(rows.labels, kind="stable")
+    return create_rows(convert_to_csr(rows, 30)[order], rows.labels[order], rows.weights[order])
+
+
+def spread_weights(rows: Rows) -> Rows:
+    weights = 10 ** np.random.default_rng(0).uniform(-2, 2, rows.row_count)
+    return dataclasses.replace(rows, weights=weights)
+
+
+# Workers own consecutive rows, so the click rows are unmixed time-ordered partitions.
+HARD_INPUTS = {
+    "200 time-ordered rows per worker": lambda: generate_clicks(800, 60),
+    "far more features than rows": lambda: generate_clicks(200, 5_000),
+    "0.2% positives": lambda: generate_clicks(4000, 60, positive_rate=0.002),
+    "unit-norm rows": lambda: transform_rows(
+        lambda matrix: matrix / np.linalg.norm(matrix, axis=1, keepdims=True).clip(1e-9)
+    ),
+    "one class per worker": lambda: sort_by_label(generate_rows("logistic")),
+    "duplicate and constant columns": lambda: transform_rows(
+        lambda matrix: np.c_[matrix, matrix[:, ::3], np.full((len(matrix), 2), [1.0, 7.0])]
+    ),
+    "uncentered columns": lambda: transform_rows(lambda matrix: matrix[:, -3:] + 100),
+    "unscaled columns": lambda: transform_rows(lambda matrix: matrix * np.logspace(-3, 3, 30)),
+    "weights from 0.01 to 100": lambda: spread_weights(generate_rows("logistic")),
+}
+
+
+@functools.cache
+def load_hard_input(name: str) -> Rows:
+    return HARD_INPUTS[name]()
+
+
+def create_objective(rows: Rows, loss: str, penalty: str, fit_intercept: bool = True) -> Objective:
+    l1, l2 = PENALTIES[penalty]
+    return Objective(loss, l1 / rows.row_count, l2 / rows.row_count, fit_intercept)
+
+
+def assert_certified(simulation: Simulation, rows: Rows, max_round_count: int) -> int:
+    """Train, check the final bound against the rows, and return the number of rounds."""
+    *_, record = simulation.run_rounds(max_round_count)
+    assert record.gap <= simulation.problem.target_gap
+    model = simulation.get_model(record.base)
+    primal = compute_objective(rows, simulation.problem.objective, *model)
+    assert simulation.best_dual <= primal <= record.bounds.primal
+    return record.index
+
+
+@pytest.fixture
+def single_pass(monkeypatch):
+    """Make small jobs run one pass per round, as large ones do."""
+    monkeypatch.setattr(controller, "_MAX_PASS_COUNT", 1)
+
+
+def list_hard_cases() -> list[tuple[str, str, str, bool]]:
+    """Pair every input with every loss, every penalty and both intercept settings."""
+    return [
+        (name, loss, list(PENALTIES)[(index + offset) % 3], (index + offset) % 2 == 0)
+        for index, name in enumerate(HARD_INPUTS)
+        for offset, loss in enumerate(LOSSES)
+    ]
+
+
+@pytest.mark.parametrize(("name", "loss", "penalty", "fit_intercept"), list_hard_cases())
+def test_hard_input_certifies(name, loss, penalty, fit_intercept):
+    rows = load_hard_input(name)
+    objective = create_objective(rows, loss, penalty, fit_intercept)
+    assert_certified(create_simulation(rows, objective, 4, is_mixed=False), rows, 5000)
+
+
+@pytest.mark.parametrize("scale", [1, 10, 1000])
+def test_separable_rows_certify(scale):
+    matrix = convert_to_csr(generate_rows("logistic"), 30) * scale
+    rows = create_rows(matrix, (matrix @ np.linspace(-1, 1, 30) > 0).astype(float))
+    assert_certified(create_simulation(rows, create_objective(rows, "logistic", "l2")), rows, 1000)
+
+
+@pytest.mark.usefixtures("single_pass")
+@pytest.mark.parametrize("loss", LOSSES)
+def test_job_certifies_while_workers_are_absent_or_lost(loss):
+    rows = generate_clicks(8000, 100)
+    simulation = create_simulation(rows, create_objective(rows, loss, "both"), 10, target_gap=1e-3)
+    generator = np.random.default_rng(0)
+    for _ in range(60):
+        simulation.run_round(absent=generator.choice(10, 3, replace=False).tolist())
+    assert simulation.run_round().bounds.primal < simulation.problem.constant_loss
+    simulation.reassign_blocks(7, seed=1)
+    assert_certified(simulation, rows, 500)
+
+
+@pytest.mark.usefixtures("single_pass")
+def test_excluded_update_leaves_no_momentum():
+    rows = generate_clicks(2000, 60)
+    duals = []
+    for is_attempted in (True, False):
+        simulation = create_simulation(rows, create_objective(rows, "logistic", "l2"))
+        *_, record = simulation.run_rounds(8)
+        worker = simulation.workers[0]
+        worker.pull_model(simulation.shards)
+        if is_attempted:
+            worker.local.run_step(record.parameters, worker.duals, None, 0, lambda: False)
+        simulation.run_round(absent=[0])
+        simulation.run_round()
+        duals.append(worker.duals)
+    assert np.array_equal(*duals)
+
+
+@pytest.mark.parametrize(
+    ("loss", "penalty"), [("logistic", "l2"), ("squared", "l1"), ("hinge", "both")]
+)
+def test_fallback_alone_certifies_and_passes_the_audit(monkeypatch, loss, penalty):
+    monkeypatch.setattr(
+        safeguard.Safeguard, "is_fallback", property(lambda state: state.step_count > 6)
+    )
+    rows = generate_rows(loss)
+    simulation = create_simulation(rows, create_objective(rows, loss, penalty), target_gap=1e-3)
+    modes = set()
+    for record in simulation.run_rounds(5000):
+        modes.add(record.step.mode)
+        if not record.parameters.is_sweep:
+            assert verify_step(record.base[0], simulation.shards[0], record.step)
+    assert record.gap <= 1e-3
+    assert modes == set(AnchorMode)
+
+
+def test_stall_reduces_acceleration_then_starts_the_fallback_until_the_gap_improves():
+    state = safeguard.Safeguard()
+    for step in range(100):
+        state = safeguard.observe_progress(state, 0.95**step, 1.0)
+    assert state.acceleration == 1 and not state.is_fallback
+    for _ in range(1200):
+        state = safeguard.observe_progress(state, 0.95**100, 1.0)
+    assert state.acceleration < 0.01 and state.is_fallback
+    assert not safeguard.observe_progress(state, 0.95**104, 1.0).is_fallback
+
+
+def test_main_job_takes_few_rounds_and_a_warm_start_far_fewer():
+    case, worker_count = round_table.CASES[0], 40
+    settings = round_table.create_settings(case, 200_000, partition_count=96)
+    old_blocks, new_blocks = round_table.generate_windows(settings, worker_count)
+    cold = round_table.create_simulation(case, old_blocks, worker_count)
+    assert round_table.count_rounds(cold) <= case.target_round_count
+    warm = round_table.create_simulation(case, new_blocks, worker_count, previous=cold)
+    assert round_table.count_rounds(warm) <= 0.7 * cold.round_count
