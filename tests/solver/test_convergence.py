@@ -144,6 +144,7 @@ def test_excluded_update_leaves_no_momentum():
 @pytest.mark.parametrize(
     ("loss", "penalty"), [("logistic", "l2"), ("squared", "l1"), ("hinge", "both")]
 )
+@pytest.mark.usefixtures("single_pass")
 def test_fallback_alone_certifies_and_passes_the_audit(monkeypatch, loss, penalty):
     monkeypatch.setattr(
         safeguard.Safeguard, "is_fallback", property(lambda state: state.step_count > 6)

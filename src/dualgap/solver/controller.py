@@ -166,6 +166,12 @@ def _get_acceleration(problem: Problem, controller: ControllerState) -> float:
     return controller.safeguard.acceleration
 
 
+def _compute_ramp(controller: ControllerState, delay: float) -> float:
+    """Early steps are large corrections that do not repeat, so momentum must not continue them."""
+    step_count = controller.step_count - 1
+    return step_count / (step_count + delay) if step_count > 0 else 0.0
+
+
 def _start_solving(
     problem: Problem, controller: ControllerState, reductions: Sequence[ShardReduction]
 ) -> ControllerState:
@@ -252,7 +258,9 @@ def _create_anchor_rule(problem: Problem, controller: ControllerState) -> Anchor
     if problem.method == "cocoa+":
         return AnchorRule()
     tuning = TUNINGS[problem.objective.loss]
-    acceleration = _get_acceleration(problem, controller) * (controller.step_count > 1)
+    acceleration = _get_acceleration(problem, controller) * _compute_ramp(
+        controller, tuning.anchor_delay
+    )
     return AnchorRule(
         initial_damping=tuning.initial_damping,
         base_momentum=acceleration * tuning.base_momentum,
@@ -290,7 +298,8 @@ def _create_metric(
         min_intercept_rho=0.0,
         primal_resolution=primal_resolution,
         dual_resolution=dual_resolution,
-        local_momentum=_get_acceleration(problem, controller),
+        local_momentum=_get_acceleration(problem, controller)
+        * _compute_ramp(controller, tuning.local_delay),
         linear_friction=tuning.linear_friction,
         root_friction=tuning.root_friction,
         is_initial=float(controller.step_count == 0),

@@ -27,6 +27,9 @@ class Tuning(NamedTuple):
     # See compute_local_momentum.
     linear_friction: float
     root_friction: float
+    # After t + 1 steps, a momentum has the share t / (t + delay) of its full value.
+    anchor_delay: float
+    local_delay: float
     # See StepParameters.
     curvature_factor: float
     # The ratio of dual to primal movement at which rho_scale does not change.
@@ -64,6 +67,8 @@ TUNINGS: dict[Loss, Tuning] = {
         intercept_momentum=0.95,
         linear_friction=0.37,
         root_friction=0.17,
+        anchor_delay=1.0,
+        local_delay=1.0,
         curvature_factor=0.58,
         movement_ratio=1.7,
         column_weight=0.15,
@@ -91,6 +96,8 @@ TUNINGS: dict[Loss, Tuning] = {
         intercept_momentum=0.91,
         linear_friction=0.3,
         root_friction=0.3,
+        anchor_delay=1.0,
+        local_delay=1.0,
         curvature_factor=0.72,
         movement_ratio=0.6,
         column_weight=0.044,
@@ -118,6 +125,8 @@ TUNINGS: dict[Loss, Tuning] = {
         intercept_momentum=0.95,
         linear_friction=3.3,
         root_friction=0.3,
+        anchor_delay=1.0,
+        local_delay=1.0,
         curvature_factor=0.55,
         movement_ratio=4.0,
         column_weight=0.07,
