@@ -114,8 +114,10 @@ class Scenario:
 
     def wait_for_other_leader(self, previous: str) -> None:
         """Also direct later requests to another coordinator, because previous may not answer."""
-        self.client = self.create_client(min(self.cluster.urls.keys() - {previous}))
-        wait_until(lambda: self.get_leader() != previous, f"a leader other than {previous}")
+        urls = [url for node_id, url in self.cluster.urls.items() if node_id != previous]
+        get_status = RecordedClient(urls, self.client.writer).get_status
+        leaders = wait_until(lambda: {get_status()["leader"]} - {previous}, "another leader")
+        self.client = self.create_client(leaders.pop())
 
     def wait_for_refusal(self, coordinator: str) -> None:
         """Require that a coordinator without a quorum refuses a read."""
