@@ -57,11 +57,12 @@ class Capture:
     pattern: bytes
     senders: Collection[str] | None = None
     is_removing: bool = False
+    is_first_only: bool = False
     requests: deque[tuple[int, bytes]] = field(default_factory=lambda: deque(maxlen=2000))
 
     def filter_chunk(self, port: int, chunk: bytes) -> bytes:
         forwarded = chunk
-        if re.search(self.pattern, chunk):
+        if not (self.is_first_only and self.requests) and re.search(self.pattern, chunk):
             for request in list_complete_messages(chunk):
                 if re.search(self.pattern, request):
                     self.requests.append((port, request))

@@ -6,7 +6,13 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.faults.client import DUALGAP_COMMAND, PROGRESS_TIMEOUT, require_success, wait_until
+from tests.faults.client import (
+    DUALGAP_COMMAND,
+    PROGRESS_TIMEOUT,
+    RecordedClient,
+    require_success,
+    wait_until,
+)
 from tests.faults.clusters import BOUND_TO_PARENT
 from tests.faults.messages import DATASET_DELETION
 from tests.faults.proxy import Capture
@@ -113,12 +119,12 @@ def test_request_delayed_by_a_follower_cannot_undo_later_ones(
     paths = list_partitions(click_directory)[:1]
     with open_proxied_scenario() as scenario, scenario.run_endless_job():
         cluster, leader = scenario.cluster, scenario.get_leader()
-        follower = min(cluster.urls.keys() - {leader})
+        follower_urls = [url for node_id, url in cluster.urls.items() if node_id != leader]
         scenario.client = client = scenario.create_client(leader)
         require_success(client.import_files("hourly", paths))
-        capture = Capture(DATASET_DELETION, [follower], is_removing=True)
+        capture = Capture(DATASET_DELETION, cluster.urls, is_removing=True, is_first_only=True)
         with cluster.network.capture_requests(capture):
-            require_success(scenario.create_client(follower).delete_dataset("hourly"))
+            require_success(RecordedClient(follower_urls, client.writer).delete_dataset("hourly"))
         require_success(client.import_files("hourly", paths))
         assert cluster.network.replay_requests(list(capture.requests), PROGRESS_TIMEOUT)
         require_success(client.read_dataset("hourly"))

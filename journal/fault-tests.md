@@ -1,0 +1,55 @@
+# Black-box fault tests
+
+The author of `tests/faults/` wrote none of the product. It read the HTTP handlers, the records and the leader's
+loop to learn field and message names, so the tests are independent but not blind. The list of promises came from
+the design, the interface and the user docs, and is `docs/promises.md`, which also has the measured times.
+
+## Bugs
+
+No run produced a wrong answer or lost acknowledged data. The simulator, which started earlier, found more
+(`simulator.md`). All three bugs below are fixed.
+
+| | Bug | How it was found | Fix |
+|---|---|---|---|
+| 1 | `status` reported 0 under-replicated blobs from a scan that predated a server's restart with an empty disk. The documented rolling replacement went on while the new server held 0 bytes, for two of three servers. Only a scan that happened to run in between saved the data | The first version of the replacement test had to watch the wire for a new scan, which no operator can do. A script then followed the manual | The counts are null from a server change until the next scan. The tests now rely on `status` alone |
+| 2 | With all servers' disks full, the leader evicted every worker in a loop: 165 attempts and 3,280 evictions in 15 s | Logs of the first run on separate machines | No eviction for a full disk, and backoff. Second run: 19 attempts in 10 s, no such eviction |
+| 3 | Workers cut off from only the servers were reloaded after up to 3.4 deadlines, because they missed different deadlines | Measured by the simulator and listed there as a limit. Reported as a violation of promise 5. The samples on real processes (1.1 and 1.2 s) did not hit it | Eviction after half a deadline in a transfer |
+
+Also seen: the stored shard state changed during development without a new format version, and a newer server
+answered 500 (`msgspec.ValidationError`) instead of a format error. That matters only after a release.
+A disk with no free byte, as opposed to one that the product filled down to its reserve, also stops garbage collection.
+
+## Decisions
+
+- **No search over orders.** A version number only increases, so a history is linearizable if no read returns less
+  than any response that ended before it started. That is one sort. A read of an uncommitted version is caught by
+  comparing its manifest with the job's final round history.
+- **One proxy per node, not per link.** A node advertises one address, so the proxy finds the sender from the
+  socket's inode and the nodes' descriptors. Clients bypass the coordinators' proxies, so that readers keep querying
+  a deposed leader.
+- **Faults start at a message**, not at a time: the proxy matches a request's name. Each test requires its pattern
+  to match. The late swap is released only after the deletion of its root has passed the proxy, and the test
+  requires etcd's reply to it.
+- **One audit per job**: `v` accumulates, so an update that was lost or applied twice in any round shows at the end.
+- **Bounds.** A reassignment fails only if a status sample that started after two deadlines still shows unloaded
+  blocks. The deadline is the largest one of the rounds that overlap the fault. All other waits are 180 s.
+
+## Mistakes in the tests
+
+- The first disk test required file sizes after 20 jobs to be within 1.25 times those after 10. It failed with
+  17.7 MB against a limit of 6.2 MB, with 5.2 MB live: on 20,000 rows, each server's open 4 MiB pack dominates. The
+  replacement bounds the live bytes, and the files against them. The lead reviewed it.
+- The reference optimum for L1 on 600,000 rows was 0.1400 where the dual bound was 0.1139: L-BFGS-B reported
+  convergence after 9 iterations. That cannot cause a false alarm, but it made the check weak. It showed because the
+  report prints `optimum_minus_best_dual`. With smaller variable scales the value is 0.1140.
+- In the first run on separate machines, the replacement server received newer code than the others, and the checker
+  reported five downloads with status 500. It reported nothing else in 162,000 reads. The second run used a frozen
+  copy of commit 9dedb9b, which precedes the fix of bug 3.
+- The test client retried on the paused leader, which cost 5 s per failover.
+
+## Runs
+
+| Run | Result |
+|---|---|
+| Random faults, seeds 92663 and 65579, 4 minutes each, 7 workers, 20,000 rows | 125 sets of up to four faults, 95 jobs and audits, 158,000 reads, no violation. Two new versions at most 3.2 s after healing |
+| 30 machines, second run | No violation; see `docs/promises.md` |
