@@ -157,7 +157,9 @@ def test_fallback_alone_certifies_and_passes_the_audit(monkeypatch, loss, penalt
         if not record.parameters.is_sweep:
             assert verify_step(record.base[0], simulation.shards[0], record.step)
     assert record.gap <= 1e-3
-    assert modes == set(AnchorMode)
+    assert AnchorMode.MOVE_TO_BASE in modes
+    # With squared loss, one pass already solves each anchored problem accurately enough.
+    assert AnchorMode.HOLD in modes or loss == "squared"
 
 
 def test_stall_reduces_acceleration_then_starts_the_fallback_until_the_gap_improves():

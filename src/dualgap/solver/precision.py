@@ -9,7 +9,6 @@ from dualgap.solver.fixed_point import floor_to_power_of_two
 from dualgap.solver.problem import Problem
 from dualgap.solver.tuning import TUNINGS
 
-_MAX_ROUNDING_SHARE = 0.05
 _STARTING_DUAL_BITS = 10
 _MIN_ERROR_SHARE = 1e-4
 
@@ -41,8 +40,9 @@ def refine_precision(
     gap = min(gap, precision.gap)
     error = min(gap, max(min(error, precision.error), _MIN_ERROR_SHARE * problem.target_gap))
     quantum = precision.quantum
-    if rounding_residual > _MAX_ROUNDING_SHARE * error:
-        quantum *= max(1 / 16, min(0.5, math.sqrt(_MAX_ROUNDING_SHARE * error / rounding_residual)))
+    max_residual = TUNINGS[problem.objective.loss].rounding_share * error
+    if rounding_residual > max_residual:
+        quantum *= max(1 / 16, min(0.5, math.sqrt(max_residual / rounding_residual)))
     return _limit_quantum(problem, Precision(gap, error, quantum, precision.row_norm))
 
 

@@ -47,8 +47,9 @@ class Tuning(NamedTuple):
     max_increase: float
     # The share of the target gap that the L1 margin costs.
     margin_share: float
-    # The squared quantum and the model's grid, relative to the remaining error.
+    # The squared quantum, the gap that it leaves, and the model's grid, relative to the error.
     quantum_share: float
+    rounding_share: float
     model_resolution: float
 
 
@@ -80,6 +81,7 @@ TUNINGS: dict[Loss, Tuning] = {
         max_increase=0.05,
         margin_share=0.4,
         quantum_share=0.03,
+        rounding_share=0.005,
         model_resolution=0.03,
     ),
     "squared": Tuning(
@@ -109,6 +111,7 @@ TUNINGS: dict[Loss, Tuning] = {
         max_increase=0.049,
         margin_share=0.35,
         quantum_share=0.03,
+        rounding_share=0.005,
         model_resolution=0.1,
     ),
     "hinge": Tuning(
@@ -138,6 +141,7 @@ TUNINGS: dict[Loss, Tuning] = {
         max_increase=0.15,
         margin_share=0.4,
         quantum_share=0.03,
+        rounding_share=0.03,
         model_resolution=0.1,
     ),
 }
