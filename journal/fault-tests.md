@@ -17,7 +17,8 @@ No run produced a wrong answer or lost acknowledged data. The simulator, which s
 
 Also seen: the stored shard state changed during development without a new format version, and a newer server
 answered 500 (`msgspec.ValidationError`) instead of a format error. That matters only after a release.
-A disk with no free byte, as opposed to one that the product filled down to its reserve, also stops garbage collection.
+If no server has a free byte, not even its reserve, garbage collection stops too. A reader that disconnects during a
+download makes the server log a traceback.
 
 ## Decisions
 
@@ -53,3 +54,9 @@ A disk with no free byte, as opposed to one that the product filled down to its 
 |---|---|
 | Random faults, seeds 92663 and 65579, 4 minutes each, 7 workers, 20,000 rows | 125 sets of up to four faults, 95 jobs and audits, 158,000 reads, no violation. Two new versions at most 3.2 s after healing |
 | 30 machines, second run | No violation; see `docs/promises.md` |
+| Random faults, seed 550462, after all three fixes | 54 sets, 32 jobs and audits, no violation. At most 7.6 s after healing, at a load average of 60 |
+| `pytest tests/faults`, serially, on 32 cores with load averages of 35 to 70 | 72 passed in 8.5 minutes, and after the last fix in 10.6 |
+| The same, pinned to 2 of those loaded cores | 69 passed in 19.5 minutes; with the faster solver, 72 in 14.1 |
+
+The suite misses its goal of 8 minutes under that load. It uses about 14 CPU minutes, and was never timed on an idle
+machine. Three tests wait for the 15 s grace period of garbage collection, which has no option.
