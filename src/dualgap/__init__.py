@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from dualgap.data.scoring import predict_files as predict_files
     from dualgap.data.specification import ReadOptions as ReadOptions
 
+__version__ = "0.1.0"
+
 # Names are imported on first use: every node imports this package, and scikit-learn is optional.
 _EXPORTING_MODULES = {
     "Client": "client.client",

@@ -1,8 +1,6 @@
 """Entry point of `python -m dualgap`."""
 
-import sys
-
-from dualgap.cli.main import main
+from dualgap.cli.main import run_program
 
 if __name__ == "__main__":
-    sys.exit(main())
+    run_program()

@@ -85,6 +85,11 @@ def test_file_that_is_also_in_dataset_counts_once(run_on_cluster, tmp_path, uniq
         ("rows --l1 0 --l2 0", "l1 = l2 = 0"),
         ("rows --l2 ten", "'ten'"),
         ("rows --gap 0", "gap=0"),
+        (f"rows --max-rounds {10**20}", "max_rounds="),
+        (f"rows --expected-partitions {10**20}", "expected_partitions="),
+        ("empty", "empty: "),
+        ("invalid --output invalid", "overwrite"),
+        ("rows --output rows/../rows/part-1.libsvm", "overwrite"),
         ("rows --features 5", "--features"),
         ("rows --expected-partitions 3", "expected_partitions=3"),
         ("rows --model a/b", "'a/b'"),
@@ -101,6 +106,7 @@ def test_invalid_input_is_refused(
 ):
     write_partitions(tmp_path / "rows", 2)
     (tmp_path / "invalid").write_text("1 1:1\n0 2:x\n")
+    (tmp_path / "empty").touch()
     job_count = len(shared_client.list_jobs())
     assert expected_message in run_on_cluster(f"train {arguments}", exit_status=2).stderr
     assert len(shared_client.list_jobs()) == job_count

@@ -12,6 +12,7 @@ from dualgap.errors import (
 )
 from dualgap.protocol import transitions
 from dualgap.protocol.records import Job, JobOptions, Root, RoundRecord, Version
+from dualgap.protocol.validation import validate_name
 from dualgap.solver.certificate import Bounds
 
 TARGET_GAP = 0.1
@@ -173,4 +174,4 @@ def test_only_recent_responses_are_retained():
 @pytest.mark.parametrize("name", ["", "../x", "a/b", ".hidden", "a b", "a\n", "a" * 129])
 def test_invalid_name_is_refused(name):
     with pytest.raises(InvalidInputError):
-        transitions.validate_name("model", name)
+        validate_name("model", name)

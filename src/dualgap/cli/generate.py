@@ -93,6 +93,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise InvalidInputError(
             f"{arguments.directory}: cannot create: {error.strerror}"
         ) from error
+    if not arguments.only:
+        _reject_stale_files(arguments.directory, arguments.format, settings.partition_count)
     count_rows = functools.partial(count_partition_rows, settings)
     # Starting with the largest partitions lets all threads finish at about the same time.
     indices = sorted(
@@ -110,7 +112,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     def write_file(index: int) -> None:
         write_partition(
-            arguments.directory / f"part-{index:05d}.{arguments.format}",
+            arguments.directory / _format_file_name(index, arguments.format),
             generate_until_stopped(index),
             arguments.format,
             count_partition_features(settings, index),
@@ -126,6 +128,21 @@ def run_command(arguments: argparse.Namespace) -> int:
         f"wrote {row_count} rows in {len(indices)} files to {arguments.directory}", file=sys.stderr
     )
     return 0
+
+
+def _format_file_name(index: int, file_format: str) -> str:
+    return f"part-{index:05d}.{file_format}"
+
+
+def _reject_stale_files(directory: Path, file_format: str, partition_count: int) -> None:
+    """A remaining partition of an earlier run would be read together with the new ones."""
+    names = {_format_file_name(index, file_format) for index in range(partition_count)}
+    for path in sorted(directory.glob(f"part-*.{file_format}")):
+        if path.name not in names:
+            raise InvalidInputError(
+                f"{path} exists, and --partitions {partition_count} would not replace it; "
+                "delete it or use another directory"
+            )
 
 
 def _parse_partition_indices(text: str) -> list[int]:

@@ -1,12 +1,16 @@
 """Dispatches to cli/<command>.py, which defines add_arguments and run_command."""
 
 import argparse
+import gc
 import importlib
 import os
 import signal
 import sys
 from collections.abc import Sequence
+from typing import NoReturn
 
+from dualgap import __version__
+from dualgap.cluster.process_setup import hide_blas
 from dualgap.errors import DualgapError
 
 COMMANDS = {
@@ -24,7 +28,7 @@ COMMANDS = {
     "job": "list, show or cancel jobs",
     "version": "list a model's versions",
     "model": "list or delete models",
-    "node": "drain a node",
+    "node": "drain or undrain a node",
     "cluster": "start, inspect or stop a cluster on this machine",
     "coordinator": "run a coordinator",
     "server": "run a server",
@@ -35,35 +39,47 @@ COMMANDS = {
 SIGNAL_EXIT_STATUS_BASE = 128
 
 
-def main(argv: Sequence[str] | None = None) -> int:
-    """Run one command and return its exit status."""
+def run_program() -> NoReturn:
+    """The entry point of the process, with the settings that an in-process caller must not get."""
     # No command needs BLAS threads, and they spin on every core when NumPy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    argv = sys.argv[1:] if argv is None else argv
+    try:
+        with hide_blas():
+            exit_status = main(sys.argv[1:])
+        sys.stdout.flush()
+    except KeyboardInterrupt:
+        exit_status = SIGNAL_EXIT_STATUS_BASE + signal.SIGINT
+    except BrokenPipeError:
+        # The consumer, such as head, has exited. The interpreter flushes stdout again at exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        exit_status = SIGNAL_EXIT_STATUS_BASE + signal.SIGPIPE
+    gc.freeze()  # Collecting Numba's objects at exit would be a third of a small command's time.
+    sys.exit(exit_status)
+
+
+def main(argv: Sequence[str]) -> int:
+    """Run one command and return its exit status."""
+    arguments = _create_parser(argv[0] if argv else None).parse_args(argv)
+    try:
+        return int(arguments.run_command(arguments))
+    except DualgapError as error:
+        print(f"dualgap {arguments.command}: {error}", file=sys.stderr)
+        return error.exit_status
+
+
+def _create_parser(command: str | None) -> argparse.ArgumentParser:
+    """Only command gets its options, because importing Numba and pyarrow is slow."""
     parser = argparse.ArgumentParser(
         prog="dualgap", description="Train sparse linear models, certified by a duality gap."
     )
+    parser.add_argument("--version", action="version", version=f"dualgap {__version__}")
     subparsers = parser.add_subparsers(dest="command", metavar="COMMAND", required=True)
     for name, summary in COMMANDS.items():
         subparser = subparsers.add_parser(name, help=summary)
-        # Only the selected command is imported, because Numba and pyarrow are slow to import.
-        if argv and argv[0] == name:
+        if name == command:
             module_name = "import_files" if name == "import" else name
             module = importlib.import_module(f"dualgap.cli.{module_name}")
             subparser.description = module.__doc__
             subparser.set_defaults(run_command=module.run_command)
             module.add_arguments(subparser)
-    arguments = parser.parse_args(argv)
-    try:
-        exit_status = int(arguments.run_command(arguments))
-        sys.stdout.flush()
-        return exit_status
-    except DualgapError as error:
-        print(f"dualgap {arguments.command}: {error}", file=sys.stderr)
-        return error.exit_status
-    except KeyboardInterrupt:
-        return SIGNAL_EXIT_STATUS_BASE + signal.SIGINT
-    except BrokenPipeError:
-        # The consumer, such as head, has exited. The interpreter flushes stdout again at exit.
-        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
-        return SIGNAL_EXIT_STATUS_BASE + signal.SIGPIPE
+    return parser

@@ -6,7 +6,7 @@ from dualgap.cli.client_options import add_client_arguments, create_client
 from dualgap.cli.job import JOB_COLUMNS
 from dualgap.cli.output import print_json, print_record, print_table
 from dualgap.protocol.api import NodeStatus
-from dualgap.protocol.views import describe_job
+from dualgap.protocol.views import describe_job, get_node_state
 
 NODE_COLUMNS = ("id", "role", "state", "address", "zone", "free_disk_bytes", "block_count")
 
@@ -39,11 +39,10 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _describe_node(node: NodeStatus) -> dict[str, object]:
-    state = "down" if not node.is_live else "suspended" if node.is_suspended else "live"
     return {
         "id": node.node_id,
         "role": node.role,
-        "state": f"{state},draining" if node.is_draining else state,
+        "state": get_node_state(node),
         "live": node.is_live,
         "draining": node.is_draining,
         "address": node.address,

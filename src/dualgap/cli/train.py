@@ -21,6 +21,7 @@ from dualgap.client.parser_pool import fork_server
 from dualgap.client.temporary_cluster import choose_worker_count
 from dualgap.cluster.local import LocalCluster
 from dualgap.data.objective import LOSSES
+from dualgap.data.sampling import validate_sampling_rate
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.records import Job, JobOptions
 from dualgap.protocol.views import describe_job
@@ -134,9 +135,18 @@ def _validate_arguments(
         if not arguments.dataset:
             raise InvalidInputError("no input: pass FILE arguments or --dataset")
         reject_file_options(arguments, allowed_name="feature_count")
+    validate_sampling_rate(arguments.negative_sampling_rate)
+    if output is not None:
+        _validate_output(output, arguments.files)
+
+
+def _validate_output(output: Path, input_paths: Sequence[Path]) -> None:
     # The model of a temporary cluster would be lost if the write failed after training.
-    if output and (output.is_dir() or not os.access(f"{output.parent}/.", os.W_OK)):
+    if os.path.isdir(output) or not os.access(f"{output.parent}/.", os.W_OK):
         raise InvalidInputError(f"--output {output} is not a file in a writable directory")
+    is_inside = Path(os.path.realpath(output)).is_relative_to
+    if os.path.exists(output) and any(is_inside(os.path.realpath(path)) for path in input_paths):
+        raise InvalidInputError(f"--output {output} would overwrite one of the input files")
 
 
 def _create_options(arguments: argparse.Namespace) -> JobOptions:

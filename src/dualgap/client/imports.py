@@ -32,6 +32,7 @@ from dualgap.protocol.import_planning import (
     plan_partitions,
 )
 from dualgap.protocol.records import Dataset, Job, JobOptions, Partition
+from dualgap.protocol.validation import validate_count, validate_name
 from dualgap.storage.digests import compute_digest
 
 # Renewals also refresh the server set, so they are far more frequent than the lease requires.
@@ -65,6 +66,8 @@ async def import_sources(
     negative_sampling_rate: float,
     expected_partitions: int | None,
 ) -> ImportResult:
+    validate_name("dataset", dataset)
+    validate_count("expected_partitions", expected_partitions)
     validate_sampling_rate(negative_sampling_rate)
     if not sources:
         raise InvalidInputError("there are no files to import")

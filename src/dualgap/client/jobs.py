@@ -7,9 +7,9 @@ from typing import Any
 
 import msgspec
 
-from dualgap.data.objective import resolve_objective
 from dualgap.errors import InvalidInputError, NotCertifiedError
 from dualgap.protocol.records import Job, JobOptions, Version
+from dualgap.protocol.validation import validate_options
 
 
 def create_job_options(
@@ -29,8 +29,7 @@ def create_job_options(
         )
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid job options: {error}") from error
-    # The cluster parses penalties only once it knows n, which can be after a long import.
-    resolve_objective(result.loss, result.l1, result.l2, result.fit_intercept, weight_sum=1.0)
+    validate_options(result)
     return result
 
 

@@ -37,5 +37,5 @@ def hide_blas() -> Iterator[None]:
     try:
         yield
     finally:
-        if modules[BLAS_MODULE] is None:
+        if modules.get(BLAS_MODULE, True) is None:  # A nested use has already removed it.
             del modules[BLAS_MODULE]

@@ -14,6 +14,7 @@ from dualgap.coordinator.node import Coordinator
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions, Version
+from dualgap.protocol.validation import validate_options
 from dualgap.protocol.views import describe_job, describe_job_status
 from dualgap.transport.calls import Access
 from dualgap.transport.http import require_access
@@ -21,8 +22,6 @@ from dualgap.transport.http import require_access
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # Responses call the job id "id", and the CLI's option is --dataset.
 JOB_FIELD_ALIASES = {"id": "job_id", "dataset": "datasets"}
-# JSON integers are unbounded, but those of stored records are not.
-MAX_INTEGER = 2**63 - 1
 
 
 def create_json_response(content: Any) -> web.Response:
@@ -33,9 +32,11 @@ def parse_job_options(body: bytes) -> JobOptions:
     """Decode the body of POST /v1/jobs. Without an id, a unique one is generated."""
     try:
         fields = msgspec.json.decode(body, type=dict[str, Any])
-        return msgspec.convert(_normalize_job_fields(fields), JobOptions)
+        options = msgspec.convert(_normalize_job_fields(fields), JobOptions)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"invalid job: {error}") from error
+    validate_options(options)
+    return options
 
 
 def _normalize_job_fields(fields: dict[str, Any]) -> dict[str, Any]:
@@ -44,8 +45,6 @@ def _normalize_job_fields(fields: dict[str, Any]) -> dict[str, Any]:
         name = JOB_FIELD_ALIASES.get(key, key)
         if name != key and name in fields:
             raise InvalidInputError(f"invalid job: give either {key!r} or {name!r}, not both")
-        if isinstance(value, int) and abs(value) > MAX_INTEGER:
-            raise InvalidInputError(f"invalid job: {key}={value} is not a 64-bit integer")
         normalized[name] = [value] if name == "datasets" and isinstance(value, str) else value
     return normalized
 

@@ -9,7 +9,7 @@ import collections
 import time
 from collections.abc import Awaitable, Iterable, Mapping
 from dataclasses import dataclass
-from typing import Literal, TypeVar, get_args
+from typing import TypeVar, get_args
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
 from prometheus_client.core import GaugeMetricFamily, Metric
@@ -20,9 +20,9 @@ from dualgap.coordinator.reads import StateReader
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api, transitions
 from dualgap.protocol.records import Job, JobState, Root, RoundRecord, Version
+from dualgap.protocol.views import NodeState, get_node_state
 
 Result = TypeVar("Result")
-NodeState = Literal["available", "suspended", "draining", "absent"]
 # Below Prometheus's default scrape timeout of 10 s, so that a paused leader fails no scrape.
 SNAPSHOT_TIMEOUT = 3.0
 MAX_MODEL_LABEL_COUNT = 200
@@ -86,15 +86,6 @@ async def read_snapshot(coordinator: Coordinator) -> Snapshot:
         _read_if_available(_read_committed_state(coordinator.reader)),
     )
     return Snapshot(status, state, coordinator.context.get_wall_time())
-
-
-def get_node_state(node: api.NodeStatus) -> NodeState:
-    """A drained node is expected to stop, so it never counts as absent."""
-    if node.is_draining:
-        return "draining"
-    if not node.is_live:
-        return "absent"
-    return "suspended" if node.is_suspended else "available"
 
 
 async def _read_if_available(read: Awaitable[Result]) -> Result | None:

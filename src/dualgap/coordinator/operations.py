@@ -17,7 +17,7 @@ from dualgap.node.committed_state import RECORD_TIMEOUT, read_manifest
 from dualgap.protocol import api, transitions
 from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.manifest import Manifest, inherit_groups
-from dualgap.protocol.planning import create_plan, validate_options
+from dualgap.protocol.planning import create_plan
 from dualgap.protocol.records import (
     Dataset,
     Job,
@@ -27,6 +27,7 @@ from dualgap.protocol.records import (
     RoundHistory,
     Version,
 )
+from dualgap.protocol.validation import validate_name, validate_options
 from dualgap.solver.controller import create_controller
 from dualgap.storage.digests import Digest
 from dualgap.transport.frames import ERROR, REPLY
@@ -81,7 +82,7 @@ class Operations:
             raise
 
     async def add_partitions(self, request: api.AddPartitions) -> None:
-        transitions.validate_name("dataset", request.dataset)
+        validate_name("dataset", request.dataset)
         root = self._writer.root
         dataset = Dataset(request.specification, ())
         if request.dataset in root.datasets:
@@ -109,6 +110,8 @@ class Operations:
         options, root = request.options, self._writer.root
         start_time = self._term.context.get_monotonic_time()
         validate_options(options)
+        if not options.datasets:
+            raise InvalidInputError("a job needs at least one dataset")
         if job := await self._reader.find_job(root, options.job_id):
             transitions.require_same_options(job, options)
             return job

@@ -26,14 +26,15 @@ MAX_BIN_COUNT = 2**20
 
 
 def predict_files(
-    paths: Sequence[Path], model: Model, options: ReadOptions | None = None
+    paths: str | Path | Sequence[str | Path], model: Model, options: ReadOptions | None = None
 ) -> Iterator[NDArray[np.float64]]:
     """Yield one prediction per row, in order. Labels and row weights are optional and unused."""
+    files = [Path(paths)] if isinstance(paths, str | Path) else list(map(Path, paths))
     specification = model.metadata.specification
     # Opening every file first refuses a mismatch before there is any output.
     sources = [
         open_source(path, options or ReadOptions(), specification, needs_labels=False)
-        for path in list_partition_files(paths, keep_duplicates=True)
+        for path in list_partition_files(files, keep_duplicates=True)
     ]
     for source in sources:
         for rows in read_source(source, count_cores()):

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Collection, Mapping
 
-from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.objective import resolve_objective
 from dualgap.data.sampling import reweight_summary
 from dualgap.data.specification import FeatureSpecification, require_same_specification
@@ -13,26 +12,12 @@ from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
-from dualgap.protocol.transitions import validate_name
 from dualgap.solver.problem import create_problem
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
 MIN_SHARD_FEATURES = 16_384
 # A lower bound. The peak, during the sweep, is about 350 bytes.
 MIN_SERVER_BYTES_PER_FEATURE = 200
-
-
-def validate_options(options: JobOptions) -> None:
-    validate_name("job id", options.job_id)
-    validate_name("model", options.model)
-    if not options.datasets:
-        raise InvalidInputError("a job needs at least one dataset")
-    for name in ("gap", "max_rounds", "timeout", "features", "expected_partitions"):
-        value = getattr(options, name)
-        if value is not None and not 0 < value < math.inf:
-            raise InvalidInputError(f"{name}={value} must be positive and finite")
-    if (options.features or 0) > MAX_FEATURE_COUNT:
-        raise InvalidInputError(f"features={options.features} exceeds {MAX_FEATURE_COUNT}")
 
 
 def create_plan(
@@ -56,7 +41,9 @@ def create_plan(
             f"but the datasets have {len(partitions)} partitions"
         )
     if not any(partition.summary.row_count for partition in partitions):
-        raise InvalidInputError(f"datasets {', '.join(datasets)} have no rows")
+        raise InvalidInputError(
+            f"{partitions[0].name}: neither this file nor another has a row with a positive weight"
+        )
 
     summary = _summarize_partitions(partitions, options)
     feature_count = options.features or max(1, *(part.feature_count for part in partitions))

@@ -8,7 +8,6 @@ from msgspec.structs import asdict, replace
 from dualgap.errors import (
     CollectedError,
     ConflictError,
-    InvalidInputError,
     NotFoundError,
     UnavailableError,
 )
@@ -21,6 +20,7 @@ from dualgap.protocol.records import (
     RoundRecord,
     Version,
 )
+from dualgap.protocol.validation import validate_name
 from dualgap.solver.certificate import Bounds
 from dualgap.storage.digests import Digest
 
@@ -28,15 +28,6 @@ RETAINED_RECENT_VERSIONS = 3
 RETAINED_CERTIFIED_VERSIONS = 5
 # About 400 responses without a result. Every round rewrites them with the root.
 RETAINED_RESPONSE_BYTES = 7000
-NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+=@-]{0,127}")
-
-
-def validate_name(kind: str, name: str) -> None:
-    if not NAME_PATTERN.fullmatch(name):
-        raise InvalidInputError(
-            f"{kind} {name!r} must have 1 to 128 letters, digits or characters of '._:+=@-', "
-            "and start with a letter or digit"
-        )
 
 
 def validate_stamp(root: Root, stamp: int) -> None:

@@ -1,12 +1,23 @@
-"""The JSON form of a job, shared by the HTTP API and the CLI."""
+"""Descriptions of jobs and nodes, shared by the HTTP API, the metrics and the CLI."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
-from dualgap.protocol.api import JobStatus
+from dualgap.protocol.api import JobStatus, NodeStatus
 from dualgap.protocol.records import Job, RoundRecord
+
+NodeState = Literal["available", "suspended", "draining", "absent"]
+
+
+def get_node_state(node: NodeStatus) -> NodeState:
+    """A drained node is expected to stop, so it never counts as absent."""
+    if node.is_draining:
+        return "draining"
+    if not node.is_live:
+        return "absent"
+    return "suspended" if node.is_suspended else "available"
 
 
 def describe_job(job: Job) -> dict[str, Any]:

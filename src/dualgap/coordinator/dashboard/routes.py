@@ -8,11 +8,11 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from dualgap.coordinator.metrics import LEADER_PHASES, Snapshot, get_node_state, read_snapshot
+from dualgap.coordinator.metrics import LEADER_PHASES, Snapshot, read_snapshot
 from dualgap.coordinator.node import Coordinator
 from dualgap.protocol import api, transitions
 from dualgap.protocol.records import Job, Root
-from dualgap.protocol.views import describe_job
+from dualgap.protocol.views import describe_job, get_node_state
 from dualgap.storage.digests import compute_digest
 from dualgap.transport.calls import Access
 from dualgap.transport.http import require_access
