@@ -42,7 +42,7 @@ def run_job_with_failing_handler(monkeypatch, owner, name, node_prefixes):
     return simulation.history.states[-1].jobs[0]
 
 
-@pytest.mark.parametrize(("owner", "name"), HANDLERS[:2] + HANDLERS[4:])
+@pytest.mark.parametrize(("owner", "name"), HANDLERS)
 def test_exception_on_every_node_fails_the_job(monkeypatch, owner, name):
     job = run_job_with_failing_handler(monkeypatch, owner, name, ("worker", "server"))
     assert job.state == "failed"
