@@ -3,7 +3,7 @@
 ## Problem
 
 The node code is asyncio, not a pure state machine, and most of its risk is in the I/O shells: fencing, garbage
-collection, marks. Simulating only `protocol/` would have found one of the six bugs below at most. So the simulator
+collection, marks. Simulating only `protocol/` would have found at most two of the seven bugs below. So the simulator
 runs whole nodes, and 100,000 seeds have to fit in about half an hour.
 
 ## Decisions
@@ -34,10 +34,11 @@ runs whole nodes, and 100,000 seeds have to fit in about half an hour.
 | 4 | Reading the code, then a scripted schedule | A mark holder voted, lost its disk, and caught up from a peer that received the record later. The lost vote completed the majority, and after a rollback readers missed an acknowledged commit | Votes are collected again if a voter has been read since the last vote |
 | 5 | 13 of 2,000 seeds with rollbacks | A rollback lost server registrations. The new leader asked only the servers that it knew, and failed jobs or refused submissions with "no server stores blob" | A missing blob is transient in the first 30 s of a term |
 | 6 | 2 of the same 2,000 | A rollback lost the leader's registration but not its lease. Restarted nodes never found it, and repair stopped | Registrations are renewed every 10 s |
+| 7 | 1 of 75,000 seeds (58034 at `2148a52`) | Message loss delayed a first round by 10 s, which set the deadline to 30 s. The next lost reply of a shard stalled the job for 245 s | A round counts as at most two deadlines: that seed ends after 61 s instead of 258 s |
 
 What remains of them: the root remembers about 400 responses, so an older copy of a request still applies (2).
-Workers cut off from the servers alone can still take more than two deadlines; closing that needs workers to probe
-servers between rounds (3). A server that is both unregistered and unreachable for 30 s can still fail a job (5).
+A server that is both unregistered and unreachable for 30 s can still fail a job (5). The fix of bug 3 still missed
+two deadlines in about half of the seeds; `Attempt.is_worker_isolated` then brought 70 of 70 seeds to at most 1.9.
 
 ## Wrong guesses
 

@@ -129,8 +129,8 @@ def test_blocks_of_absent_workers_are_loaded_within_two_deadlines(apply_fault, s
 
 @pytest.mark.parametrize("seed", range(4))
 def test_blocks_leave_workers_that_reach_only_the_leader(seed):
-    """Heartbeats still arrive, so each worker may cost its own missed deadline."""
-    assert max(run_worker_fault(drop_messages_to_servers, seed)) <= 1 + ABSENT_COUNT
+    """Heartbeats still arrive, so the leader can detect the fault only during an attempt."""
+    assert max(run_worker_fault(drop_messages_to_servers, seed)) <= 2
 
 
 @pytest.mark.parametrize("seed", range(2))
