@@ -3,7 +3,8 @@
 import pytest
 
 from dualgap import create_job_options
-from dualgap.client.matrix_jobs import train_on_matrix
+from dualgap.client.estimator_jobs import train_on_rows
+from dualgap.data.matrices import create_rows
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.planning import create_plan
@@ -22,7 +23,7 @@ def test_model_larger_than_the_servers_memory_is_refused(shared_client, unique_n
 
 def test_temporary_model_leaves_no_version_counter(shared_client, unique_name):
     matrix, labels = create_problem()
-    job, _ = train_on_matrix(shared_client, matrix, labels, None)
+    job, _ = train_on_rows(shared_client, create_rows(matrix, labels), matrix.shape[1])
     shared_client.import_matrix(unique_name, matrix, labels)
     shared_client.train_model(unique_name, unique_name)
     assert shared_client.promote_version(job.options.model, unique_name).version == 1

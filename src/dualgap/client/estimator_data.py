@@ -1,46 +1,101 @@
-"""Puts an estimator's input in a canonical form."""
+"""Converts an estimator's input to rows in a canonical form, without copying the whole matrix."""
 
-from typing import Any
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any, TypeVar
 
 import numpy as np
 import scipy.sparse
 from numpy.typing import NDArray
 
+from dualgap.data.matrices import create_rows
+from dualgap.data.parallel import count_cores, run_in_order
+from dualgap.data.rows import Rows, collect_rows
+
 Floats = NDArray[np.float64]
+Indices = NDArray[np.intp]
+Result = TypeVar("Result")
+BATCH_ENTRY_COUNT = 2**19
+MIN_BATCH_ROW_COUNT = 64
+MAX_THREAD_COUNT = 8
 
 
-def merge_duplicate_rows(
-    matrix: Any, labels: Floats, weights: Floats
-) -> tuple[scipy.sparse.csr_array, Floats, Floats]:
-    """Drop rows of weight 0, order the others by content, and sum the weights of equal rows.
+def create_canonical_rows(
+    matrix: Any, labels: Floats, weights: Floats, fit_intercept: bool
+) -> tuple[Rows, Floats]:
+    """Return the distinct rows of a NumPy or CSR matrix, and the shift subtracted from each column.
+
+    With an unpenalized intercept a shift only changes variables: the intercept of matrix is that
+    of the rows minus shifts . w. Columns far from 0 are nearly collinear with the intercept, which
+    slows the solver.
+    """
+    order, weights = _merge_duplicate_rows(matrix, labels, weights)
+    shifts = np.zeros(matrix.shape[1])
+    if fit_intercept:
+        sample = slice(_count_batch_rows(matrix))  # The order is pseudorandom.
+        shifts = _compute_dense_means(_select_rows(matrix, order[sample]), weights[sample])
+    shift_row = scipy.sparse.csr_array(shifts[np.newaxis])
+
+    def convert_batch(batch: slice) -> Rows:
+        indices = order[batch]
+        shifted = _select_rows(matrix, indices) - shift_row[np.zeros_like(indices)]
+        return create_rows(shifted, labels[indices], weights[batch])
+
+    capacity = matrix.size + len(order) * shift_row.nnz
+    batches = _map_batches(convert_batch, matrix, len(order))
+    return collect_rows(batches, len(order), capacity, capacity), shifts
+
+
+def _merge_duplicate_rows(matrix: Any, labels: Floats, weights: Floats) -> tuple[Indices, Floats]:
+    """Return the distinct rows of positive weight, ordered by content, and their summed weights.
 
     The objective is unchanged. Because the solver stops at a tolerance, its result depends on the
     order of rows; in this form, a permuted input or k copies in place of weight k give one model.
     """
-    matrix = scipy.sparse.csr_array(matrix, dtype=np.float64)
     # A fixed random projection makes equal rows adjacent. Equality is then checked exactly.
-    keys = matrix @ np.random.default_rng(0).standard_normal(matrix.shape[1])
+    projection = np.random.default_rng(0).standard_normal(matrix.shape[1])
+    batches = _map_batches(
+        lambda batch: _select_rows(matrix, batch) @ projection, matrix, len(labels)
+    )
+    keys = np.concatenate(list(batches))
     # Ordering by the low bits first keeps similar rows, and the classes, spread over all blocks.
     order = np.lexsort((labels, keys.view(np.uint64).byteswap()))
     order = order[weights[order] > 0]
     keys, labels = keys[order], labels[order]
     candidates = 1 + np.flatnonzero((keys[1:] == keys[:-1]) & (labels[1:] == labels[:-1]))
-    differences = matrix[order[candidates]] != matrix[order[candidates - 1]]
+
+    def find_duplicates(batch: slice) -> Indices:
+        positions = candidates[batch]
+        current, previous = (_select_rows(matrix, order[positions - lag]) for lag in (0, 1))
+        return positions.compress(np.diff((current != previous).indptr) == 0)
+
     is_first = np.ones(len(order), bool)
-    is_first[candidates] = np.diff(differences.indptr) > 0
+    for positions in _map_batches(find_duplicates, matrix, len(candidates)):
+        is_first[positions] = False
     starts = np.flatnonzero(is_first)
-    return matrix[order[starts]], labels[starts], np.add.reduceat(weights[order], starts)
+    return order[starts], np.add.reduceat(weights[order], starts)
 
 
-def center_dense_columns(matrix: scipy.sparse.csr_array, weights: Floats) -> Floats:
-    """Subtract its mean from each column that every row stores, in place, and return the shifts.
+def _compute_dense_means(sample: scipy.sparse.csr_array, weights: Floats) -> Floats:
+    """Return the mean of each column that every row of sample stores, and 0 for the others."""
+    is_dense = np.bincount(sample.indices, minlength=sample.shape[1]) == sample.shape[0]
+    return np.asarray(is_dense * (weights @ sample) / weights.sum())
 
-    With an unpenalized intercept this only changes variables: the intercept of the original
-    matrix is that of the centered one minus shifts . w. Columns far from 0 are nearly collinear
-    with the intercept, which slows the solver.
-    """
-    matrix.sum_duplicates()
-    is_dense = np.bincount(matrix.indices, minlength=matrix.shape[1]) == matrix.shape[0]
-    shifts: Floats = is_dense * (weights @ matrix) / weights.sum()
-    matrix.data -= shifts[matrix.indices]
-    return shifts
+
+def _select_rows(matrix: Any, selection: slice | Indices) -> scipy.sparse.csr_array:
+    """Return a float64 copy with sorted indices and no duplicate entries."""
+    rows = scipy.sparse.csr_array(matrix[selection], dtype=np.float64)
+    rows.sum_duplicates()
+    return rows
+
+
+def _count_batch_rows(matrix: Any) -> int:
+    return max(MIN_BATCH_ROW_COUNT, int(BATCH_ENTRY_COUNT * matrix.shape[0] / max(1, matrix.size)))
+
+
+def _map_batches(
+    function: Callable[[slice], Result], matrix: Any, row_count: int
+) -> Iterator[Result]:
+    step = _count_batch_rows(matrix)
+    tasks = (partial(function, slice(start, start + step)) for start in range(0, row_count, step))
+    return run_in_order(tasks, min(count_cores(), MAX_THREAD_COUNT))

@@ -11,9 +11,9 @@ from typing import Any, ClassVar, Self
 import numpy as np
 
 from dualgap.client.client import AnyPath, Client
-from dualgap.client.estimator_data import Floats, center_dense_columns, merge_duplicate_rows
+from dualgap.client.estimator_data import Floats, create_canonical_rows
+from dualgap.client.estimator_jobs import train_on_rows
 from dualgap.client.jobs import get_certified_version
-from dualgap.client.matrix_jobs import train_on_matrix
 from dualgap.client.temporary_cluster import SharedCluster, choose_worker_count
 from dualgap.data.model_file import compute_sigmoid
 from dualgap.data.objective import Loss
@@ -61,24 +61,20 @@ class _LinearModel(BaseEstimator, ABC):  # type: ignore[misc]
         """Train until dual_gap_ <= tol, or warn with ConvergenceWarning after max_iter rounds."""
         check_scalar(self.tol, "tol", Real, min_val=0, include_boundaries="neither")
         check_scalar(self.max_iter, "max_iter", Integral, min_val=1)
-        matrix, y = validate_data(self, X, y, accept_sparse="csr", dtype=np.float64)
+        matrix, y = validate_data(self, X, y, accept_sparse="csr", dtype=[np.float64, np.float32])
         labels, weights = self._encode_targets(y, _validate_weights(sample_weight, len(y)))
-        matrix, labels, weights = merge_duplicate_rows(matrix, labels, weights)
-        shifts = np.zeros(matrix.shape[1])
-        if self.fit_intercept:
-            shifts = center_dense_columns(matrix, weights)
-        l1, l2 = self._compute_penalties(float(weights.sum()))
-        with self._open_client(matrix.nnz) as client:
-            job, model = train_on_matrix(
+        rows, shifts = create_canonical_rows(matrix, labels, weights, self.fit_intercept)
+        l1, l2 = self._compute_penalties(float(rows.weights.sum()))
+        with self._open_client(rows.nonzero_count) as client:
+            job, model = train_on_rows(
                 client,
-                matrix,
-                labels,
-                weights,
+                rows,
+                matrix.shape[1],
                 loss=self._loss,
                 l1=l1,
                 l2=l2,
                 fit_intercept=self.fit_intercept,
-                gap=self._compute_target_gap(labels, weights),
+                gap=self._compute_target_gap(rows.labels, rows.weights),
                 max_rounds=self.max_iter,
             )
         self._store_coefficients(model.weights, model.intercept - float(shifts @ model.weights))

@@ -1,4 +1,4 @@
-"""Trains on a matrix in memory, and leaves no dataset or model on the cluster."""
+"""Trains on rows in memory, and leaves no dataset or model on the cluster."""
 
 import secrets
 from contextlib import ExitStack, suppress
@@ -7,17 +7,18 @@ from typing import Any
 from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.data.model_file import Model
+from dualgap.data.rows import Rows
 from dualgap.errors import NotFoundError
 from dualgap.protocol.records import Job
 
 
-def train_on_matrix(
-    client: Client, matrix: Any, labels: Any, weights: Any, **options: Any
+def train_on_rows(
+    client: Client, rows: Rows, feature_count: int, **options: Any
 ) -> tuple[Job, Model]:
     """Return the ended job and its last version, which may be uncertified."""
     name = f"fit-{secrets.token_hex(8)}"
     with ExitStack() as cleanup:
-        client.import_matrix(name, matrix, labels, weights)
+        client.import_rows(name, {"X": rows}, feature_count)
         try:
             cleanup.callback(_remove_model, client, name)
             client.submit_job(create_job_options(name, name, name, **options))
