@@ -4,7 +4,8 @@ python -m benchmarks.interfaces DIRECTORY --rows 100000 [--only REGEX]
 
 Each case runs in a new process against one local cluster. A CLI case is timed from process start to
 exit, and a Python or HTTP case around its calls only. Memory is the peak proportional set size of
-the client's process tree, which includes a temporary cluster. Inputs are kept in DIRECTORY.
+the client's process tree, which includes a temporary cluster and a case's input matrix. Client CPU
+time omits the parser processes of an import. Inputs are kept in DIRECTORY.
 """
 
 import argparse
@@ -136,6 +137,15 @@ def create_python_cases(url: str) -> Iterator[tuple[str, Callable[[], Callable[[
         reader, matrix = dualgap.ModelReader(url, "ctr"), load_rows()[0][:row_count]
         return lambda: [reader.predict(matrix) for _ in range(count)]
 
+    def prepare_table(row_count: int | None, count: int) -> Callable[[], object]:
+        import pyarrow.parquet
+
+        table = pyarrow.parquet.read_table("table.parquet")[:row_count]
+        table = table.rename_columns([str(position) for position in range(table.num_columns)])
+        reader = dualgap.ModelReader(url, "table")
+        reader.predict_table(table[:1])
+        return lambda: [reader.predict_table(table) for _ in range(count)]
+
     def prepare_fit(name: str, **parameters: float) -> Callable[[], object]:
         return partial(getattr(dualgap, name)(workers=WORKER_COUNT, **parameters).fit, *load_rows())
 
@@ -150,6 +160,8 @@ def create_python_cases(url: str) -> Iterator[tuple[str, Callable[[], Callable[[
     yield "ModelReader()", lambda: partial(dualgap.ModelReader, url, "ctr")
     yield "ModelReader.predict, all rows", partial(prepare_prediction, None, 1)
     yield "10,000 x ModelReader.predict, 1 row", partial(prepare_prediction, 1, 10_000)
+    yield "ModelReader.predict_table, all rows", partial(prepare_table, None, 1)
+    yield "100 x ModelReader.predict_table, 100 rows", partial(prepare_table, 100, 100)
     yield "LogisticRegression.fit", partial(prepare_fit, "LogisticRegression", C=0.1)
     yield "LinearSVC.fit", partial(prepare_fit, "LinearSVC", C=0.01)
     yield "Lasso.fit", partial(prepare_fit, "Lasso", alpha=1e-4)

@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from dualgap.data.model_file import load_model as load_model
     from dualgap.data.scoring import predict_files as predict_files
     from dualgap.data.specification import ReadOptions as ReadOptions
+    from dualgap.data.tables import predict_table as predict_table
 
 __version__ = "0.1.0"
 
@@ -30,6 +31,7 @@ _EXPORTING_MODULES = {
     "LocalCluster": "cluster.local",
     "load_model": "data.model_file",
     "predict_files": "data.scoring",
+    "predict_table": "data.tables",
     "ReadOptions": "data.specification",
 }
 

@@ -1,9 +1,10 @@
 import numpy as np
+import pandas as pd
 import pytest
 import scipy.sparse
 import scipy.special
 
-from dualgap import Client, ModelReader
+from dualgap import Client, ModelReader, ReadOptions, predict_files
 from dualgap.client import downloads
 from dualgap.errors import InvalidInputError, NotCertifiedError, NotFoundError
 from tests.client.problems import create_problem, wait_until
@@ -27,6 +28,36 @@ def test_reader_follows_certified_versions(shared_cluster, shared_client, model_
         second = shared_client.train_model(model_name, model_name, l2=0.5)
         wait_until(lambda: reader.version == second.version)
     assert reader.model.metadata.objective.l2 == 0.5
+
+
+def test_reader_scores_raw_columns_like_files(
+    shared_cluster, shared_client, unique_name, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("dualgap.data.tables.BATCH_CELL_COUNT", 9)
+    path = tmp_path / "log.tsv"
+    path.write_text("1\t3\t7\tnews\n0\t\t\t\n0\t20\t8\tsport\n1\t1\t7\tsport\n")
+    options = ReadOptions(feature_count=512, numeric_columns=("1",), numeric_transform="log")
+    shared_client.import_files(unique_name, path, options)
+    shared_client.train_model(unique_name, unique_name)
+    with ModelReader(shared_cluster.url, unique_name) as reader:
+        (expected,) = predict_files(str(path), reader.model)
+    assert len(set(expected)) == 4
+    frame = pd.read_csv(path, sep="\t", header=None)
+    for table, selection in (
+        (frame, slice(4)),
+        (frame[[3, 2, 1]][1:], slice(1, 4)),
+        (frame[:0], slice(0)),
+        ({1: ["3"], 2: [7], "3": [" news"]}, slice(1)),
+        ({1: [None], 2: [None], 3: [""]}, slice(1, 2)),
+    ):
+        np.testing.assert_array_equal(reader.predict_table(table), expected[selection])
+    with pytest.raises(InvalidInputError, match="0 columns named '3'"):
+        reader.predict_table(frame[[1, 2]])
+    with pytest.raises(InvalidInputError, match="row index 1"):
+        reader.predict_table({1: ["3", "x"], 2: [7, 7], 3: ["news", "news"]})
+    with pytest.raises(InvalidInputError, match="predict_table"):
+        reader.predict([[3, 7, 0]])
+    assert reader.predict(scipy.sparse.csr_array((1, 512))) == pytest.approx(expected[1])
 
 
 def test_reader_scores_matrices_of_any_width(shared_cluster, model_name):

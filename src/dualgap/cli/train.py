@@ -171,6 +171,9 @@ def _open_client(arguments: argparse.Namespace, is_temporary: bool) -> Iterator[
     worker_count = arguments.workers
     if worker_count is None:
         worker_count = choose_worker_count(_count_file_bytes(arguments.files))
+    print_message(
+        "starting a temporary cluster; the first start after installation compiles kernels"
+    )
     with (
         LocalCluster.start(None, worker_count) as cluster,
         Client(cluster.urls, retry_timeout=arguments.retry_timeout) as client,

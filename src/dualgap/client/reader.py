@@ -77,6 +77,13 @@ class ModelReader:
         Column j has the weight weights[j], and 0 if the model has no such feature.
         """
         model = self._model
+        hashing = model.metadata.specification.hashing
+        # Raw columns that happen to be numbers would otherwise meet unrelated weights.
+        if hashing is not None and np.shape(matrix)[1:] != (hashing.modulus,):
+            raise InvalidInputError(
+                f"matrix has shape {np.shape(matrix)}, but the model has {hashing.modulus} hashed "
+                "features; use predict_table for raw columns"
+            )
         matrix = matrix.tocsr() if scipy.sparse.issparse(matrix) else np.asarray(matrix, np.float64)
         if matrix.ndim != 2:
             raise InvalidInputError(f"matrix has shape {matrix.shape}; expected 2 dimensions")
@@ -87,6 +94,12 @@ class ModelReader:
             row_index = np.argmin(np.isfinite(margins))
             raise InvalidInputError(f"row index {row_index} has a value that is not finite")
         return model.convert_margins(margins)
+
+    def predict_table(self, table: Any) -> NDArray[np.float64]:
+        """Score a dict of raw columns, a DataFrame or an Arrow table with the model's hashing."""
+        from dualgap.data.tables import predict_table  # Matrices need neither Numba nor pyarrow.
+
+        return predict_table(table, self._model)
 
     def refresh_model(self) -> bool:
         """Return whether a newer version was loaded. A failure is kept in last_error."""
