@@ -13,6 +13,9 @@ from dualgap.storage.digests import Digest, compute_digest
 
 BLOCKS_PER_WORKER = 64
 MIN_ROWS_PER_BLOCK = 64
+# Each block adds about 60 us to the start of a job, so further blocks must be large and bounded.
+MIXED_BLOCK_ROWS = 8192
+MAX_MIXED_BLOCKS = 200_000
 
 
 class SourceFile(msgspec.Struct, frozen=True):
@@ -86,7 +89,9 @@ def plan_partitions(
     row_counts = [partition.summary.row_count for partition in stored]
     row_counts += [sources[index].estimated_row_count for index in new_identities]
     growth = max(1.0, (expected_partitions or 0) / len(row_counts))
-    target = _choose_rows_per_block(round(sum(row_counts) * growth), max(1, worker_count))
+    target = _choose_rows_per_block(
+        round(sum(row_counts) * growth), round(len(row_counts) * growth), max(1, worker_count)
+    )
     return {
         index: PartitionPlan(
             sources[index],
@@ -99,9 +104,13 @@ def plan_partitions(
     }
 
 
-def _choose_rows_per_block(row_count: int, worker_count: int) -> int:
+def _choose_rows_per_block(row_count: int, partition_count: int, worker_count: int) -> int:
+    """Aim at one block of every partition per worker, which makes the workers' rows alike."""
     minimum = max(1, min(MIN_ROWS_PER_BLOCK, row_count // worker_count))
-    return max(minimum, row_count // (BLOCKS_PER_WORKER * worker_count))
+    mixed_count = min(
+        partition_count * worker_count, row_count // MIXED_BLOCK_ROWS, MAX_MIXED_BLOCKS
+    )
+    return max(minimum, row_count // max(BLOCKS_PER_WORKER * worker_count, mixed_count))
 
 
 def _equalize_blocks(row_count: int, target: int) -> int:

@@ -1,5 +1,7 @@
 """A server's HTTP route: the model files that coordinators redirect to."""
 
+import contextlib
+
 from aiohttp import web
 
 from dualgap.server.node import Server
@@ -18,9 +20,10 @@ def add_routes(application: web.Application, server: Server) -> None:
         headers = {"Content-Type": "application/octet-stream", "ETag": f'"{digest}"'}
         response = web.StreamResponse(headers=headers)
         response.content_length = len(content)
-        await response.prepare(request)
-        for offset in range(0, len(content), CHUNK_BYTES):
-            await response.write(content[offset : offset + CHUNK_BYTES])
+        with contextlib.suppress(ConnectionError):  # The reader may disconnect at any time.
+            await response.prepare(request)
+            for offset in range(0, len(content), CHUNK_BYTES):
+                await response.write(content[offset : offset + CHUNK_BYTES])
         return response
 
     application.router.add_get(

@@ -35,7 +35,7 @@ from dualgap.solver.precision import (
 )
 from dualgap.solver.problem import Problem
 from dualgap.solver.safeguard import Safeguard, observe_progress
-from dualgap.solver.tuning import TUNINGS
+from dualgap.solver.scaling import get_tuning
 
 # The gain of the rho controller halves in this many steps, so that a delayed response cannot
 # sustain an oscillation.
@@ -85,7 +85,7 @@ def plan_step(
             quantum=choose_sweep_quantum(problem),
         )
     safety_factor = float(max(worker_count, 1)) if problem.method == "cocoa+" else 1.0
-    relaxation = 1 - TUNINGS[problem.objective.loss].curvature_factor
+    relaxation = 1 - get_tuning(problem).curvature_factor
     pass_count = _count_passes(problem)
     return StepParameters(
         is_sweep=False,
@@ -175,7 +175,7 @@ def _compute_ramp(controller: ControllerState, delay: float) -> float:
 def _start_solving(
     problem: Problem, controller: ControllerState, reductions: Sequence[ShardReduction]
 ) -> ControllerState:
-    tuning = TUNINGS[problem.objective.loss]
+    tuning = get_tuning(problem)
     totals = [reduction.columns for reduction in reductions]
     column_count = max(1, sum(total.column_count for total in totals))
     ratio_sum = math.fsum(total.ratio_sum for total in totals) or 1.0
@@ -191,7 +191,7 @@ def _start_solving(
 def _sum_dual_movements(
     problem: Problem, parameters: StepParameters, reports: Sequence[WorkerReport]
 ) -> float:
-    tuning = TUNINGS[problem.objective.loss]
+    tuning = get_tuning(problem)
     weight = tuning.column_weight
     if parameters.pass_count > 1:
         # The rows' movement covers only the last pass.
@@ -212,7 +212,7 @@ def _observe_gap(
     rounding_residual: float,
 ) -> ControllerState:
     """Record the estimates for the base. All arguments are in mean-loss units."""
-    tuning = TUNINGS[problem.objective.loss]
+    tuning = get_tuning(problem)
     min_gap = 1e-16 * problem.constant_loss
     gap, row_residual = max(gap, min_gap), max(row_residual, min_gap)
     log_ratio = math.log(row_residual) - math.log(max(gap - row_residual, min_gap))
@@ -236,7 +236,7 @@ def _adapt_rho(
     primal_movement: float,
 ) -> ControllerState:
     """Balance the movements: a larger rho lengthens the dual steps and shortens the primal ones."""
-    tuning = TUNINGS[problem.objective.loss]
+    tuning = get_tuning(problem)
     min_movement = 1e-30 * problem.constant_loss * problem.weight_sum
     imbalance = (
         math.log(dual_movement + min_movement)
@@ -257,7 +257,7 @@ def _adapt_rho(
 def _create_anchor_rule(problem: Problem, controller: ControllerState) -> AnchorRule:
     if problem.method == "cocoa+":
         return AnchorRule()
-    tuning = TUNINGS[problem.objective.loss]
+    tuning = get_tuning(problem)
     acceleration = _get_acceleration(problem, controller) * _compute_ramp(
         controller, tuning.anchor_delay
     )
@@ -280,7 +280,7 @@ def _create_metric(
             problem.target_gap * (problem.l1 / problem.constant_loss) ** 2 / problem.weight_sum
         )
         return Metric(l1=problem.l1, l2=l2, min_intercept_rho=l2)
-    tuning = TUNINGS[problem.objective.loss]
+    tuning = get_tuning(problem)
     l1_margin = 0.0
     margin_norm = math.fsum(reduction.margin_norm for reduction in reductions)
     if margin_norm and not controller.safeguard.is_fallback:

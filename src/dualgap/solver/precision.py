@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from dualgap.solver.fixed_point import floor_to_power_of_two
 from dualgap.solver.problem import Problem
-from dualgap.solver.tuning import TUNINGS
+from dualgap.solver.scaling import get_tuning
 
 _STARTING_DUAL_BITS = 10
 _MIN_ERROR_SHARE = 1e-4
@@ -40,7 +40,7 @@ def refine_precision(
     gap = min(gap, precision.gap)
     error = min(gap, max(min(error, precision.error), _MIN_ERROR_SHARE * problem.target_gap))
     quantum = precision.quantum
-    max_residual = TUNINGS[problem.objective.loss].rounding_share * error
+    max_residual = get_tuning(problem).rounding_share * error
     if rounding_residual > max_residual:
         quantum *= max(1 / 16, min(0.5, math.sqrt(max_residual / rounding_residual)))
     return _limit_quantum(problem, Precision(gap, error, quantum, precision.row_norm))
@@ -58,7 +58,7 @@ def convert_quantum(problem: Problem, quantum: float) -> int:
 
 def choose_resolutions(problem: Problem, precision: Precision) -> tuple[float, float]:
     """Return primal_resolution and dual_resolution of Metric."""
-    share = TUNINGS[problem.objective.loss].model_resolution
+    share = get_tuning(problem).model_resolution
     weight_per_column = problem.weight_sum / (problem.feature_count + 1)
     tolerance = _compute_column_tolerance(problem, precision, weight_per_column)
     return share * math.sqrt(precision.error * weight_per_column), share * tolerance
@@ -79,7 +79,7 @@ def _compute_column_tolerance(problem: Problem, precision: Precision, weight: fl
 def _limit_quantum(problem: Problem, precision: Precision) -> Precision:
     """Bound the cost of rounding noise both in the rows' dual terms and in g*(v)."""
     mean_weight = _get_mean_weight(problem)
-    weight = TUNINGS[problem.objective.loss].quantum_share * mean_weight
+    weight = get_tuning(problem).quantum_share * mean_weight
     row_limit = math.sqrt(precision.error * weight * mean_weight * problem.curvature)
     tolerance = _compute_column_tolerance(problem, precision, weight)
     column_limit = tolerance / math.sqrt(precision.row_norm)

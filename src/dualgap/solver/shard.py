@@ -49,6 +49,7 @@ from dualgap.solver.parameters import (
     StepParameters,
 )
 from dualgap.solver.problem import Problem
+from dualgap.solver.scaling import get_tuning
 from dualgap.solver.sweep import (
     CHANNEL_COUNT,
     SHARED_CHANNEL,
@@ -56,7 +57,6 @@ from dualgap.solver.sweep import (
     compute_statistics,
     convert_column_sums,
 )
-from dualgap.solver.tuning import TUNINGS
 from dualgap.solver.updates import UpdateSum as UpdateSum
 
 _FORMAT_VERSION = 1
@@ -84,7 +84,7 @@ class ShardStatistics:
     def __init__(self, problem: Problem, columns: ColumnStatistics) -> None:
         self.columns = columns
         self.codes = encode_columns(columns.square_sums, columns.weight_sums)
-        tuning = TUNINGS[problem.objective.loss]
+        tuning = get_tuning(problem)
         unit_metric = Metric(
             curvature=problem.curvature,
             rho_scale=1.0,

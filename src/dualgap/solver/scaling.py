@@ -1,0 +1,27 @@
+"""Makes the controller's constants more conservative as the row count grows.
+
+Workers hold different partitions, and with many rows those differences exceed the sampling noise.
+They are resolved only while rho is large, and full local momentum amplifies them
+(journal/scale.md).
+"""
+
+import math
+
+from dualgap.solver.problem import Problem
+from dualgap.solver.tuning import TUNINGS, Tuning
+
+_SMALL_ROW_COUNT, _LARGE_ROW_COUNT = 4e7, 4e8
+
+
+def get_tuning(problem: Problem) -> Tuning:
+    tuning = TUNINGS[problem.objective.loss]
+    if problem.row_count <= _SMALL_ROW_COUNT:
+        return tuning
+    ratio = min(problem.row_count, _LARGE_ROW_COUNT) / _SMALL_ROW_COUNT
+    share = math.log(ratio, _LARGE_ROW_COUNT / _SMALL_ROW_COUNT)
+    return tuning._replace(
+        rho_exponent=tuning.rho_exponent + 0.07 * share,
+        residual_weight=tuning.residual_weight * 0.33**share,
+        movement_ratio=tuning.movement_ratio * 0.47**share,
+        root_friction=tuning.root_friction ** (1 - share),
+    )
