@@ -40,6 +40,17 @@ What remains of them: the root remembers about 400 responses, so an older copy o
 A server that is both unregistered and unreachable for 30 s can still fail a job (5). The fix of bug 3 still missed
 two deadlines in about half of the seeds; `Attempt.is_worker_isolated` then brought 70 of 70 seeds to at most 1.9.
 
+## Long runs
+
+| Commit | Seeds | Result |
+|---|---|---|
+| `2148a52` | About 75,000, then stopped for the fix | Bug 7 |
+| `d6c7257` | 0 to 99,999 | No violation; 24,555 CPU-seconds for 772,314 virtual seconds |
+
+The second run had 51,579 leader changes and 10,743 warm starts. Of its jobs, 53,700 were certified, 23,930 were
+cancelled, and 90,186 ended at their own limit of 3 to 8 rounds or 1 s. A seed cost 0.25 CPU-seconds on the loaded
+machine, above the aim of 0.2.
+
 ## Wrong guesses
 
 - **21,000 passing seeds proved less than they seemed to.** Rollbacks stopped at the first election, because a real
