@@ -1,4 +1,5 @@
 import importlib
+import subprocess
 import sys
 
 import pytest
@@ -22,6 +23,14 @@ def test_interrupt_during_imports_exits_with_status_130(monkeypatch):
         patch.setattr(sys, "argv", ["dualgap", "train"])
         patch.setattr(importlib, "import_module", interrupt_import)
         run_program()
+
+
+def test_full_output_device_gives_one_line(shared_cluster):
+    command = [sys.executable, "-m", "dualgap", "status", "--cluster", shared_cluster.url]
+    with open("/dev/full", "w") as output:
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1
+    assert result.stderr == "dualgap: [Errno 28] No space left on device\n"
 
 
 def test_generate_refuses_to_leave_partitions_of_an_earlier_run(run_command):

@@ -193,3 +193,11 @@ def test_workers_import_their_own_files(tmp_path):
         wait_until(lambda: [node.role for node in client.get_status().nodes].count("worker") == 3)
         client.import_files("logs", "logs", on_workers=True)
         assert count_rows(client, "logs") == [50, 100, 100]
+
+
+def test_nested_lists_and_single_identity_are_accepted(shared_client, unique_name):
+    (first,) = shared_client.import_matrix(unique_name, [[1, 0, 0], [0, 2, 0]], [0, 1]).added
+    (second,) = shared_client.import_matrix(unique_name, [[3, 0, 0]], [1]).added
+    shared_client.delete_dataset(unique_name, first.identity)
+    assert shared_client.get_dataset(unique_name).partitions == (second,)
+    assert second.feature_count == 3

@@ -1,6 +1,7 @@
 """Dispatches to cli/<command>.py, which defines add_arguments and run_command."""
 
 import argparse
+import errno
 import gc
 import importlib
 import os
@@ -49,10 +50,15 @@ def run_program() -> NoReturn:
         sys.stdout.flush()
     except KeyboardInterrupt:
         exit_status = SIGNAL_EXIT_STATUS_BASE + signal.SIGINT
-    except BrokenPipeError:
-        # The consumer, such as head, has exited. The interpreter flushes stdout again at exit.
-        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+    except BrokenPipeError:  # The consumer, such as head, has exited.
+        _discard_output()
         exit_status = SIGNAL_EXIT_STATUS_BASE + signal.SIGPIPE
+    except OSError as error:
+        if error.errno != errno.ENOSPC:
+            raise
+        _discard_output()
+        print(f"dualgap: {error}", file=sys.stderr)
+        exit_status = DualgapError.exit_status
     gc.freeze()  # Collecting Numba's objects at exit would be a third of a small command's time.
     sys.exit(exit_status)
 
@@ -65,6 +71,11 @@ def main(argv: Sequence[str]) -> int:
     except DualgapError as error:
         print(f"dualgap {arguments.command}: {error}", file=sys.stderr)
         return error.exit_status
+
+
+def _discard_output() -> None:
+    """The interpreter flushes stdout at exit, which would fail again."""
+    os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
 
 
 def _create_parser(command: str | None) -> argparse.ArgumentParser:

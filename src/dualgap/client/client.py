@@ -10,6 +10,8 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
+import numpy as np
+
 from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
 from dualgap.client.imports import (
     ImportResult,
@@ -117,7 +119,7 @@ class Client:
         from dualgap.data.matrices import create_rows
 
         rows = create_rows(matrix, labels, sample_weight)
-        return self.import_rows(dataset, {name: rows}, matrix.shape[1])
+        return self.import_rows(dataset, {name: rows}, np.shape(matrix)[1])
 
     def import_rows(
         self, dataset: str, partitions: Mapping[str, "Rows"], feature_count: int
@@ -139,6 +141,7 @@ class Client:
     def delete_dataset(self, dataset: str, identities: Sequence[str] | None = None) -> None:
         """Delete the partitions with the given identities, or the dataset. Jobs keep their rows."""
         self.get_dataset(dataset)
+        identities = [identities] if isinstance(identities, str) else identities
         request = api.DeleteDataset(dataset, None if identities is None else tuple(identities))
         self._loop.run_coroutine(delete_if_present(self._connection, request))
 

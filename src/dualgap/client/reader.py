@@ -38,8 +38,10 @@ class ModelReader:
     ) -> None:
         if follow not in ("certified", "latest"):
             raise InvalidInputError(f"follow={follow!r} is not 'certified' or 'latest'")
-        if poll_seconds is not None and not poll_seconds > 0:
-            raise InvalidInputError(f"poll_seconds={poll_seconds} must be positive or None")
+        if poll_seconds is not None and not 0 < poll_seconds < threading.TIMEOUT_MAX:
+            raise InvalidInputError(
+                f"poll_seconds={poll_seconds} must be positive and finite, or None"
+            )
         self._name = model
         self._selector = follow
         self._refresh_lock = threading.Lock()

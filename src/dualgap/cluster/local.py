@@ -79,7 +79,7 @@ class LocalCluster:
     @classmethod
     def start(
         cls,
-        directory: Path | None,
+        directory: Path | str | None,
         worker_count: int | None,
         server_count: int | None = None,
         coordinator_count: int | None = None,
@@ -117,7 +117,7 @@ class LocalCluster:
             return layout
 
         create_layout(None)  # Refuses invalid arguments before a directory is created.
-        cluster = cls(directory or Path(tempfile.mkdtemp(prefix="dualgap-")))
+        cluster = cls(Path(directory or tempfile.mkdtemp(prefix="dualgap-")))
         with lock_layout(cluster.directory):
             previous = find_layout(cluster.directory)
             layout = create_layout(previous)
