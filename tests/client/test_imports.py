@@ -30,8 +30,10 @@ def count_rows(client, dataset):
 @pytest.mark.parametrize(
     ("row_counts", "expected_partitions", "worker_count", "expected_block_count"),
     [
-        ([10**7] * 400, None, 400, 25_600),
-        ([10**7], 400, 400, 64),
+        ([10**7] * 400, None, 400, 160_000),
+        ([10**7], 400, 400, 400),
+        ([10**7] * 1000, None, 1000, 200_000),
+        ([10**4] * 400, None, 400, 25_600),
         ([10**6, 10**5] * 20, None, 8, 512),
         ([6400], None, 8, 100),
         ([270], None, 32, 34),
