@@ -13,6 +13,7 @@ from dualgap.data.generator import GeneratorSettings
 from dualgap.data.matrices import convert_to_csr, create_rows
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.data.rows import Rows, concatenate_rows
+from dualgap.errors import NotCertifiedError
 from dualgap.solver import controller, safeguard
 from dualgap.solver.audit import verify_step
 from dualgap.solver.parameters import AnchorMode
@@ -181,3 +182,16 @@ def test_main_job_takes_few_rounds_and_a_warm_start_far_fewer():
     assert round_table.count_rounds(cold) <= case.target_round_count
     warm = round_table.create_simulation(case, new_blocks, worker_count, previous=cold)
     assert round_table.count_rounds(warm) <= 0.7 * cold.round_count
+
+
+def test_timestamp_column_is_reported_instead_of_running_to_the_round_limit(single_pass):
+    rows = transform_rows(lambda matrix: np.c_[matrix, 1.7e9 + np.arange(len(matrix))])
+    simulation = create_simulation(rows, create_objective(rows, "logistic", "l2"))
+    with pytest.raises(NotCertifiedError, match=r"row norm 1\.7e\+09.*timestamps"):
+        list(simulation.run_rounds(2000))
+
+
+def test_subnormal_weight_is_harmless():
+    rows = generate_rows("squared")
+    rows.weights[0] = 5e-324
+    assert_certified(create_simulation(rows, create_objective(rows, "squared", "l2")), rows, 200)

@@ -45,6 +45,7 @@ _MIN_RESIDUAL_LOG_RATIO, _MAX_RESIDUAL_LOG_RATIO = -3.0, 8.0
 # Beyond this imbalance, rho is far too small, and it rises faster than max_increase.
 _RECOVERY_IMBALANCE, _MAX_RECOVERY = 3.0, 2.0
 _MAX_RHO_RANGE = 1e12
+_MAX_SOLVABLE_ROW_NORM, _UNSOLVABLE_TIMEOUT = 1e6, 300
 # A job with fewer nonzeros repeats its pass, because a round's fixed cost exceeds that of a pass.
 _MIN_NONZEROS_PER_ROUND = 1_000_000
 _ROW_COST_IN_NONZEROS = 20
@@ -130,6 +131,7 @@ def decide_step(
                 (dual_movement + primal_movement) / problem.weight_sum,
                 sum(report.rounding_residual for report in reports) / problem.weight_sum,
             )
+        _require_progress(controller)
         if controller.safeguard.is_fallback:
             # The row residual is the gap of the anchored problem.
             distance = math.fsum(reduction.anchor_distance for reduction in reductions)
@@ -152,6 +154,18 @@ def _require_finite_values(summaries: Sequence[ShardSummary], base_sums: Floats)
         raise NotCertifiedError(
             f"the objective is not finite (penalty={penalty}, row sums={base_sums.tolist()}); "
             "rescale the features or the labels"
+        )
+
+
+def _require_progress(controller: ControllerState) -> None:
+    """Stop early if huge values, such as timestamps, need more precision than v can reach."""
+    stalled_step_count = controller.safeguard.step_count - controller.safeguard.gap_step
+    row_norm = math.sqrt(controller.precision.row_norm)
+    if row_norm > _MAX_SOLVABLE_ROW_NORM and stalled_step_count > _UNSOLVABLE_TIMEOUT:
+        raise NotCertifiedError(
+            f"the gap has not improved in {stalled_step_count} rounds, and the feature values are "
+            f"very large (root mean square row norm {row_norm:.1e}); center and rescale columns "
+            "such as timestamps, or remove them"
         )
 
 

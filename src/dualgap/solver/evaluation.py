@@ -79,7 +79,8 @@ def _compute_block_sums(
             for index in range(count):
                 row, next_row = np.uint64(start + index), np.uint64(start + index + 1)
                 weight, label, margin = weights[row], labels[row], margins[row]
-                dual_scale = dual_unit / weight
+                # The quotient overflows only for a weight so small that the row's dual is 0.
+                dual_scale = min(dual_unit / weight, 1e300)
                 dual = duals[row] * dual_scale
                 term_count = (binary_offsets[next_row] - binary_offsets[row]) + (
                     valued_offsets[next_row] - valued_offsets[row]

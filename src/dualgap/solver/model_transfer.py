@@ -65,7 +65,7 @@ def encode_model_payload(
     codes: Codes,
 ) -> bytes:
     prefix = _HEADER.pack(header.base_index, header.step_index, *header.metric)
-    output = np.empty(2 * MAX_VARINT_SIZE * features.count, np.uint8)
+    output = np.empty((_CODE_SIZE + 2 * MAX_VARINT_SIZE) * features.count, np.uint8)
     size = 0
     if header.base_index == NO_BASE:
         size = _CODE_SIZE * features.count

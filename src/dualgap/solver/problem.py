@@ -28,6 +28,7 @@ METHODS: tuple[Method, ...] = get_args(Method)
 _MAX_RESIDUAL_RATIO = 2048.0
 # The share of the target gap that the rounding of products in v may use.
 _ROUNDING_SHARE = 1e-4
+_MIN_MAX_WEIGHT = 1e-30
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -88,6 +89,11 @@ def create_problem(
         raise InvalidInputError(f"gap {target_gap} is not a positive finite number")
     if not summary.weight_sum > 0:
         raise InvalidInputError("the input has no rows with a positive weight")
+    if summary.max_weight < _MIN_MAX_WEIGHT:
+        raise InvalidInputError(
+            f"the largest row weight is {summary.max_weight:g}, below {_MIN_MAX_WEIGHT:g}; "
+            "multiply all weights by a constant"
+        )
     if feature_count < summary.feature_count:
         raise InvalidInputError(
             f"the rows have {summary.feature_count} features, but feature_count is {feature_count}"
