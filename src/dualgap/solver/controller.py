@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from dualgap.errors import NotCertifiedError
 from dualgap.solver.arrays import Floats
 from dualgap.solver.certificate import choose_dual_repair, choose_intercept_repair, estimate_gap
-from dualgap.solver.evaluation import ROW_RESIDUAL
+from dualgap.solver.evaluation import LOSS_SUM, ROW_RESIDUAL
 from dualgap.solver.parameters import (
     AnchorMode,
     AnchorRule,
@@ -45,6 +45,7 @@ _MIN_RESIDUAL_LOG_RATIO, _MAX_RESIDUAL_LOG_RATIO = -3.0, 8.0
 # Beyond this imbalance, rho is far too small, and it rises faster than max_increase.
 _RECOVERY_IMBALANCE, _MAX_RECOVERY = 3.0, 2.0
 _MAX_RHO_RANGE = 1e12
+_MIN_CURVATURE_SHARE = 0.02
 _MAX_SOLVABLE_ROW_NORM, _UNSOLVABLE_TIMEOUT = 1e6, 300
 # A job with fewer nonzeros repeats its pass, because a round's fixed cost exceeds that of a pass.
 _MIN_NONZEROS_PER_ROUND = 1_000_000
@@ -57,12 +58,14 @@ class ControllerState(msgspec.Struct, frozen=True):
     """step_count counts solve steps. The rho scales are set when the sweep completes.
 
     residual_imbalance is the part of the rho controller's input that needs evaluated blocks.
+    friction_factor estimates by how much H_j overstates the curvature of nearly separable rows.
     """
 
     step_count: int = 0
     rho_scale: float = 0.0
     initial_rho_scale: float = 0.0
     residual_imbalance: float = 0.0
+    friction_factor: float = 1.0
     precision: Precision = Precision()
     safeguard: Safeguard = Safeguard()
 
@@ -130,6 +133,11 @@ def decide_step(
                 row_residual / problem.weight_sum,
                 (dual_movement + primal_movement) / problem.weight_sum,
                 sum(report.rounding_residual for report in reports) / problem.weight_sum,
+            )
+            controller = _observe_loss(
+                problem,
+                controller,
+                float(base_sums[LOSS_SUM]) * problem.row_count / evaluated_row_count,
             )
         _require_progress(controller)
         if controller.safeguard.is_fallback:
@@ -242,6 +250,16 @@ def _observe_gap(
     )
 
 
+def _observe_loss(
+    problem: Problem, controller: ControllerState, loss_sum: float
+) -> ControllerState:
+    """The curvature of the logistic loss falls with the loss once rows are well separated."""
+    if problem.objective.loss != "logistic":
+        return controller
+    share = max(_MIN_CURVATURE_SHARE, 2 * loss_sum / (problem.constant_loss * problem.weight_sum))
+    return replace(controller, friction_factor=max(controller.friction_factor, 1 / share))
+
+
 def _adapt_rho(
     problem: Problem,
     controller: ControllerState,
@@ -315,7 +333,7 @@ def _create_metric(
         dual_resolution=dual_resolution,
         local_momentum=_get_acceleration(problem, controller)
         * _compute_ramp(controller, tuning.local_delay),
-        linear_friction=tuning.linear_friction,
-        root_friction=tuning.root_friction,
+        linear_friction=tuning.linear_friction * controller.friction_factor,
+        root_friction=tuning.root_friction * math.sqrt(controller.friction_factor),
         is_initial=float(controller.step_count == 0),
     )
