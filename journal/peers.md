@@ -27,7 +27,7 @@ of the training time are visible only in their own phase.
   | 0.75 | 14 / 58 | 14 / 44 |
   | 0.6 | 22 / 77 | 19 / 46 |
 
-  Its gap oscillates, and the first crossing depends on rounding (49 to 64 iterations with another
+  Its gap oscillates, and the first crossing depends on rounding (52 iterations with another
   split of the rows). A fixed iteration count would be unfair, so it stops at that crossing.
 - The plan was to give everyone a penalized constant column and no intercept. But all peers except
   Snap ML can leave an intercept unpenalized, and that is our default. On the way, `--no-intercept`
@@ -37,11 +37,14 @@ of the training time are visible only in their own phase.
   (16 epochs, 30 s), on 4 threads (1.0e-4 after 16 epochs and 23 CPU s: about the wall time of 8),
   and its primal solver (6.5e-4 after 48 epochs); LIBLINEAR `-s 7` (126 s, single-threaded);
   Vowpal Wabbit without the online pass (6.8e-3 after 32 passes). Vowpal Wabbit got the least
-  tuning: one of its passes takes twice as long as our job. Spark had no native BLAS.
+  tuning: one of its passes takes twice as long as our job. Spark had no native BLAS, and its
+  second fit ran on a warm JVM.
 - Snap ML's own text loader read 98 MB/s, but takes one file and one thread. scikit-learn's read
   13 MB/s in each of 8 processes, so they tie. LIBLINEAR's C program is not in its PyPI package.
 
 ## What each change gained alone
+
+Medians of six runs. Rows 1, 3 and 5 compare the same two commits, each in the phase that it affects.
 
 | Change | Before | After |
 |---|---|---|
@@ -70,3 +73,5 @@ rounds 9 to 14. Fixes in the solver then gave 12 and finally 10 rounds, the larg
 Start-up and exit are 1.3 s of the 5.8 s, mostly imports of Numba and aiohttp. The import takes 2 s
 for 1.1 s of parsing and encoding per core. The last pass only needs to evaluate, but also solves.
 With 400 workers the servers and the leader spend about 60% of their profile in socket writes.
+TLS costs the 8 servers of a new 400-worker cluster 20 CPU seconds, probably mostly in handshakes
+(5 ms each in transport.md). Workers could open those connections before their first job.
