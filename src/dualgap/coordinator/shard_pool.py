@@ -19,9 +19,9 @@ from dualgap.transport.calls import Request
 
 logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
-# A server is slow if its shard takes this many times the median, and at least this long.
+# A server is slow if its shard takes this many times the median, and this share of a deadline.
 SLOW_SERVER_RATIO = 4
-SLOW_SERVER_SECONDS = 0.25
+SLOW_SERVER_DEADLINES = 0.25
 SUSPENSION_DEADLINES = 4
 
 
@@ -72,7 +72,13 @@ class ShardPool:
     def suspend_slow_servers(self, reports: Sequence[Ready]) -> None:
         """Suspend each server whose shard was slow in this round and in the previous one."""
         seconds = self._call_seconds + np.median([item.shard_seconds for item in reports], axis=0)
-        limit = max(SLOW_SERVER_SECONDS, SLOW_SERVER_RATIO * statistics.median_low(seconds))
+        # A server that has taken over a shard is slower for that reason alone. Suspending it would
+        # pass two shards on, and so forth.
+        seconds /= [self._servers.count(server) for server in self._servers]
+        limit = max(
+            SLOW_SERVER_RATIO * statistics.median_low(seconds),
+            SLOW_SERVER_DEADLINES * self._pacing.get_deadline_seconds(),
+        )
         previous = self._slow_servers
         self._slow_servers = [self._servers[index] for index in np.flatnonzero(seconds > limit)]
         for server in self._slow_servers:
