@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from dualgap.client.client import Client
 from dualgap.cluster.certificates import create_certificates
 from dualgap.cluster.layout import LAYOUT_FILE
 from dualgap.cluster.local import LocalCluster
@@ -99,6 +100,24 @@ def test_copy_of_a_directory_does_not_control_the_original_processes(tmp_path):
         shutil.copy(cluster.directory / LAYOUT_FILE, tmp_path)
         LocalCluster.open(tmp_path).stop()
         assert all(node.is_running for node in cluster.nodes)
+
+
+def test_copy_of_a_directory_runs_independently_of_the_original(tmp_path):
+    directories = tmp_path / "original", tmp_path / "copy"
+    LocalCluster.start(directories[0], 1).stop()
+    shutil.copytree(*directories)
+    with (
+        LocalCluster.start(directories[0], None) as original,
+        LocalCluster.start(directories[1], None) as copy,
+    ):
+        for cluster in original, copy:
+            with Client(cluster.urls, retry_timeout=60) as client:
+                client.import_matrix(cluster.directory.name, [[1, 0], [0, 1]], [0, 1])
+            addresses = {node.address for node in cluster.get_status().nodes}
+            assert addresses == {node.address for node in cluster.nodes}
+    for directory in directories:
+        with LocalCluster.start(directory, None) as cluster, Client(cluster.urls) as client:
+            assert list(client.list_datasets()) == [directory.name]
 
 
 def test_temporary_cluster_starts_inside_an_event_loop_and_deletes_its_data():

@@ -8,6 +8,7 @@ output when they are ready, and write a line to it if they fail. The launcher th
 and keeps their ports reserved, and exits after the last one.
 """
 
+import asyncio
 import contextlib
 import faulthandler
 import gc
@@ -39,6 +40,9 @@ from dualgap.cluster.processes import (
 from dualgap.cluster.settings import NodeSettings, format_sqlite_endpoint
 from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, DualgapError
+from dualgap.node.leader_link import get_registration_key
+from dualgap.storage.lease import LEASE_KEY
+from dualgap.storage.metadata_factory import open_metadata_store
 
 OWNER_POLL_SECONDS = 0.2
 _OUTPUT_DESCRIPTOR, _ERROR_DESCRIPTOR = 1, 2
@@ -57,18 +61,34 @@ def _exit_with_failure(name: str, error: BaseException) -> NoReturn:
         os._exit(1)
 
 
-def _assign_ports(nodes: list[NodeEntry], reservations: PortReservations) -> None:
+def _assign_ports(nodes: list[NodeEntry], reservations: PortReservations) -> list[str]:
+    """Return the metadata keys that may hold a port which another program has taken."""
     unassigned_nodes = [
         node
         for node in nodes
         if not (node.ports and all(map(reservations.reserve_previous_port, node.ports)))
     ]
+    stale_keys = []
     for node in unassigned_nodes:
-        if node.role == "metadata" and node.ports:
-            # The other members have stored these ports.
-            raise ConflictError(f"{node.node_id} needs ports {node.ports}, and one is in use")
+        if node.ports:
+            if node.role == "metadata":
+                # The other members have stored these ports.
+                raise ConflictError(f"{node.node_id} needs ports {node.ports}, and one is in use")
+            stale_keys.append(get_registration_key(node.role, node.node_id))
+            if node.role == "coordinator":
+                stale_keys.append(LEASE_KEY)
         port_count = 2 if node.role == "metadata" else 1
         node.ports = [reservations.reserve_unused_port() for _ in range(port_count)]
+    return stale_keys
+
+
+async def _delete_sqlite_keys(directory: Path, keys: list[str]) -> None:
+    metadata = open_metadata_store([format_sqlite_endpoint(directory)], None)
+    try:
+        for key in keys:
+            await metadata.delete_value(key)
+    finally:
+        await metadata.close()
 
 
 def _create_settings(directory: Path, layout: Layout, nodes: list[NodeEntry]) -> list[NodeSettings]:
@@ -133,7 +153,10 @@ def run_launcher(directory: Path, node_ids: set[str]) -> None:
             for node in layout.nodes
             if node.node_id in node_ids and not is_process_running(node.process)
         ]
-        _assign_ports(nodes, reservations)
+        stale_keys = _assign_ports(nodes, reservations)
+        if stale_keys and layout.metadata == "sqlite":
+            # Nodes would otherwise join a cluster at those ports, such as the original of a copy.
+            asyncio.run(_delete_sqlite_keys(directory, stale_keys))
         all_settings = _create_settings(directory, layout, nodes)
         gc.freeze()
         pids = []
