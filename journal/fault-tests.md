@@ -60,3 +60,20 @@ download makes the server log a traceback.
 
 The suite misses its goal of 8 minutes under that load. It uses about 14 CPU minutes, and was never timed on an idle
 machine. Three tests wait for the 15 s grace period of garbage collection, which has no option.
+
+## Release check
+
+A second checker, who wrote neither the product nor these tests, compared the promises with the checks again.
+
+- **Bug 4, which lost acknowledged data.** A copy of a SQLite cluster directory that was started beside its running
+  original joined the original's leader under the same node ids, in 4 of 4 tries: its lease and registrations held
+  the original's addresses. After the copy stopped, 3 of 5 acknowledged imports into the original were gone. It was
+  found by asking which ports the compatibility fixture stores. The launcher now deletes those entries when a port
+  has been taken, and 5 of 5 survive. The cause remains: nodes have no cluster id, so nodes that are started by hand,
+  or a running cluster whose stopped node's port another cluster takes, are not protected.
+- `docs/promises.md` claimed too much. An audit cannot see whether a commit was durable on a majority; only the
+  simulator does. An etcd member without a quorum does vote from an old disk. `P(w)` is recomputed only for downloaded
+  versions, which were 286 of 3,802 gaps in the second run on separate machines. No history covers SQLite or TLS.
+- The new values of `test_block_count` follow by hand from the rule of commit 081280e: 400 partitions times 400 workers
+  is 160,000 blocks, 400 per partition, and the limit is 200,000. The tolerance is unchanged, and a new case keeps 64
+  blocks per worker. No case has its count decided by `MIXED_BLOCK_ROWS` alone.
