@@ -36,3 +36,17 @@ size, and each rebuild helped it by discarding local momentum. No small test had
 - A worker that waits half a deadline for servers, after two thirds have finished, is evicted. In the
   simulator, 3 of 10 workers cut off from the servers alone were replaced after up to 3.4 deadlines;
   now after 0.7 to 1.99 (30 seeds). The margin is thin, because they can be found one after another.
+
+## The second rules on 400 machines
+
+400M rows. Seconds (rounds) of alternating runs; the 400 injectors themselves slow the job from 26 s:
+
+| Scenario | Product | Waiting for all | Fixed budget |
+|---|---|---|---|
+| none | 39.6 (19), 35.1 (16), 30.2 (17) | | |
+| 1% 5x slower | 39.1 (17), 37.0 (17), 39.2 (17) | 37.8 (16) | 75.3 (37) |
+| another 5% in each round | 52.9 (17), 45.3 (17), 48.3 (17) | 50.9 (17) | 37.4 (17) |
+
+At this size the pass is a fifth of a round, so waiting costs no more than the product's policy. With
+rotating stragglers the fixed budget won, because it never moves blocks. In the product's run, workers
+evicted in the sweep were readmitted in rounds 11 to 13, and those three rounds took 13 s.

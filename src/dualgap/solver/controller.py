@@ -313,7 +313,6 @@ def _create_metric(
         )
         return Metric(l1=problem.l1, l2=l2, min_intercept_rho=l2)
     tuning = get_tuning(problem)
-    relative_rho = min(1.0, controller.rho_scale / controller.initial_rho_scale)
     l1_margin = 0.0
     margin_norm = math.fsum(reduction.margin_norm for reduction in reductions)
     if margin_norm and not controller.safeguard.is_fallback:
@@ -327,7 +326,7 @@ def _create_metric(
         rho_scale=controller.rho_scale,
         rho_exponent=tuning.rho_exponent,
         magnitude_exponent=tuning.magnitude_exponent,
-        intercept_factor=tuning.intercept_factor + tuning.intercept_boost * relative_rho,
+        intercept_factor=tuning.intercept_factor,
         min_intercept_rho=0.0,
         primal_resolution=primal_resolution,
         dual_resolution=dual_resolution,

@@ -17,9 +17,6 @@ class Tuning(NamedTuple):
     rho_exponent: float
     magnitude_exponent: float
     intercept_factor: float
-    # A small intercept_factor freezes each worker's sum of duals, so it starts larger by this much
-    # and falls with rho_scale.
-    intercept_boost: float
     # See AnchorRule.
     initial_damping: float
     base_momentum: float
@@ -63,7 +60,6 @@ TUNINGS: dict[Loss, Tuning] = {
         rho_exponent=0.53,
         magnitude_exponent=0.28,
         intercept_factor=0.045,
-        intercept_boost=0.0,
         initial_damping=20.0,
         base_momentum=0.38,
         streak_momentum=0.4,
@@ -94,7 +90,6 @@ TUNINGS: dict[Loss, Tuning] = {
         rho_exponent=0.4,
         magnitude_exponent=0.6,
         intercept_factor=0.049,
-        intercept_boost=0.0,
         initial_damping=23.0,
         base_momentum=0.67,
         streak_momentum=0.29,
@@ -125,7 +120,6 @@ TUNINGS: dict[Loss, Tuning] = {
         rho_exponent=0.48,
         magnitude_exponent=0.28,
         intercept_factor=0.15,
-        intercept_boost=0.0,
         initial_damping=28.0,
         base_momentum=0.34,
         streak_momentum=0.09,

@@ -1,0 +1,51 @@
+# Hundreds of machines
+
+Virtual machines of unequal speed, with tunnelled networking, etcd and three replicas.
+
+## One worker's and one server's full load
+
+8 two-core workers with 9.2M rows each and 5e7 features, 12 servers with 4.2M features each, before
+the allocator and in-place rebuild changes: import 40 s, first load 11 s, pass 2.3 s, round 7.2 to
+9.9 s, worker peak 4.2 to 4.9 GB, server peak 2.2 GB. After two workers were cut off, the others
+peaked at 7.2 GB. That predicted a full job of a few minutes.
+
+## The solver oscillated at scale, twice
+
+At 100M rows on 100 workers, a solver that took 16 rounds on 2M rows took 79. A gradual start of the
+momentum fixed that size (12 rounds in simulation). At 400M rows on 400 workers it then took 66
+rounds: the gap reached 5.8e-4 in round 10 and grew to 7e-3 by round 36.
+
+The controller's constants live on the leader, so they could be changed between jobs. One run each,
+with 64 blocks per worker unless stated:
+
+| Change | Result |
+|---|---|
+| Almost no local momentum | Stalls: 2.9e-4 at round 18 |
+| No over-relaxation | 1.2e-3 at 18 |
+| Intercept rho 11 times larger, its momentum 0.3 | 8.1e-4 at 18 |
+| Anchor momentum 0.2 | 2.4e-4 at 18 |
+| `rho_exponent` 0.62; 0.7 with momentum 0.25 | 3.1e-4; 1.3e-4 at 20 |
+| `residual_weight` 0.2 with momentum 0.25; the same with exponent 0.66 | 1.5e-4 at 20; 1.9e-4 at 22 |
+| rho may rise ten times faster, less momentum | 1.3e-4 at 20 |
+| Exponent 0.6, `residual_weight` 0.15, `movement_ratio` 0.8, `root_friction` 1 | **Certified in 16** |
+| Unchanged constants, 384 blocks per worker | **Certified in 12**; first load 18 s instead of 9 |
+
+Wrong guesses: the over-relaxation and the intercept. The cause is that each worker saw only 64 of 400
+partitions. rho fell to 6 while the row residual was still 3e-4, and at that rho the workers'
+disagreement hardly shrinks. Both remedies are in use: up to one block of every partition per worker
+if blocks keep 8,192 rows (122 per worker at this size), and `solver/scaling.py`, which blends to the
+damped constants between 4e7 and 4e8 rows. Together they took 16 to 19 rounds, so the finer blocks
+added nothing here. The constants were chosen on the same data (seed 21) that the 400M figures use.
+
+## 1,000 workers: not certified
+
+600 workers were added as 75 eight-core machines, without importing again, so each worker had only 49
+blocks. The one run ended at its 80 s timeout in round 35 with a gap of 4.7e-2, after 8e-3 in round
+21. Two faults showed:
+
+- Slow-server detection cascaded. A suspended server's shard made its new host slow, which was
+  suspended in turn. Times are now divided by the server's shard count and must exceed a quarter of
+  the deadline. That fix has not run on 1,000 workers.
+- The gap fell far more slowly than on 400 workers and then grew. Poor mixing is the likely cause, but
+  this is unconfirmed. The next step is to import for 1,000 workers, and to make the damping depend
+  on blocks per worker relative to the partition count instead of on the row count.
