@@ -77,3 +77,6 @@ A second checker, who wrote neither the product nor these tests, compared the pr
 - The new values of `test_block_count` follow by hand from the rule of commit 081280e: 400 partitions times 400 workers
   is 160,000 blocks, 400 per partition, and the limit is 200,000. The tolerance is unchanged, and a new case keeps 64
   blocks per worker. No case has its count decided by `MIXED_BLOCK_ROWS` alone.
+- At commit 6e5b8e9, `pytest -n 4 tests/faults tests/compatibility` on 8 cores passed all 76 tests in 5.9 minutes.
+- **The run on separate machines was not repeated**, because no machines were available. Its result holds for commit
+  9dedb9b, which precedes the fixes of bugs 3 and 4 and the last changes to the solver and to server suspension.
