@@ -1,4 +1,5 @@
 import random
+from collections import Counter
 
 import pytest
 
@@ -12,13 +13,17 @@ def confirm_loads(scheduler, loads):
         scheduler.confirm_load(worker_id, block_ids)
 
 
-def create_scheduler(worker_ids, previous_owners=None, speeds=None):
-    """Return a scheduler whose blocks, which have equal costs, are all loaded."""
-    scheduler = BlockScheduler([10] * BLOCK_COUNT, previous_owners or {}, speeds or {})
+def create_scheduler(worker_ids, previous_owners=None, speeds=None, costs=(10,) * BLOCK_COUNT):
+    """Return a scheduler whose blocks are all loaded."""
+    scheduler = BlockScheduler(costs, previous_owners or {}, speeds or {})
     for worker_id in worker_ids:
         scheduler.add_worker(worker_id)
     confirm_loads(scheduler, scheduler.plan_unowned_blocks())
     return scheduler
+
+
+def list_owners(scheduler):
+    return {block: owner for owner, blocks in scheduler.owned_blocks.items() for block in blocks}
 
 
 def count_blocks(blocks_by_worker):
@@ -43,6 +48,28 @@ def test_assignment_is_balanced_by_speed(previous_owners, speeds, expected_count
 def test_each_worker_gets_blocks_of_every_partition():
     for block_ids in create_scheduler("abc").owned_blocks.values():
         assert {block_id // 6 for block_id in block_ids} == set(range(BLOCK_COUNT // 6))
+
+
+@pytest.mark.parametrize("is_between_jobs", [False, True])
+def test_partitions_stay_mixed_when_workers_are_added(is_between_jobs):
+    costs, old_ids, new_ids = [10] * 1000, "abcdefgh", "ijklmnopqrst"
+    scheduler = create_scheduler(old_ids, costs=costs)
+    if is_between_jobs:
+        scheduler = create_scheduler(old_ids + new_ids, list_owners(scheduler), costs=costs)
+    else:
+        for worker_id in new_ids:
+            scheduler.add_worker(worker_id)
+        confirm_loads(scheduler, scheduler.plan_rebalance())
+    for block_ids in scheduler.owned_blocks.values():
+        counts = Counter(block_id // 250 for block_id in block_ids)
+        assert min(counts[quarter] for quarter in range(4)) >= len(block_ids) / 8
+
+
+def test_no_block_moves_between_jobs_on_the_same_workers():
+    costs = random.Random(0).choices(range(50, 150), k=1000)
+    first = create_scheduler("abcdefgh", costs=costs)
+    second = create_scheduler("abcdefgh", list_owners(first), costs=costs)
+    assert second.owned_blocks == first.owned_blocks
 
 
 def test_blocks_return_to_the_worker_that_caches_them():

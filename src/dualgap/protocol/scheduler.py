@@ -7,6 +7,7 @@ from collections.abc import Collection, Mapping, Sequence
 # Blocks move only when a worker's share of the work is outside these multiples of the mean.
 MAX_SHARE = 1.15
 MIN_SHARE = 0.75
+GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 class BlockScheduler:
@@ -32,6 +33,7 @@ class BlockScheduler:
         self._unplanned_blocks = set(range(len(costs)))
         self._failed_workers: set[str] = set()
         self._random = random.Random(0)
+        self._sequence_positions: dict[str, float] = {}
 
     def count_unowned_blocks(self) -> int:
         return len(self._costs) - len(self._owners)
@@ -87,15 +89,8 @@ class BlockScheduler:
         block_ids = sorted(self._unplanned_blocks.difference(*loading_blocks))
         self._unplanned_blocks = set()
         scales = self._compute_share_scales()
-        loads: dict[str, list[int]] = {}
-        uncached_ids = []
-        for block_id in block_ids:
-            worker_id = self._previous_owners.get(block_id)
-            if worker_id in shares and shares[worker_id] < 1:
-                shares[worker_id] += self._costs[block_id] * scales[worker_id]
-                loads.setdefault(worker_id, []).append(block_id)
-            else:
-                uncached_ids.append(block_id)
+        loads = self._select_cached_blocks(block_ids, shares, scales)
+        uncached_ids = sorted(set(block_ids).difference(*loads.values()))
         heap = [(share, self._random.random(), worker_id) for worker_id, share in shares.items()]
         heapq.heapify(heap)
         for block_id in uncached_ids:
@@ -138,9 +133,38 @@ class BlockScheduler:
                 heapq.heappush(donors, (-shares[donor], donor))
         return self._record_loads(loads)
 
+    def _select_cached_blocks(
+        self, block_ids: Sequence[int], shares: dict[str, float], scales: Mapping[str, float]
+    ) -> dict[str, list[int]]:
+        """Return the cached blocks that fit each worker's share, and add them to shares."""
+        cached: dict[str, list[int]] = {}
+        for block_id in block_ids:
+            if (owner := self._previous_owners.get(block_id)) in shares:
+                cached.setdefault(owner, []).append(block_id)
+        loads: dict[str, list[int]] = {}
+        for worker_id, candidates in cached.items():
+            scale = scales[worker_id]
+            limit = 1 + scale * (max(map(self._costs.__getitem__, candidates)) - 0.5)
+            while candidates:
+                block_id = candidates.pop(self._choose_index(worker_id, len(candidates)))
+                if (share := shares[worker_id] + scale * self._costs[block_id]) < limit:
+                    shares[worker_id] = share
+                    loads.setdefault(worker_id, []).append(block_id)
+        return loads
+
     def _choose_block(self, block_ids: Sequence[int], receiver: str) -> int:
         cached_ids = [block for block in block_ids if self._previous_owners.get(block) == receiver]
-        return self._random.choice(cached_ids or block_ids)
+        candidates = cached_ids or block_ids
+        return candidates[self._choose_index(receiver, len(candidates))]
+
+    def _choose_index(self, worker_id: str, count: int) -> int:
+        """Return the next index below count of the worker's low-discrepancy sequence.
+
+        Block ids follow the partitions, and the solver needs each worker to cover them evenly.
+        """
+        position = self._sequence_positions.get(worker_id) or self._random.random()
+        self._sequence_positions[worker_id] = (position + GOLDEN_RATIO) % 1
+        return int(position * count)
 
     def _compute_share_scales(self) -> dict[str, float]:
         """Return each worker's pass time per unit of cost, where a balanced pass takes 1."""
