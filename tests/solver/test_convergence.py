@@ -17,6 +17,7 @@ from dualgap.errors import NotCertifiedError
 from dualgap.solver import controller, safeguard
 from dualgap.solver.audit import verify_step
 from dualgap.solver.parameters import AnchorMode
+from dualgap.solver.tuning import TUNINGS
 from tests.solver.problems import compute_objective, create_simulation, generate_rows
 
 # In sum-loss units for rows of weight 1.
@@ -166,12 +167,22 @@ def test_fallback_alone_certifies_and_passes_the_audit(monkeypatch, loss, penalt
 def test_stall_reduces_acceleration_then_starts_the_fallback_until_the_gap_improves():
     state = safeguard.Safeguard()
     for step in range(100):
-        state = safeguard.observe_progress(state, 0.95**step, 1.0)
+        state = safeguard.observe_progress(state, 0.95**step, 1.0, 1.0)
     assert state.acceleration == 1 and not state.is_fallback
     for _ in range(1200):
-        state = safeguard.observe_progress(state, 0.95**100, 1.0)
+        state = safeguard.observe_progress(state, 0.95**100, 1.0, 1.0)
     assert state.acceleration < 0.01 and state.is_fallback
-    assert not safeguard.observe_progress(state, 0.95**104, 1.0).is_fallback
+    assert not safeguard.observe_progress(state, 0.95**104, 1.0, 1.0).is_fallback
+
+
+@pytest.mark.usefixtures("single_pass")
+@pytest.mark.parametrize("factor", [1e-4, 1e4, 1e7])
+@pytest.mark.parametrize("loss", LOSSES)
+def test_controller_recovers_from_a_wrong_initial_rho(monkeypatch, loss, factor):
+    tuning = TUNINGS[loss]
+    monkeypatch.setitem(TUNINGS, loss, tuning._replace(initial_rho=factor * tuning.initial_rho))
+    rows = generate_rows(loss)
+    assert_certified(create_simulation(rows, create_objective(rows, loss, "l2")), rows, 1000)
 
 
 def test_main_job_takes_few_rounds_and_a_warm_start_far_fewer():

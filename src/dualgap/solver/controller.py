@@ -246,7 +246,7 @@ def _observe_gap(
         precision=refine_precision(
             problem, controller.precision, gap, row_residual + movement, rounding_residual
         ),
-        safeguard=observe_progress(controller.safeguard, gap, movement),
+        safeguard=observe_progress(controller.safeguard, gap, movement, controller.rho_scale),
     )
 
 

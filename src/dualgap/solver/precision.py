@@ -10,7 +10,9 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.scaling import get_tuning
 
 _STARTING_DUAL_BITS = 10
-_MIN_ERROR_SHARE = 1e-4
+# Below this share of the target gap, the error falls by a bounded factor per step, so that one
+# step without movement does not refine the grids for the rest of the job.
+_MIN_ERROR_SHARE, _MIN_ERROR_DECAY = 1e-4, 0.5
 
 
 class Precision(msgspec.Struct, frozen=True):
@@ -38,7 +40,8 @@ def refine_precision(
 ) -> Precision:
     """Refine the grids with the error, and whenever rounding accounts for too much of it."""
     gap = min(gap, precision.gap)
-    error = min(gap, max(min(error, precision.error), _MIN_ERROR_SHARE * problem.target_gap))
+    min_error = min(_MIN_ERROR_SHARE * problem.target_gap, _MIN_ERROR_DECAY * precision.error)
+    error = min(gap, max(min(error, precision.error), min_error))
     quantum = precision.quantum
     max_residual = get_tuning(problem).rounding_share * error
     if rounding_residual > max_residual:

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 _MIN_PROGRESS = 0.9
+_MIN_RHO_PROGRESS = 0.5
 _ACCELERATION_FACTOR = 0.7
 # A timeout is a constant number of steps plus a share of the steps so far.
 _ACCELERATION_TIMEOUT, _ACCELERATION_TIMEOUT_SHARE = 8, 0.1
@@ -20,8 +21,10 @@ _FALLBACK_TIMEOUT, _FALLBACK_TIMEOUT_SHARE = 500, 0.5
 class Safeguard(msgspec.Struct, frozen=True):
     """acceleration multiplies every momentum, the over-relaxation and the changes of rho.
 
-    gap and movement are the values at their last progress. gap_step is the step of the gap's last
-    progress, and progress_step that of either value's. Only steps with an estimate are counted.
+    gap, movement and rho_scale are the values at their last progress. A new minimum of rho_scale
+    counts, because the gap is flat and the movement grows while rho is far too large. gap_step is
+    the step of the gap's last progress, and progress_step that of any value's. Only steps with an
+    estimate are counted.
     """
 
     acceleration: float = 1.0
@@ -30,6 +33,7 @@ class Safeguard(msgspec.Struct, frozen=True):
     gap_step: int = 0
     movement: float = math.inf
     progress_step: int = 0
+    rho_scale: float = math.inf
 
     @property
     def is_fallback(self) -> bool:
@@ -37,13 +41,15 @@ class Safeguard(msgspec.Struct, frozen=True):
         return self.step_count - self.gap_step > timeout
 
 
-def observe_progress(state: Safeguard, gap: float, movement: float) -> Safeguard:
+def observe_progress(state: Safeguard, gap: float, movement: float, rho_scale: float) -> Safeguard:
     step = state.step_count + 1
     state = replace(state, step_count=step)
     if gap < _MIN_PROGRESS * state.gap:
         state = replace(state, gap=gap, gap_step=step, progress_step=step)
     if movement < _MIN_PROGRESS * state.movement:
         state = replace(state, movement=movement, progress_step=step)
+    if rho_scale < _MIN_RHO_PROGRESS * state.rho_scale:
+        state = replace(state, rho_scale=rho_scale, progress_step=step)
     if step - state.progress_step > _ACCELERATION_TIMEOUT + _ACCELERATION_TIMEOUT_SHARE * step:
         acceleration = _ACCELERATION_FACTOR * state.acceleration
         state = replace(state, acceleration=acceleration, movement=movement, progress_step=step)
