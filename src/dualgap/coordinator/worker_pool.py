@@ -178,7 +178,7 @@ class WorkerPool:
         pacing, worker_id = self._pacing, worker.node_id
         byte_count = sum(block.reference.location.length for block in request.blocks)
         try:
-            timeout = pacing.get_load_timeout(byte_count)
+            timeout = pacing.get_load_timeout(byte_count, len(request.blocks))
             await self._term.context.network.call(worker.address, request, timeout)
         except DualgapError as error:
             self.record_error(worker_id, error)

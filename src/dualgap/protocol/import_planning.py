@@ -13,8 +13,9 @@ from dualgap.storage.digests import Digest, compute_digest
 
 BLOCKS_PER_WORKER = 64
 MIN_ROWS_PER_BLOCK = 64
-# Each block adds about 60 us to the start of a job, so further blocks must be large and bounded.
-MIXED_BLOCK_ROWS = 8192
+# Beyond this many rows, a worker needs more blocks.
+MIXING_ROW_COUNT = 4e7
+# Each block costs the leader time in every round.
 MAX_MIXED_BLOCKS = 200_000
 
 
@@ -105,11 +106,13 @@ def plan_partitions(
 
 
 def _choose_rows_per_block(row_count: int, partition_count: int, worker_count: int) -> int:
-    """Aim at one block of every partition per worker, which makes the workers' rows alike."""
+    """Make the workers' rows alike, with up to one block of every partition for each.
+
+    The solver's sensitivity to differences between workers grows as the square root of row_count.
+    """
     minimum = max(1, min(MIN_ROWS_PER_BLOCK, row_count // worker_count))
-    mixed_count = min(
-        partition_count * worker_count, row_count // MIXED_BLOCK_ROWS, MAX_MIXED_BLOCKS
-    )
+    per_worker = min(partition_count, BLOCKS_PER_WORKER * math.sqrt(row_count / MIXING_ROW_COUNT))
+    mixed_count = min(round(per_worker * worker_count), MAX_MIXED_BLOCKS)
     return max(minimum, row_count // max(BLOCKS_PER_WORKER * worker_count, mixed_count))
 
 

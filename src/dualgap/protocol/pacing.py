@@ -12,6 +12,7 @@ MAX_ABSENCE_SECONDS = 4.0
 # The share of its own load that each survivor receives when 30% of the workers fail.
 RELOAD_FRACTION = 0.3 / 0.7
 MIN_LOAD_BYTES_PER_SECOND = 1e6
+MIN_LOAD_BLOCKS_PER_SECOND = 20
 RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 2.0
 BUDGET_QUANTILE = 0.8
@@ -59,8 +60,9 @@ class Pacing:
     def get_transfer_timeout(self) -> float:
         return 4 * self.get_deadline_seconds() * self._timeout_factor
 
-    def get_load_timeout(self, byte_count: int) -> float:
-        return 2 * self.get_transfer_timeout() + byte_count / MIN_LOAD_BYTES_PER_SECOND
+    def get_load_timeout(self, byte_count: int, block_count: int) -> float:
+        seconds = byte_count / MIN_LOAD_BYTES_PER_SECOND + block_count / MIN_LOAD_BLOCKS_PER_SECOND
+        return 2 * self.get_transfer_timeout() + seconds
 
     def get_budget_seconds(self, blocks_per_worker: float) -> float:
         if self._seconds_per_block is None:

@@ -106,7 +106,10 @@ class HedgedRead:
                     else:  # The server became suspected while this batch was queued.
                         await self._read_from_replicas(batch, excluded, is_hedge)
 
-        await gather_results(read_group(address, group) for address, group in groups.items())
+        # Workers read different ranges of the same blobs. In the order of the blobs, all of them
+        # would call the same few servers at once.
+        ordered = sorted(groups.items(), key=lambda item: item[1][0].digest)
+        await gather_results(read_group(address, group) for address, group in ordered)
 
     async def _read_batch(
         self, address: str, batch: list[BlobRange], excluded: tuple[str, ...], is_hedge: bool
