@@ -12,7 +12,6 @@ from dualgap.solver.fixed_point import (
     choose_limit_scale,
     choose_product_scales,
     combine_limbs,
-    split_product,
 )
 
 
@@ -60,7 +59,7 @@ def test_no_limb_overflows_when_every_row_is_at_its_limit():
         weight, value = 10 ** generator.uniform(-30, 30, 2)
         limit = int(weight * choose_limit_scale(weight * row_count, weight)) + 1
         scales = choose_product_scales(value, row_count, 0.0)
-        high, low = split_product(limit, value, scales)
+        high, low = sum_column(np.array([limit]), np.array([value]), scales)
         assert abs(low) <= scales.fraction_scale / 2
         # An update can move every dual from one limit to the other.
         assert 2 * row_count * max(abs(int(high)), scales.fraction_scale / 2) < 2**63

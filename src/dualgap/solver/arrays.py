@@ -35,6 +35,7 @@ class Matrix(NamedTuple):
     """The two CSR parts of Rows as one kernel argument.
 
     Offsets and indices are unsigned, so that Numba emits no wraparound check for them.
+    For the local pass, both index arrays end with LANE_COUNT valid indices as padding.
     intercept_index is the index of an implicit column of ones, or -1.
     """
 

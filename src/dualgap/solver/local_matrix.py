@@ -7,7 +7,6 @@ have valued entries come first.
 
 import numpy as np
 
-from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Floats, Indices, Integers, Matrix
@@ -16,6 +15,7 @@ from dualgap.solver.intrinsics import count_set_bits, count_trailing_zeros, pref
 from dualgap.solver.model_function import encode_scales
 from dualgap.solver.numbering import number_features
 from dualgap.solver.problem import Problem
+from dualgap.solver.row_buffer import RowBuffer
 
 
 class LocalMatrix:
@@ -26,9 +26,9 @@ class LocalMatrix:
     down). Likewise, valued_offsets divides valued_positions, the columns with valued entries.
     """
 
-    def __init__(self, problem: Problem, rows: Rows) -> None:
+    def __init__(self, problem: Problem, buffer: RowBuffer) -> None:
         self._shard_count = problem.shard_count
-        self.rows = rows
+        self.rows = rows = buffer.get_rows()
         binary_indices = rows.binary_indices.view(np.uint32)
         valued_indices = rows.valued_indices.view(np.uint32)
         feature_count = problem.feature_count
@@ -55,14 +55,7 @@ class LocalMatrix:
         ranks = _compute_word_ranks(words)
         self.shard_offsets: list[int] = ranks[::word_count].tolist()
         self.record_indices = _sort_records(columns, words, ranks)
-        self.matrix = Matrix(
-            rows.binary_offsets.view(np.uint64),
-            binary_indices,
-            rows.valued_offsets.view(np.uint64),
-            valued_indices,
-            rows.values,
-            int(intercept_indices[0]) if has_intercept else -1,
-        )
+        self.matrix = buffer.create_matrix(int(intercept_indices[0]) if has_intercept else -1)
         square_sums = np.zeros(record_count)
         _add_squares(self.matrix, rows.weights, square_sums)
         self.scale_codes = encode_scales(square_sums, rounds_up=False)[self.record_indices]

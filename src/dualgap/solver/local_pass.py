@@ -10,13 +10,13 @@ to 1 during the pass (see local_momentum.py). The step is rounded to a multiple 
 The same loads give the margin of the base model.
 """
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Floats, Integers, Matrix, Records, Words
-from dualgap.solver.fixed_point import ProductScales, split_product
+from dualgap.solver.fixed_point import ProductScales
 from dualgap.solver.intrinsics import prefetch_element
 from dualgap.solver.losses import (
     compute_coordinate_step,
@@ -24,15 +24,19 @@ from dualgap.solver.losses import (
     compute_matching_margin,
     estimate_rounding_residual,
 )
-from dualgap.solver.penalty import apply_soft_threshold
+from dualgap.solver.row_operations import (
+    RowSums,
+    prefetch_entries,
+    prefetch_records,
+    sum_row,
+    sum_thresholded_row,
+    update_binary_entries,
+    update_valued_entries,
+)
 
 # Prefetch distances in rows. Each stage reads what the stage before it has fetched.
 _ROW_DISTANCE, _ENTRY_DISTANCE, _RECORD_DISTANCE = 64, 28, 12
-# Fewer records stay in the cache, where a prefetch only costs an instruction.
-_MIN_PREFETCHED_RECORD_COUNT = 100_000
 _ONE = np.uint64(1)
-# The base margin, the local change of the margin, and the curvature.
-_RowSums = tuple[float, np.float32, np.float32]
 
 # Steps depend on each other, so the latency of one step limits the pass. All per-row work that does
 # not feed the next step is therefore done in vectorized loops before and after a batch of rows.
@@ -137,7 +141,7 @@ def _load_batch(
         batch[_MATCHING_MARGIN + index] = compute_matching_margin(loss, dual, label)
 
 
-@compile_kernel()
+@compile_kernel(_nrt=False)
 def _solve_batch(
     settings: PassSettings,
     rows: Words,
@@ -151,87 +155,62 @@ def _solve_batch(
     base_margins: Floats,
 ) -> int:
     """Take one coordinate step for each row, and return the number of nonzeros."""
-    binary_offsets, binary_indices, valued_offsets, valued_indices, values, intercept = matrix
-    step_unit = settings.quantum * settings.dual_unit
-    inverse_step_unit = 1.0 / step_unit
-    curvature_factor = settings.safety_factor * settings.curvature_factor
+    binary_offsets, valued_offsets = matrix.binary_offsets, matrix.valued_offsets
     nonzero_count = np.uint64(0)
     for index in range(size):
-        row = rows[index + _ROW_DISTANCE]
-        prefetch_element(binary_offsets, row + _ONE)
-        prefetch_element(valued_offsets, row + _ONE)
-        prefetch_element(base_margins, row)
-        row = rows[index + _ENTRY_DISTANCE]
-        for line in range(4):
-            prefetch_element(binary_indices, np.int64(binary_offsets[row]) + 16 * line)
-        prefetch_element(valued_indices, valued_offsets[row])
-        prefetch_element(values, valued_offsets[row])
-        prefetch_element(values, valued_offsets[row + _ONE])
-        if len(records) >= _MIN_PREFETCHED_RECORD_COUNT:
-            row = rows[index + _RECORD_DISTANCE]
-            for entry in range(binary_offsets[row], binary_offsets[row + _ONE]):
-                prefetch_element(records, binary_indices[entry])
-            for entry in range(valued_offsets[row], valued_offsets[row + _ONE]):
-                prefetch_element(records, valued_indices[entry])
-
-        row, weight = rows[index], batch[_WEIGHT + index]
-        binary_start, binary_stop = binary_offsets[row], binary_offsets[row + _ONE]
-        valued_start, valued_stop = valued_offsets[row], valued_offsets[row + _ONE]
-        nonzero_count += (binary_stop - binary_start) + (valued_stop - valued_start)
+        row = rows[index]
+        nonzero_count += binary_offsets[row + _ONE] - binary_offsets[row]
+        nonzero_count += valued_offsets[row + _ONE] - valued_offsets[row]
         progress = np.float32(batch_progress + (index + 1) * settings.row_progress)
-        sums = (0.0, np.float32(0.0), np.float32(0.0))
-        if intercept >= 0:
-            sums = _add_binary_entry(sums, records[intercept], progress, False)
         if settings.has_thresholds:
-            for entry in range(binary_start, binary_stop):
-                sums = _add_binary_entry(sums, records[binary_indices[entry]], progress, True)
+            sums = sum_thresholded_row(matrix, row, records, progress)
         else:
-            for entry in range(binary_start, binary_stop):
-                sums = _add_binary_entry(sums, records[binary_indices[entry]], progress, False)
-        base_margin = margin_change = curvature = 0.0
-        for entry in range(valued_start, valued_stop):
-            record, value = records[valued_indices[entry]], values[entry]
-            base_weight, weight_change = _split_weight(record, progress, settings.has_thresholds)
-            base_margin += value * base_weight
-            margin_change += value * weight_change
-            curvature += value * value * record.gain
-        base_margins[row] = base_margin = base_margin + sums[0]
-        if not settings.takes_steps:
-            continue
+            sums = sum_row(matrix, row, records, progress)
+        base_margins[row] = sums[0]
+        count = _take_step(settings, sums, index, batch) if settings.takes_steps else 0.0
 
-        margin = base_margin + (margin_change + float(sums[1]))
-        curvature = (curvature + float(sums[2])) * (weight * curvature_factor)
-
-        step = compute_coordinate_step(
-            settings.loss,
-            batch[_DUAL + index],
-            batch[_LABEL + index],
-            batch[_MATCHING_MARGIN + index],
-            margin,
-            curvature,
-        )
-        count = 0.0 if np.isnan(step) else np.rint(step * (weight * inverse_step_unit))
-        count = min(batch[_MAX_COUNT + index], max(batch[_MIN_COUNT + index], count))
-        batch[_MARGIN + index], batch[_CURVATURE + index] = margin, curvature
-        batch[_STEP + index], batch[_ALPHA_STEP + index] = step, count * step_unit
+        # These execute during the step's latency, and a misprediction below does not discard them.
+        upcoming_row = rows[index + _ROW_DISTANCE]
+        prefetch_element(binary_offsets, upcoming_row + _ONE)
+        prefetch_element(valued_offsets, upcoming_row + _ONE)
+        prefetch_element(base_margins, upcoming_row)
+        prefetch_entries(matrix, rows[index + _ENTRY_DISTANCE])
+        upcoming_row = rows[index + _RECORD_DISTANCE]
+        prefetch_records(binary_offsets, matrix.binary_indices, upcoming_row, records)
+        prefetch_records(valued_offsets, matrix.valued_indices, upcoming_row, records)
         if count == 0:
             continue
 
         old_dual, change = duals[row], int(count * settings.quantum)
-        duals[row] = old_dual + change
-        offset_step = count * step_unit * settings.safety_factor
-        if intercept >= 0:
-            _update_binary_record(records[intercept], change, np.float32(offset_step))
-        for entry in range(binary_start, binary_stop):
-            _update_binary_record(records[binary_indices[entry]], change, np.float32(offset_step))
-        for entry in range(valued_start, valued_stop):
-            record_index, value = valued_indices[entry], values[entry]
-            records[record_index].offset += records[record_index].gain * (offset_step * value)
-            old_high, old_low = split_product(old_dual, value, settings.product_scales)
-            high, low = split_product(old_dual + change, value, settings.product_scales)
-            valued_sums[record_index, 0] += high - old_high
-            valued_sums[record_index, 1] += low - old_low
+        duals[row] = new_dual = old_dual + change
+        offset_step = count * (settings.quantum * settings.dual_unit * settings.safety_factor)
+        update_binary_entries(matrix, row, change, offset_step, records)
+        scales = settings.product_scales
+        update_valued_entries(
+            matrix, row, old_dual, new_dual, offset_step, scales, records, valued_sums
+        )
     return int(nonzero_count)
+
+
+@compile_kernel(forceinline=True, _nrt=False)
+def _take_step(settings: PassSettings, sums: RowSums, index: int, batch: Floats) -> float:
+    """Record the step of one row in batch, and return it as a number of quanta."""
+    weight, step_unit = batch[_WEIGHT + index], settings.quantum * settings.dual_unit
+    margin = sums[0] + sums[1]
+    curvature = sums[2] * (weight * (settings.safety_factor * settings.curvature_factor))
+    step = compute_coordinate_step(
+        settings.loss,
+        batch[_DUAL + index],
+        batch[_LABEL + index],
+        batch[_MATCHING_MARGIN + index],
+        margin,
+        curvature,
+    )
+    count = 0.0 if np.isnan(step) else np.rint(step * (weight * (1.0 / step_unit)))
+    count = min(batch[_MAX_COUNT + index], max(batch[_MIN_COUNT + index], count))
+    batch[_MARGIN + index], batch[_CURVATURE + index] = margin, curvature
+    batch[_STEP + index], batch[_ALPHA_STEP + index] = step, count * step_unit
+    return count
 
 
 @compile_kernel()
@@ -263,30 +242,3 @@ def _expand_runs(run_starts: Integers, run_length: int, total_row_count: int) ->
             order[row_count] = row
             row_count += 1
     return order, row_count
-
-
-@compile_kernel(forceinline=True)
-def _split_weight(
-    record: Any, progress: np.float32, has_threshold: bool
-) -> tuple[float, np.float32]:
-    """Return the base weight, and the local weight's difference from it."""
-    offset = record.offset + progress * record.slope
-    if not has_threshold:
-        return record.point, offset
-    base_weight = apply_soft_threshold(record.point, record.threshold)
-    local_weight = apply_soft_threshold(record.point + offset, record.threshold)
-    return base_weight, np.float32(local_weight - base_weight)
-
-
-@compile_kernel(forceinline=True)
-def _add_binary_entry(
-    sums: _RowSums, record: Any, progress: np.float32, has_threshold: bool
-) -> _RowSums:
-    base_weight, weight_change = _split_weight(record, progress, has_threshold)
-    return sums[0] + base_weight, sums[1] + weight_change, sums[2] + record.gain
-
-
-@compile_kernel(forceinline=True)
-def _update_binary_record(record: Any, change: int, offset_step: np.float32) -> None:
-    record.offset += record.gain * offset_step
-    record.change += change

@@ -83,7 +83,7 @@ class LocalProblem:
 
     def _load_rows(self, buffer: RowBuffer) -> None:
         rows = buffer.get_rows()
-        self._local = LocalMatrix(self._problem, rows)
+        self._local = LocalMatrix(self._problem, buffer)
         self._buffer = buffer
         self.block_ids = buffer.block_ids
         self.row_offsets = buffer.get_row_offsets()

@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.data.rows import Rows
-from dualgap.solver.arrays import Integers
+from dualgap.solver.arrays import Indices, Integers, Matrix
+from dualgap.solver.vectors import LANE_COUNT
 
 _CAPACITY_FACTOR = 2
 _NONZEROS_PER_TRIM = 25_000_000
@@ -40,7 +41,7 @@ class RowBuffer:
         self.block_ids: list[int] = []
         self._starts = np.zeros((1, 3), np.int64)
         self._arrays: dict[str, NDArray[Any]] = {
-            name: np.zeros(1, element_type) for name, (_, element_type) in _FIELDS.items()
+            name: np.zeros(LANE_COUNT, element_type) for name, (_, element_type) in _FIELDS.items()
         }
 
     def get_row_offsets(self) -> Integers:
@@ -56,6 +57,23 @@ class RowBuffer:
                 for name, (dimension, _) in _FIELDS.items()
             }
         )
+
+    def create_matrix(self, intercept_index: int) -> Matrix:
+        """Return views like those of get_rows, with the padding that the local pass reads."""
+        rows = self.get_rows()
+        return Matrix(
+            rows.binary_offsets.view(np.uint64),
+            self._pad_indices("binary_indices"),
+            rows.valued_offsets.view(np.uint64),
+            self._pad_indices("valued_indices"),
+            rows.values,
+            intercept_index,
+        )
+
+    def _pad_indices(self, name: str) -> Indices:
+        indices = self._arrays[name][: self._starts[-1, _FIELDS[name][0]] + LANE_COUNT]
+        indices[-LANE_COUNT:] = 0
+        return indices.view(np.uint32)
 
     def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
         """added is emptied block by block, to release its memory."""
@@ -87,7 +105,7 @@ class RowBuffer:
     def _move_blocks(self, name: str, moves: list[tuple[list[int], list[int], list[int]]]) -> None:
         """Apply moves, each (old start, new start, size) in block order, to one field."""
         dimension, element_type = _FIELDS[name]
-        source, size = self._arrays[name], int(self._starts[-1, dimension]) + 1
+        source, size = self._arrays[name], int(self._starts[-1, dimension]) + LANE_COUNT
         if size <= len(source) <= 2 * _CAPACITY_FACTOR * size:
             moves = [move for move in moves if move[0] != move[1]]
         else:
