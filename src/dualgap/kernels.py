@@ -11,6 +11,7 @@ from typing import Any, TypeVar, cast
 
 import numba
 import xxhash
+from numba.core.runtime import rtsys
 
 logger = logging.getLogger(__name__)
 
@@ -34,9 +35,16 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
         cache_file._source_stamp = digest
         # Numba writes the index before the code, so a new index must not name a file of old code.
         cache_file._data_name_pattern = f"{digest[:8]}-{cache_file._data_name_pattern}"
+        kernel._cache.load_overload = functools.partial(_load_cached_code, kernel._cache)
         return cast(Function, kernel)
 
     return decorate_function
+
+
+def _load_cached_code(cache: Any, signature: Any, context: Any) -> Any:
+    """Like Cache.load_overload, without the 0.15 s of imports that only a compilation needs."""
+    rtsys.initialize(context)
+    return cache._load_overload(signature, context)
 
 
 @functools.cache

@@ -10,7 +10,7 @@ from dualgap.cli.main import main
 from dualgap.data import generator
 from dualgap.data.generator import GeneratorSettings, count_partition_features, generate_partition
 from dualgap.data.matrices import create_rows
-from dualgap.data.readers import estimate_row_count, read_feature_count, read_rows
+from dualgap.data.readers import describe_source, read_rows
 from dualgap.data.specification import ReadOptions
 from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.data.writers import write_partition
@@ -67,8 +67,8 @@ def test_every_format_stores_the_same_rows(tmp_path, monkeypatch, file_format, i
     for path, index in zip(sorted(tmp_path.iterdir()), (0, 2, 3), strict=True):
         expected = generate_partition(SETTINGS, index)
         assert_rows_equal(read_file(path, thread_count=2, index_base=index_base), expected)
-        assert estimate_row_count(path, ReadOptions()) == expected.row_count
-        declared_count = read_feature_count(path, ReadOptions(index_base=index_base))
+        assert describe_source(path, ReadOptions()).row_count == expected.row_count
+        declared_count = describe_source(path, ReadOptions(index_base=index_base)).feature_count
         assert declared_count == (0 if file_format == "libsvm" else 500)
 
 

@@ -22,7 +22,7 @@ from dualgap.data.model_file import (
 )
 from dualgap.data.objective import Objective
 from dualgap.data.output_files import open_output
-from dualgap.data.readers import resolve_specification
+from dualgap.data.readers import describe_source
 from dualgap.data.rows import slice_rows
 from dualgap.data.scoring import evaluate_files
 from dualgap.data.specification import FeatureSpecification, ReadOptions
@@ -188,7 +188,7 @@ def test_predict_applies_the_stored_hashing(tmp_path, run_predict):
     options = {"feature_count": 97, "numeric_columns": ("age",), "weight_column": "w"}
     content = "label,age,site,w\n1,30,a,1\n0,40,b,2\n"
     path = write_file(tmp_path / "train.csv", content)
-    specification = resolve_specification(path, ReadOptions(**options))
+    specification = describe_source(path, ReadOptions(**options)).specification
     model = create_model(np.linspace(-0.1, 0.1, 97), specification=specification)
     expected = model.predict(read_file(path, **options)).tolist()
     assert run_predict(model, content, "--numeric-columns=age") == expected
@@ -202,7 +202,7 @@ def test_predict_applies_the_stored_hashing(tmp_path, run_predict):
 
 def test_predict_reads_a_single_column(tmp_path, run_predict):
     path = write_file(tmp_path / "train.csv", "label,site\n1,a\n0,b\n")
-    specification = resolve_specification(path, ReadOptions(feature_count=97))
+    specification = describe_source(path, ReadOptions(feature_count=97)).specification
     model = create_model(np.linspace(-1, 1, 97), specification=specification)
     expected = model.predict(read_file(path, feature_count=97)).tolist()
     assert run_predict(model, "site\na\nb\n") == expected
@@ -210,7 +210,7 @@ def test_predict_reads_a_single_column(tmp_path, run_predict):
 
 def test_predict_keeps_a_row_whose_cells_are_all_missing(tmp_path, run_predict):
     path = write_file(tmp_path / "train.csv", "label,a,b\n1,x,y\n0,,\n1,z,\n")
-    specification = resolve_specification(path, ReadOptions(feature_count=97))
+    specification = describe_source(path, ReadOptions(feature_count=97)).specification
     model = create_model(np.linspace(-1, 1, 97), specification=specification)
     expected = model.predict(read_file(path, feature_count=97)).tolist()
     assert run_predict(model, "a,b\nx,y\n,\n\nz,\n") == expected
@@ -219,7 +219,7 @@ def test_predict_keeps_a_row_whose_cells_are_all_missing(tmp_path, run_predict):
 
 def test_predict_never_shifts_positional_columns(tmp_path, run_predict):
     path = write_file(tmp_path / "train.tsv", "1\t5\ta\n0\t6\tb\n")
-    specification = resolve_specification(path, ReadOptions(feature_count=97))
+    specification = describe_source(path, ReadOptions(feature_count=97)).specification
     model = create_model(np.linspace(-1, 1, 97), specification=specification)
     expected = model.predict(read_file(path, feature_count=97)).tolist()
     assert run_predict(model, path.read_text()) == expected
@@ -234,6 +234,6 @@ def test_predict_never_shifts_positional_columns(tmp_path, run_predict):
 )
 def test_evaluate_names_the_line_of_an_unknown_label(tmp_path, name, text):
     path = write_file(tmp_path / name, text)
-    model = create_model([1], specification=resolve_specification(path, ReadOptions()))
+    model = create_model([1], specification=describe_source(path, ReadOptions()).specification)
     with pytest.raises(InvalidInputError, match=f"{name}, line 4: label 7"):
         evaluate_files([path], model)

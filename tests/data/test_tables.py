@@ -13,7 +13,7 @@ from sklearn.utils import murmurhash3_32
 
 from dualgap.data.formats import delimited
 from dualgap.data.formats.hashing import hash_keys
-from dualgap.data.readers import estimate_row_count, resolve_specification
+from dualgap.data.readers import describe_source
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError
 from tests.data.comparison import assert_rows_equal, list_entries, read_file, write_file
@@ -67,11 +67,11 @@ def path(tmp_path):
 @pytest.mark.parametrize("variant", VARIANTS)
 def test_variants_give_the_same_rows(path, monkeypatch, variant, chunk_byte_count):
     monkeypatch.setattr(delimited, "CHUNK_BYTE_COUNT", chunk_byte_count)
-    specification = resolve_specification(write_file(path, CLEAN), ReadOptions())
+    specification = describe_source(write_file(path, CLEAN), ReadOptions()).specification
     rows = read_file(write_file(path, VARIANTS[variant]))
     assert list_entries(rows) == EXPECTED
     assert rows.labels.tolist() == [1, 0, 0]
-    assert resolve_specification(path, ReadOptions()) == specification
+    assert describe_source(path, ReadOptions()).specification == specification
 
 
 @pytest.mark.parametrize(
@@ -106,7 +106,7 @@ def test_nested_parquet_column_must_be_ignored(path):
 
 
 def test_documented_test_vectors(path):
-    hashing = resolve_specification(write_file(path, CLEAN), ReadOptions()).hashing
+    hashing = describe_source(write_file(path, CLEAN), ReadOptions()).specification.hashing
     manual = (REPOSITORY / "docs" / "input.md").read_text(encoding="utf-8")
     vectors = re.findall(r"\| `([^`]+)` \| (\d+) \| (\d+) \|$", manual, re.MULTILINE)
     assert len(vectors) >= 5
@@ -131,8 +131,8 @@ def test_column_options_are_applied_and_stored(path):
         pytest.approx({hash_key(key, 1000): value for key, value in expected.items()})
     ]
     assert (rows.labels.tolist(), rows.weights.tolist()) == ([1], [2])
-    assert estimate_row_count(path, options) == 2
-    specification = resolve_specification(path, options)
+    assert describe_source(path, options).row_count == 2
+    specification = describe_source(path, options).specification
     encoded = msgspec.msgpack.encode(specification)
     assert msgspec.msgpack.decode(encoded, type=FeatureSpecification) == specification
 

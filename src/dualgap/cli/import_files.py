@@ -9,6 +9,7 @@ from dualgap.cli.dataset import describe_dataset
 from dualgap.cli.input_options import add_input_arguments
 from dualgap.cli.output import print_record
 from dualgap.cli.read_options import get_read_options
+from dualgap.client.parser_pool import fork_server
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,6 +33,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    if not arguments.on_workers:
+        fork_server.start_process()  # Before any thread starts, so that it can be forked.
     with create_client(arguments) as client:
         start_time = time.monotonic()
         result = client.import_files(

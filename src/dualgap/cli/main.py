@@ -11,7 +11,8 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from dualgap import __version__
-from dualgap.cluster.process_setup import hide_blas
+from dualgap.cluster.child_processes import allow_forking
+from dualgap.cluster.process_setup import freeze_new_objects, hide_unused_modules
 from dualgap.errors import DualgapError
 
 COMMANDS = {
@@ -44,9 +45,12 @@ def run_program() -> NoReturn:
     """The entry point of the process, with the settings that an in-process caller must not get."""
     # No command needs BLAS threads, and they spin on every core when NumPy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    allow_forking()
     try:
-        with hide_blas():
-            exit_status = main(sys.argv[1:])
+        with hide_unused_modules():
+            with freeze_new_objects():
+                arguments = _parse_arguments(sys.argv[1:])
+            exit_status = _run_command(arguments)
         sys.stdout.flush()
     except KeyboardInterrupt:
         exit_status = SIGNAL_EXIT_STATUS_BASE + signal.SIGINT
@@ -65,7 +69,14 @@ def run_program() -> NoReturn:
 
 def main(argv: Sequence[str]) -> int:
     """Run one command and return its exit status."""
-    arguments = _create_parser(argv[0] if argv else None).parse_args(argv)
+    return _run_command(_parse_arguments(argv))
+
+
+def _parse_arguments(argv: Sequence[str]) -> argparse.Namespace:
+    return _create_parser(argv[0] if argv else None).parse_args(argv)
+
+
+def _run_command(arguments: argparse.Namespace) -> int:
     try:
         return int(arguments.run_command(arguments))
     except DualgapError as error:

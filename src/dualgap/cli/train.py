@@ -19,7 +19,7 @@ from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.parser_pool import fork_server
 from dualgap.client.temporary_cluster import choose_worker_count
-from dualgap.cluster.local import LocalCluster
+from dualgap.client.temporary_job import start_temporary_job
 from dualgap.data.objective import LOSSES
 from dualgap.data.sampling import validate_sampling_rate
 from dualgap.errors import InvalidInputError
@@ -80,17 +80,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     )
     output = arguments.output or (DEFAULT_OUTPUT if is_temporary else None)
     _validate_arguments(arguments, is_temporary, output)
-    options, read_options = _create_options(arguments), get_read_options(arguments)
-    if arguments.files:
-        fork_server.start_process()  # Loads the parsers while the cluster starts.
-    with _open_client(arguments, is_temporary) as client:
-        start_time = time.monotonic()
-        client.submit_job(
-            options,
-            arguments.files,
-            read_options,
-            negative_sampling_rate=arguments.negative_sampling_rate,
-        )
+    options = _create_options(arguments)
+    start_time = time.monotonic()
+    with _submit_job(arguments, options, is_temporary) as client:
         import_seconds = time.monotonic() - start_time if arguments.files else 0.0
         print_message(f"submitted job {options.job_id}")
         try:
@@ -163,9 +155,17 @@ def _create_options(arguments: argparse.Namespace) -> JobOptions:
 
 
 @contextmanager
-def _open_client(arguments: argparse.Namespace, is_temporary: bool) -> Iterator[Client]:
+def _submit_job(
+    arguments: argparse.Namespace, options: JobOptions, is_temporary: bool
+) -> Iterator[Client]:
+    """Import the files and submit the job. Yield a client of its cluster."""
+    files, read_options = arguments.files, get_read_options(arguments)
+    sampling_rate, retry_timeout = arguments.negative_sampling_rate, arguments.retry_timeout
+    if files:
+        fork_server.start_process()  # Before any thread starts, so that it can be forked.
     if not is_temporary:
         with create_client(arguments) as client:
+            client.submit_job(options, files, read_options, negative_sampling_rate=sampling_rate)
             yield client
         return
     worker_count = arguments.workers
@@ -174,10 +174,10 @@ def _open_client(arguments: argparse.Namespace, is_temporary: bool) -> Iterator[
     print_message(
         "starting a temporary cluster; the first start after installation compiles kernels"
     )
-    with (
-        LocalCluster.start(None, worker_count) as cluster,
-        Client(cluster.urls, retry_timeout=arguments.retry_timeout) as client,
-    ):
+    cluster = start_temporary_job(
+        worker_count, options, files, read_options, sampling_rate, retry_timeout
+    )
+    with cluster, Client(cluster.urls, retry_timeout=retry_timeout) as client:
         yield client
 
 

@@ -21,10 +21,8 @@ from dualgap.client.imports import (
     submit_with_sources,
 )
 from dualgap.client.jobs import create_job_options, get_certified_version
-from dualgap.client.local_sources import open_files
+from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
-from dualgap.client.parser_pool import ParserPool
-from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
 from dualgap.protocol import api
 from dualgap.protocol.records import Dataset, Job, JobOptions, Version
@@ -269,8 +267,9 @@ class Client:
 
             yield self._loop.run_coroutine(open_worker_files(self._connection, paths, options))
             return
-        pool = ParserPool(count_cores())
+        local_files = LocalFiles(options)
         try:
-            yield self._loop.run_coroutine(open_files(self._connection.blobs, pool, paths, options))
+            self._loop.run_coroutine(local_files.describe_files(paths))
+            yield local_files.create_sources(self._connection.blobs)
         finally:
-            self._loop.run_coroutine(pool.close())
+            self._loop.run_coroutine(local_files.close())

@@ -3,49 +3,125 @@
 import asyncio
 import math
 import os
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import aclosing
+from functools import partial
 from pathlib import Path
 
 from dualgap.client.imports import Source
-from dualgap.client.parser_messages import DescribeFile, ListFiles, OpenFile, ReadSegment
+from dualgap.client.parser_messages import DescribeFiles, ListFiles, OpenFile, ReadSegments
 from dualgap.client.parser_pool import ParserPool
-from dualgap.concurrency import gather_results
+from dualgap.concurrency import gather_results, start_shared_task
+from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
 from dualgap.node.importer import Segment, write_partition
-from dualgap.protocol.import_planning import PartitionPlan, SourceFile
+from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
 from dualgap.storage.blob_client import BlobClient
 
-# A parser starts its next file while the servers sync the last segment of its previous one.
-OPEN_FILES_PER_PARSER = 2
+# A parser starts its next files while the servers sync the last segments of its previous ones.
+OPEN_FILES_PER_PARSER = 3
+DESCRIBE_REQUESTS_PER_PARSER = 4
+MAX_PREFETCHED_FILE_BYTES = 2**29
 
 
-async def open_files(
-    blobs: BlobClient, pool: ParserPool, paths: Sequence[Path], options: ReadOptions
-) -> list[Source]:
-    """A file with more than one core's share of the bytes is parsed by several threads."""
-    async with pool.acquire_parser() as parser:
-        files = await parser.send_request(ListFiles(list(map(os.fsencode, paths))))
-    core_share = max(1, sum(file.byte_count for file in files) / pool.process_count)
-    file_semaphore = asyncio.Semaphore(OPEN_FILES_PER_PARSER * pool.process_count)
+class LocalFiles:
+    """The files of one import, and the processes that parse them."""
 
-    async def open_file(file: SourceFile) -> Source:
-        thread_count = max(1, math.ceil(file.byte_count / core_share))
+    def __init__(self, options: ReadOptions) -> None:
+        self.descriptions: list[SourceDescription] = []
+        self._options = options
+        self._pool = ParserPool(count_cores())
+        self._files: list[SourceFile] = []
+        self._bytes_per_core = 1.0
+        self._file_semaphore = asyncio.Semaphore(OPEN_FILES_PER_PARSER * self._pool.process_count)
+        self._prefetch_semaphore = asyncio.Semaphore(2 * self._pool.process_count)
+        self._prefetch_loops: list[asyncio.Task[None]] = []
+        self._prefetches: dict[tuple[int, int], asyncio.Task[list[Segment]]] = {}
 
-        async def write_file(plan: PartitionPlan) -> Partition:
-            request = OpenFile(file, options, plan.rows_per_block, thread_count)
-            async with file_semaphore, aclosing(_read_segments(pool, request)) as segments:
-                return await write_partition(blobs, lambda: anext(segments, None), plan)
-
+    async def describe_files(self, paths: Sequence[Path]) -> None:
+        pool = self._pool
         async with pool.acquire_parser() as parser:
-            return Source(await parser.send_request(DescribeFile(file, options)), write_file)
+            names = await parser.send_request(ListFiles(list(map(os.fsencode, paths))))
+        batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
 
-    return await gather_results(map(open_file, files))
+        async def describe_batch(start: int) -> list[tuple[SourceFile, SourceDescription]]:
+            request = DescribeFiles(names[start : start + batch_size], self._options)
+            async with pool.acquire_parser() as parser:
+                return await parser.send_request(request)
 
+        for batch in await gather_results(map(describe_batch, range(0, len(names), batch_size))):
+            self._files += (file for file, _ in batch)
+            self.descriptions += (description for _, description in batch)
+        byte_count = sum(file.byte_count for file in self._files)
+        self._bytes_per_core = max(1, byte_count / pool.process_count)
 
-async def _read_segments(pool: ParserPool, request: OpenFile) -> AsyncGenerator[Segment, None]:
-    async with pool.acquire_parser() as parser:
-        await parser.send_request(request)
-        while (segment := await parser.send_request(ReadSegment())) is not None:
+    def start_prefetch(self, expected_plans: Mapping[int, PartitionPlan]) -> None:
+        """Parse the first files into memory until the first partition is written.
+
+        A file is parsed again if its actual plan has another rows_per_block.
+        """
+
+        def select_files() -> Iterator[tuple[int, int]]:
+            byte_count = 0
+            for index, plan in expected_plans.items():
+                byte_count += self._files[index].byte_count
+                if byte_count <= MAX_PREFETCHED_FILE_BYTES:
+                    yield index, plan.rows_per_block
+
+        async def collect_segments(index: int, rows_per_block: int) -> list[Segment]:
+            return [segment async for segment in self._parse_file(index, rows_per_block)]
+
+        async def prefetch_files(keys: Iterator[tuple[int, int]]) -> None:
+            for key in keys:
+                self._prefetches[key] = task = start_shared_task(collect_segments(*key))
+                await asyncio.wait([task])
+
+        shared_keys = select_files()
+        self._prefetch_loops = [
+            asyncio.create_task(prefetch_files(shared_keys))
+            for _ in range(self._pool.process_count)
+        ]
+
+    def create_sources(self, blobs: BlobClient) -> list[Source]:
+        return [
+            Source(description, partial(self._write_file, blobs, index))
+            for index, description in enumerate(self.descriptions)
+        ]
+
+    async def close(self) -> None:
+        tasks = [*self._prefetch_loops, *self._prefetches.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        self._pool.close()
+
+    async def _write_file(self, blobs: BlobClient, index: int, plan: PartitionPlan) -> Partition:
+        for task in self._prefetch_loops:
+            task.cancel()
+        if prefetch := self._prefetches.pop((index, plan.rows_per_block), None):
+            prefetched = await prefetch
+
+            async def pop_segment() -> Segment | None:
+                return prefetched.pop(0) if prefetched else None
+
+            # These writes have a semaphore of their own, so that they leave no parser idle.
+            async with self._prefetch_semaphore:
+                return await write_partition(blobs, pop_segment, plan)
+        segments = self._parse_file(index, plan.rows_per_block)
+        async with self._file_semaphore, aclosing(segments):
+            return await write_partition(blobs, lambda: anext(segments, None), plan)
+
+    async def _parse_file(self, index: int, rows_per_block: int) -> AsyncGenerator[Segment, None]:
+        """A file with more than one core's share of the bytes is parsed by several threads."""
+        file = self._files[index]
+        thread_count = max(1, math.ceil(file.byte_count / self._bytes_per_core))
+        async with self._pool.acquire_parser() as parser:
+            request = OpenFile(file, self._options, rows_per_block, thread_count)
+            batch = await parser.send_request(request)
+            while not batch.is_last:
+                for segment in batch.segments:
+                    yield segment
+                batch = await parser.send_request(ReadSegments())
+        for segment in batch.segments:
             yield segment

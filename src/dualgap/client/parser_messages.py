@@ -2,6 +2,8 @@
 
 import struct
 
+import msgspec
+
 from dualgap.data.specification import ReadOptions
 from dualgap.node.importer import Segment
 from dualgap.protocol.import_planning import SourceDescription, SourceFile
@@ -15,21 +17,28 @@ class ChangeDirectory(Request[None], frozen=True):
     path: bytes
 
 
-class ListFiles(Request[list[SourceFile]], frozen=True):
+class ListFiles(Request[list[bytes]], frozen=True):
     paths: list[bytes]
 
 
-class DescribeFile(Request[SourceDescription], frozen=True):
-    file: SourceFile
+class DescribeFiles(Request[list[tuple[SourceFile, SourceDescription]]], frozen=True):
+    paths: list[bytes]
     options: ReadOptions
 
 
-class OpenFile(Request[None], frozen=True):
+class SegmentBatch(msgspec.Struct, frozen=True):
+    segments: list[Segment]
+    is_last: bool
+
+
+class OpenFile(Request[SegmentBatch], frozen=True):
+    """Return the first segments of a file, so that a small file takes one request."""
+
     file: SourceFile
     options: ReadOptions
     rows_per_block: int
     thread_count: int
 
 
-class ReadSegment(Request[Segment | None], frozen=True):
-    """Return the next segment of the open file, or None at its end."""
+class ReadSegments(Request[SegmentBatch], frozen=True):
+    """Return the next segments of the open file."""

@@ -7,22 +7,21 @@ process that has threads.
 
 import asyncio
 import os
+import selectors
 import socket
-import subprocess
-import sys
 import threading
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import cast
 
 from dualgap.client.parser_messages import HEADER, ChangeDirectory
-from dualgap.cluster.settings import NODE_ENVIRONMENT
+from dualgap.cluster.child_processes import ChildProcess, start_module
 from dualgap.errors import DualgapError
 from dualgap.transport.calls import Reply, Request
-from dualgap.transport.frames import REQUEST
+from dualgap.transport.frames import REQUEST, allocate_buffer
 from dualgap.transport.messages import decode_response, encode_request
 
-STREAM_BUFFER_BYTES = 2**26
+SOCKET_BUFFER_BYTES = 2**22
 
 
 class ForkServer:
@@ -31,59 +30,69 @@ class ForkServer:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._control: socket.socket | None = None
+        self._process: ChildProcess | None = None
 
     def start_process(self) -> socket.socket:
         """Return the control socket, without waiting until the server has loaded its code."""
         with self._lock:
+            if self._control and self._process and _is_closed_by_peer(self._control):
+                self._process.wait()
+                self._control.close()
+                self._control = None
             if self._control is None:
                 control, remote = socket.socketpair()
-                import_path = {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))}
-                with remote:
-                    process = subprocess.Popen(
-                        [sys.executable, "-P", "-m", "dualgap.client.parser_process"],
-                        stdin=remote.fileno(),
-                        stdout=subprocess.DEVNULL,
-                        env=os.environ | NODE_ENVIRONMENT | import_path,
-                        start_new_session=True,  # Ctrl-C must interrupt only the client.
-                    )
+                with remote, open(os.devnull, "wb") as null_file:
+                    streams = remote.fileno(), null_file.fileno(), None
+                    self._process = start_module("dualgap.client.parser_process", [], streams)
                 self._control = control
-                threading.Thread(target=self._reap_process, args=[process], daemon=True).start()
             return self._control
 
     def fork_parser(self) -> socket.socket:
         connection, remote = socket.socketpair()
+        connection.setblocking(False)
         with remote:
+            remote.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
             socket.send_fds(self.start_process(), [b"\0"], [remote.fileno()])
         return connection
 
-    def _reap_process(self, process: subprocess.Popen[bytes]) -> None:
-        process.wait()
-        with self._lock:
-            assert self._control is not None
-            self._control.close()
-            self._control = None
+
+def _is_closed_by_peer(control: socket.socket) -> bool:
+    """The fork server never writes, so its socket is readable only after it has exited."""
+    with selectors.DefaultSelector() as selector:
+        selector.register(control, selectors.EVENT_READ)
+        return bool(selector.select(0))
 
 
 fork_server = ForkServer()
 
 
 class Parser:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader = reader
-        self._writer = writer
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+        self._loop = asyncio.get_running_loop()
 
     async def send_request(self, request: Request[Reply]) -> Reply:
         body = encode_request(request)
         try:
-            self._writer.write(HEADER.pack(REQUEST, len(body)) + body)
-            kind, length = HEADER.unpack(await self._reader.readexactly(HEADER.size))
-            body = await self._reader.readexactly(length)
+            await self._loop.sock_sendall(self._connection, HEADER.pack(REQUEST, len(body)) + body)
+            kind, length = HEADER.unpack(await self._receive_bytes(HEADER.size))
+            response = await self._receive_bytes(length)
         except (ConnectionError, EOFError) as error:
             raise DualgapError(f"a parser process exited during {request}") from error
-        return cast(Reply, decode_response(request, kind, body))
+        return cast(Reply, decode_response(request, kind, response))
 
     def close(self) -> None:
-        self._writer.close()
+        self._connection.close()
+
+    async def _receive_bytes(self, byte_count: int) -> memoryview:
+        """Receive in place; an asyncio stream would copy each segment twice more."""
+        buffer = remainder = allocate_buffer(byte_count)
+        while remainder:
+            received_count = await self._loop.sock_recv_into(self._connection, remainder)
+            if received_count == 0:
+                raise EOFError
+            remainder = remainder[received_count:]
+        return buffer
 
 
 class ParserPool:
@@ -98,20 +107,17 @@ class ParserPool:
     async def acquire_parser(self) -> AsyncIterator[Parser]:
         """After an exception the parser is discarded, because a reply may be in flight."""
         async with self._semaphore:
-            if self._idle_parsers:
-                parser = self._idle_parsers.pop()
-            else:
-                connection = fork_server.fork_parser()
-                streams = asyncio.open_unix_connection(sock=connection, limit=STREAM_BUFFER_BYTES)
-                parser = Parser(*await streams)
+            is_new = not self._idle_parsers
+            parser = Parser(fork_server.fork_parser()) if is_new else self._idle_parsers.pop()
             try:
-                await parser.send_request(ChangeDirectory(os.getcwdb()))
+                if is_new:
+                    await parser.send_request(ChangeDirectory(os.getcwdb()))
                 yield parser
             except BaseException:
                 parser.close()
                 raise
             self._idle_parsers.append(parser)
 
-    async def close(self) -> None:
+    def close(self) -> None:
         while self._idle_parsers:
             self._idle_parsers.pop().close()

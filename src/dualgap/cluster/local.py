@@ -1,18 +1,18 @@
 """A cluster whose nodes are separate processes on this machine."""
 
+import contextlib
 import os
 import shutil
-import subprocess
-import sys
 import tempfile
 import threading
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Self
+from typing import BinaryIO, Self
 
+from dualgap.cluster.child_processes import ChildProcess, start_module
 from dualgap.cluster.layout import (
     LAYOUT_FILE,
     LOG_DIRECTORY,
@@ -29,7 +29,7 @@ from dualgap.cluster.processes import (
     is_process_running,
     kill_process_groups,
 )
-from dualgap.cluster.settings import NODE_ENVIRONMENT, NodeRole
+from dualgap.cluster.settings import NodeRole
 from dualgap.cluster.status_query import query_status, require_voting_members
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from dualgap.protocol.api import ClusterStatus
@@ -38,7 +38,8 @@ from dualgap.transport.tls import TlsContext, load_tls
 # The first launch after installation compiles the kernels.
 LAUNCH_TIMEOUT_SECONDS = 600.0
 READY_TIMEOUT_SECONDS = 180.0
-READY_POLL_SECONDS = 0.02
+READY_POLL_SECONDS = 0.01
+LAUNCHER_MODULE = "dualgap.cluster.launcher"
 LAUNCHER_LOG_FILE = "launcher.log"
 
 
@@ -88,12 +89,14 @@ class LocalCluster:
         tls_directory: Path | None = None,
         import_directory: Path | None = None,
         is_detached: bool = False,
+        on_launch: Callable[[], None] = lambda: None,
     ) -> Self:
         """Create or resume a cluster, and return when the leader reports every node as live.
 
         An argument that is None keeps its stored value or takes its default; the default metadata
         is "sqlite". With directory=None the data is deleted when the cluster stops. Unless
-        is_detached, the cluster stops when this process exits, even if it is killed.
+        is_detached, the cluster stops when this process exits, even if it is killed. on_launch
+        runs while the launcher loads its code.
         """
         if metadata == "etcd" and shutil.which("etcd") is None:
             raise InvalidInputError("--metadata etcd needs the etcd program on PATH")
@@ -124,7 +127,7 @@ class LocalCluster:
             was_running = previous is not None and _retire_layout(previous, layout)
             write_layout(cluster.directory, layout)
         try:
-            cluster._launch_nodes(node.node_id for node in layout.nodes)
+            cluster._launch_nodes([node.node_id for node in layout.nodes], on_launch)
             cluster.wait_until_ready()
         except BaseException:
             if not was_running:
@@ -233,18 +236,25 @@ class LocalCluster:
             return
         with lock_layout(self.directory):
             layout = read_layout(self.directory)
-            kill_process_groups(node.process for node in layout.nodes)
+            servers = layout.list_nodes("server") if layout.is_temporary else []
+            with _delete_concurrently([self.directory / node.node_id for node in servers]):
+                kill_process_groups(node.process for node in layout.nodes)
         if layout.is_temporary:
             shutil.rmtree(self.directory)
 
-    def _launch_nodes(self, node_ids: Iterable[str]) -> None:
+    def _launch_nodes(
+        self, node_ids: Iterable[str], on_launch: Callable[[], None] = lambda: None
+    ) -> None:
         self._log_directory.mkdir(exist_ok=True)
-        launcher = _spawn_launcher(
+        launcher, output_file = _spawn_launcher(
             self.directory, node_ids, self._log_directory / LAUNCHER_LOG_FILE
         )
         report: Future[str] = Future()
-        threading.Thread(target=_monitor_launcher, args=(launcher, report), daemon=True).start()
+        threading.Thread(
+            target=_monitor_launcher, args=(launcher, output_file, report), daemon=True
+        ).start()
         try:
+            on_launch()
             failures = report.result(LAUNCH_TIMEOUT_SECONDS)
         except TimeoutError:
             failures = f"the nodes did not start within {LAUNCH_TIMEOUT_SECONDS:.0f} s"
@@ -260,6 +270,22 @@ class LocalCluster:
         """Quote the last line of standard error, because temporary logs are about to be deleted."""
         lines = (self._log_directory / LAUNCHER_LOG_FILE).read_text(errors="replace").splitlines()
         return UnavailableError("; ".join([cause, *lines[-1:], f"logs: {self._log_directory}"]))
+
+
+@contextlib.contextmanager
+def _delete_concurrently(directories: list[Path]) -> Iterator[None]:
+    """Delete what can be deleted of directories while the body runs."""
+    threads = []
+    with contextlib.suppress(RuntimeError):  # Python 3.12 starts no thread in an atexit handler.
+        for directory in directories:
+            thread = threading.Thread(target=shutil.rmtree, args=(directory, True))
+            thread.start()
+            threads.append(thread)
+    try:
+        yield
+    finally:
+        for thread in threads:
+            thread.join()
 
 
 def _load_node_credential(layout: Layout) -> TlsContext | None:
@@ -282,25 +308,22 @@ def _retire_layout(previous: Layout, layout: Layout) -> bool:
 
 def _spawn_launcher(
     directory: Path, node_ids: Iterable[str], log_path: Path
-) -> subprocess.Popen[bytes]:
-    import_paths = [os.environ.get("PYTHONPATH"), *map(os.path.abspath, sys.path)]
-    environment = {**os.environ, **NODE_ENVIRONMENT}
-    environment["PYTHONPATH"] = os.pathsep.join(filter(None, import_paths))
+) -> tuple[ChildProcess, BinaryIO]:
+    """Return the launcher and its standard output."""
+    is_detached = read_layout(directory).owner is None
     with tempfile.TemporaryFile(dir=directory) as input_file, log_path.open("ab") as log_file:
         input_file.write(" ".join(node_ids).encode())
         input_file.seek(0)
-        return subprocess.Popen(
-            [sys.executable, "-P", "-m", "dualgap.cluster.launcher", directory],
-            stdin=input_file,
-            stdout=subprocess.PIPE,
-            stderr=log_file,
-            env=environment,
-            start_new_session=True,
-        )
+        read_descriptor, write_descriptor = os.pipe()
+        output_file = os.fdopen(read_descriptor, "rb")
+        with os.fdopen(write_descriptor, "wb"):
+            streams = input_file.fileno(), write_descriptor, log_file.fileno()
+            launcher = start_module(LAUNCHER_MODULE, [str(directory)], streams, is_detached)
+    return launcher, output_file
 
 
-def _monitor_launcher(launcher: subprocess.Popen[bytes], report: Future[str]) -> None:
+def _monitor_launcher(launcher: ChildProcess, output_file: BinaryIO, report: Future[str]) -> None:
     """Set report to the launcher's standard output, then reap the launcher when it exits."""
-    with launcher:
-        assert launcher.stdout is not None
-        report.set_result(launcher.stdout.read().decode(errors="replace"))
+    with output_file:
+        report.set_result(output_file.read().decode(errors="replace"))
+    launcher.wait()

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import resource
 import signal
@@ -13,9 +12,12 @@ from pathlib import Path
 import uvloop
 
 from dualgap.cluster.data_directory import open_data_directory
-from dualgap.cluster.etcd_supervisor import EtcdSettings, supervise_etcd
 from dualgap.cluster.logs import configure_logging
-from dualgap.cluster.process_setup import configure_allocator, hide_blas
+from dualgap.cluster.process_setup import (
+    configure_allocator,
+    freeze_new_objects,
+    hide_unused_modules,
+)
 from dualgap.cluster.settings import NodeRole, NodeSettings
 from dualgap.transport.calls import prepare_decoders
 
@@ -41,23 +43,20 @@ def load_role(role: NodeRole) -> RoleFunction:
 
 @cache
 def _load_training_roles() -> RoleFunction:
-    # Frozen objects are never traversed by the collector, which would copy their pages in every
-    # forked process and lengthen each collection.
-    gc.disable()
-    from dualgap.cluster.wiring import serve_role
-    from dualgap.solver.warmup import load_kernels
+    with freeze_new_objects(), hide_unused_modules():
+        from dualgap.cluster.wiring import serve_role
+        from dualgap.solver.warmup import load_kernels
 
-    with hide_blas():
         load_kernels()
-    prepare_decoders()
-    gc.freeze()
-    gc.enable()
+        prepare_decoders()
     return serve_role
 
 
 async def _serve_metadata(
     settings: NodeSettings, node_id: str, report_ready: Callable[[], None]
 ) -> None:
+    from dualgap.cluster.etcd_supervisor import EtcdSettings, supervise_etcd
+
     # A member may need its peers before it can listen, and they may be stopped.
     report_ready()
     await supervise_etcd(

@@ -2,13 +2,13 @@
 
 import contextlib
 import ctypes
+import gc
 import sys
 from collections.abc import Iterator
-from typing import Any
 
 # Parameter numbers from malloc.h.
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
-BLAS_MODULE = "scipy.linalg"
+UNUSED_MODULES = ("scipy.linalg", "pandas")
 
 
 def configure_allocator(max_reused_bytes: int, max_free_bytes: int, arena_count: int = 0) -> None:
@@ -25,17 +25,38 @@ def configure_allocator(max_reused_bytes: int, max_free_bytes: int, arena_count:
         libc.mallopt(M_ARENA_MAX, arena_count)
 
 
-@contextlib.contextmanager
-def hide_blas() -> Iterator[None]:
-    """Make an import of SciPy's BLAS raise ImportError, unless it has already been imported.
+class _RefusingFinder:
+    def find_spec(self, name: str, path: object, target: object = None) -> None:
+        if name in UNUSED_MODULES:
+            raise ModuleNotFoundError(f"dualgap does not load {name}", name=name)
 
-    Numba imports it only to test whether it is installed. No kernel calls it, and it adds a fifth
-    to the start-up time.
+
+@contextlib.contextmanager
+def hide_unused_modules() -> Iterator[None]:
+    """Make an import of UNUSED_MODULES raise ImportError, unless it has already happened.
+
+    Numba imports SciPy's BLAS, and pyarrow imports pandas, only to test whether they are installed.
+    Each adds 0.2 s or more to a process.
     """
-    modules: dict[str, Any] = sys.modules
-    modules.setdefault(BLAS_MODULE, None)
+    finder = _RefusingFinder()
+    sys.meta_path.insert(0, finder)
     try:
         yield
     finally:
-        if modules.get(BLAS_MODULE, True) is None:  # A nested use has already removed it.
-            del modules[BLAS_MODULE]
+        sys.meta_path.remove(finder)
+
+
+@contextlib.contextmanager
+def freeze_new_objects() -> Iterator[None]:
+    """Exempt the objects that imports and kernel loading create from garbage collection.
+
+    Traversing them would lengthen each collection, and copy their pages in every forked process.
+    """
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        if was_enabled:
+            gc.enable()

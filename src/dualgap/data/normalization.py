@@ -3,7 +3,7 @@
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from dualgap.data.labels import validate_labels
 from dualgap.data.limits import MAX_MAGNITUDE, MAX_ROW_NONZERO_COUNT
@@ -27,9 +27,8 @@ def normalize_rows(
     The caller guarantees that offsets ascend from 0 to len(indices) and that indices are within
     [0, MAX_FEATURE_COUNT). Returns the rows and the number of duplicate entries.
     """
-    offsets = np.require(offsets, np.int64, ["C", "A", "W"])
-    indices = np.require(indices, np.int32, ["C", "A", "W"])
-    values = np.require(values, np.float64, ["C", "A", "W"])
+    offsets, indices = _view_as(offsets, np.int64), _view_as(indices, np.int32)
+    values = _view_as(values, np.float32 if values.dtype == np.float32 else np.float64)
     labels = np.asarray(labels, np.float64) + 0.0  # Copies, and replaces -0.0 by 0.0.
     weights = np.ones(len(labels)) if weights is None else np.array(weights, np.float64)
     _validate_entries(offsets, values, labels, weights)
@@ -38,10 +37,11 @@ def normalize_rows(
 
     binary_offsets, valued_offsets = np.zeros_like(offsets), np.zeros_like(offsets)
     binary_indices, valued_indices = np.empty_like(indices), np.empty_like(indices)
-    output_values = np.empty_like(values)
+    output_values = np.empty(len(values))
     duplicate_count = 0
     if not _is_sorted(offsets, indices):
-        offsets, indices, values = _sum_duplicates(offsets, indices, values)
+        arrays = _sum_duplicates(offsets, indices, _view_as(values, np.float64))
+        offsets, indices, values = (_view_as(array, array.dtype) for array in arrays)
         duplicate_count = len(output_values) - int(offsets[-1])
     _split_entries(
         offsets,
@@ -85,9 +85,18 @@ def find_out_of_range(numbers: NDArray[Any], minimum: float, maximum: float) -> 
     return int(np.argmin((minimum <= numbers) & (numbers <= maximum)))
 
 
+def _view_as(array: NDArray[Any], dtype: DTypeLike) -> NDArray[Any]:
+    """Convert only if necessary. The result is read-only, as Arrow's arrays are, because Numba
+    would compile each kernel again for a writable one.
+    """
+    view = np.require(array, dtype, ["C", "A"]).view()
+    view.flags.writeable = False
+    return view
+
+
 def _validate_entries(
     offsets: NDArray[np.int64],
-    values: NDArray[np.float64],
+    values: NDArray[np.floating],
     labels: NDArray[np.float64],
     weights: NDArray[np.float64],
 ) -> None:
@@ -163,7 +172,7 @@ def _sum_duplicates(
 def _split_entries(
     offsets: NDArray[np.int64],
     indices: NDArray[np.int32],
-    values: NDArray[np.float64],
+    values: NDArray[np.floating],
     weights: NDArray[np.float64],
     binary_offsets: NDArray[np.int64],
     binary_indices: NDArray[np.int32],

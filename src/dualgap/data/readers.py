@@ -8,8 +8,9 @@ import zipfile
 import zlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
-from dualgap.data.formats.detection import detect_source_type
+from dualgap.data.formats.detection import create_source
 from dualgap.data.formats.source import ReadRequest, Source
 from dualgap.data.parallel import run_in_order
 from dualgap.data.rows import Rows
@@ -38,20 +39,23 @@ def list_partition_files(paths: Sequence[Path], keep_duplicates: bool = False) -
     return files if keep_duplicates else list({path.resolve(): path for path in files}.values())
 
 
-def resolve_specification(path: Path, options: ReadOptions) -> FeatureSpecification:
-    return open_source(path, options).specification
+class SourceProperties(NamedTuple):
+    """row_count is extrapolated from the first megabytes of a text file.
+
+    feature_count is as declared: --features, the hash modulus, the stored shape, or 0.
+    """
+
+    specification: FeatureSpecification
+    row_count: int
+    feature_count: int
 
 
-def read_feature_count(path: Path, options: ReadOptions) -> int:
-    """Return the declared feature count: --features, the hash modulus, the stored shape, or 0."""
-    return options.feature_count or open_source(path, options).feature_count
-
-
-def estimate_row_count(path: Path, options: ReadOptions) -> int:
-    """Return the row count, extrapolated from the first megabytes for text files."""
+def describe_source(path: Path, options: ReadOptions) -> SourceProperties:
     source = open_source(path, options)
     with _translate_errors(path):
-        return source.estimate_row_count()
+        row_count = source.estimate_row_count()
+    feature_count = options.feature_count or source.feature_count
+    return SourceProperties(source.specification, row_count, feature_count)
 
 
 def read_rows(path: Path, options: ReadOptions, thread_count: int = 1) -> Iterator[Rows]:
@@ -69,7 +73,7 @@ def open_source(
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
     with _translate_errors(path):
         request = ReadRequest(Path(path), options, model_specification, needs_labels, class_labels)
-        source = detect_source_type(request)(request)
+        source = create_source(request)
     if model_specification is not None:
         require_same_specification(
             source.specification, model_specification, str(path), "the model"

@@ -17,6 +17,8 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.shard import ShardState, assemble_weights, decode_shard_state
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
+from dualgap.storage.range_stream import create_whole_range
+from dualgap.storage.records import decode_record
 
 RECORD_TIMEOUT = 10.0
 SHARD_TIMEOUT = 60.0
@@ -30,10 +32,9 @@ async def read_manifest(blobs: BlobClient, digest: Digest) -> tuple[Manifest, Pl
 
 async def read_blocks(blobs: BlobClient, partitions: Sequence[Partition]) -> list[Block]:
     """Return the references of all blocks, indexed by block id."""
-    block_lists = await gather_results(
-        blobs.get_record(partition.block_list, BlockList, RECORD_TIMEOUT)
-        for partition in partitions
-    )
+    ranges = [create_whole_range(partition.block_list) for partition in partitions]
+    contents = await blobs.get_ranges(ranges, RECORD_TIMEOUT)
+    block_lists = [decode_record(content, BlockList) for content in contents]
     return enumerate_blocks(partitions, block_lists)
 
 

@@ -4,12 +4,7 @@ from pathlib import Path
 
 import xxhash
 
-from dualgap.data.readers import (
-    estimate_row_count,
-    read_feature_count,
-    read_rows,
-    resolve_specification,
-)
+from dualgap.data.readers import describe_source, read_rows
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError
 from dualgap.node.importer import Segments
@@ -17,7 +12,7 @@ from dualgap.node.segments import encode_segments
 from dualgap.protocol.import_planning import SourceDescription, SourceFile
 from dualgap.storage.digests import compute_digest
 
-HASH_CHUNK_BYTES = 2**20
+HASH_CHUNK_BYTES = 2**18
 FINGERPRINT_SAMPLE_BYTES = 2**16
 
 
@@ -41,19 +36,13 @@ def inspect_file(path: Path, name: str) -> SourceFile:
 
 
 def describe_file(path: Path, name: str, options: ReadOptions) -> SourceDescription:
-    specification = resolve_specification(path, options)
+    specification, row_count, feature_count = describe_source(path, options)
     hasher = xxhash.xxh3_128()
     with path.open("rb", buffering=0) as file:
         buffer = memoryview(bytearray(HASH_CHUNK_BYTES))
         while byte_count := file.readinto(buffer):
             hasher.update(buffer[:byte_count])
-    return SourceDescription(
-        name,
-        hasher.hexdigest(),
-        specification,
-        estimate_row_count(path, options),
-        read_feature_count(path, options),
-    )
+    return SourceDescription(name, hasher.hexdigest(), specification, row_count, feature_count)
 
 
 def encode_file(

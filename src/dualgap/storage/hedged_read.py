@@ -30,15 +30,19 @@ LOCATE_DELAY_FACTOR = 20
 
 
 def split_into_batches(ranges: Sequence[BlobRange]) -> Iterator[list[BlobRange]]:
-    """Yield batches that fit in one reply, or that consist of one larger range."""
+    """Yield batches that fit in one reply, or that consist of one larger range.
+
+    Ranges of unknown length share a batch, which takes several replies if they are large.
+    """
     batch: list[BlobRange] = []
     size = 0
     for item in ranges:
-        if batch and (size + item.length > MAX_REPLY_SIZE or len(batch) == MAX_BATCH_RANGE_COUNT):
+        length = 0 if item.length == UNKNOWN_LENGTH else item.length
+        if batch and (size + length > MAX_REPLY_SIZE or len(batch) == MAX_BATCH_RANGE_COUNT):
             yield batch
             batch, size = [], 0
         batch.append(item)
-        size += item.length
+        size += length
     if batch:
         yield batch
 

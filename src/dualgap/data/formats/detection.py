@@ -21,25 +21,25 @@ SAMPLE_LINE_COUNT = 20
 LIBSVM_LINE_START = re.compile(rb"([-+.,\deE]+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)")
 
 
-def detect_source_type(request: ReadRequest) -> type[Source]:
+def create_source(request: ReadRequest) -> Source:
     # Only the module that is needed is imported, because pyarrow is slow to import.
     match request.options.file_format or _detect_format(request):
         case "libsvm":
             from dualgap.data.formats.libsvm import LibsvmSource
 
-            return LibsvmSource
+            return LibsvmSource(request)
         case "npz":
             from dualgap.data.formats.npz import NpzSource
 
-            return NpzSource
+            return NpzSource(request)
         case "csv":
             from dualgap.data.formats.delimited import DelimitedSource
 
-            return DelimitedSource
+            return DelimitedSource(request)
         case "parquet":
-            from dualgap.data.formats.parquet import detect_parquet_source_type
+            from dualgap.data.formats.parquet import open_parquet_source
 
-            return detect_parquet_source_type(request.path)
+            return open_parquet_source(request)
 
 
 def _detect_format(request: ReadRequest) -> FileFormat:

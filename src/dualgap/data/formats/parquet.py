@@ -1,9 +1,10 @@
 """Parquet files: sparse rows in the list columns `indices` and `values`, or columns to hash."""
 
+import contextlib
 import functools
+import os
 from abc import abstractmethod
-from collections.abc import Mapping, Sequence
-from pathlib import Path
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -43,20 +44,23 @@ MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
 READ_BUFFER_BYTE_COUNT = 2**20
 
 
-def detect_parquet_source_type(path: Path) -> type[Source]:
-    for field in pq.read_schema(path):
+def open_parquet_source(request: ReadRequest) -> Source:
+    with pa.OSFile(os.fsencode(request.path)) as stream:
+        file = pq.ParquetFile(stream)
+        metadata, schema = file.metadata, file.schema_arrow
+    for field in schema:
         if normalize_name(field.name) == INDEX_COLUMN and _is_list(field.type):
-            return SparseParquetSource
-    return TableParquetSource
+            return SparseParquetSource(request, metadata, schema)
+    return TableParquetSource(request, metadata, schema)
 
 
 class ParquetSource(Source):
     _used_names: list[str]
 
-    def __init__(self, request: ReadRequest) -> None:
+    def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
         super().__init__(request)
         request.refuse_options(TEXT_TABLE_OPTIONS, "Parquet files")
-        self._arrow_schema = pq.read_schema(request.path)
+        self._metadata, self._arrow_schema = metadata, arrow_schema
         validate_column_count(len(self._arrow_schema))
         self._schema = TableSchema(
             [normalize_name(name) for name in self._arrow_schema.names],
@@ -65,10 +69,10 @@ class ParquetSource(Source):
         )
 
     def estimate_row_count(self) -> int:
-        return int(pq.read_metadata(self.request.path).num_rows)
+        return int(self._metadata.num_rows)
 
     def plan_batches(self) -> BatchTasks:
-        metadata = pq.read_metadata(self.request.path)
+        metadata = self._metadata
         names = [self._arrow_schema[self._schema.positions[name]].name for name in self._used_names]
         groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
         _require_row_count(sum(group.num_rows for group in groups), metadata.num_rows)
@@ -76,30 +80,33 @@ class ParquetSource(Source):
             # An estimate, because group.column() aborts the process if the metadata is corrupt.
             value_count = max(group.num_rows * group.num_columns, group.total_byte_size // 2)
             if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:
-                yield functools.partial(self._read_group, metadata, group_index, names)
+                yield functools.partial(self._read_group, group_index, names)
                 continue
             # A large row group is decoded sequentially, which bounds memory.
             batch_size = 1 + group.num_rows * BATCH_VALUE_COUNT // value_count
             row_count = 0
-            with self._open_file(metadata) as file:
+            with self._open_file(READ_BUFFER_BYTE_COUNT) as file:
                 for batch in file.iter_batches(batch_size, [group_index], names):
                     row_count += batch.num_rows
                     yield functools.partial(self._convert_arrays, [batch[name] for name in names])
             _require_row_count(row_count, group.num_rows)
 
-    def _open_file(self, metadata: Any) -> Any:
-        return pq.ParquetFile(
-            self.request.path,
-            metadata=metadata,
-            buffer_size=READ_BUFFER_BYTE_COUNT,
-            pre_buffer=False,
-            page_checksum_verification=True,
-        )
+    @contextlib.contextmanager
+    def _open_file(self, buffer_size: int) -> Iterator[Any]:
+        """A ParquetFile is not shared between threads. A buffer_size of 0 reads whole columns."""
+        with pa.OSFile(os.fsencode(self.request.path)) as stream:
+            yield pq.ParquetFile(
+                stream,
+                metadata=self._metadata,
+                buffer_size=buffer_size,
+                pre_buffer=False,
+                page_checksum_verification=True,
+            )
 
-    def _read_group(self, metadata: Any, group_index: int, names: list[str]) -> Batch:
-        with self._open_file(metadata) as file:  # A ParquetFile is not shared between threads.
+    def _read_group(self, group_index: int, names: list[str]) -> Batch:
+        with self._open_file(0) as file:
             table = file.read_row_group(group_index, names, use_threads=False)
-        _require_row_count(table.num_rows, metadata.row_group(group_index).num_rows)
+        _require_row_count(table.num_rows, self._metadata.row_group(group_index).num_rows)
         return self._convert_arrays([combine_chunks(table[name]) for name in names])
 
     def _convert_arrays(self, arrays: Sequence[Any]) -> Batch:
@@ -110,8 +117,8 @@ class ParquetSource(Source):
 
 
 class TableParquetSource(ParquetSource):
-    def __init__(self, request: ReadRequest) -> None:
-        super().__init__(request)
+    def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
+        super().__init__(request, metadata, arrow_schema)
         self._hashing = resolve_hashing(self._schema, request)
         self.specification = FeatureSpecification(hashing=self._hashing)
         self.feature_count = self._hashing.modulus
@@ -125,8 +132,8 @@ class TableParquetSource(ParquetSource):
 class SparseParquetSource(ParquetSource, IndexedSource):
     """Without a `values` column, every value is 1."""
 
-    def __init__(self, request: ReadRequest) -> None:
-        super().__init__(request)
+    def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
+        super().__init__(request, metadata, arrow_schema)
         request.refuse_options(HASHING_OPTIONS, f"Parquet files with a list column {INDEX_COLUMN}")
         types = dict(zip(self._schema.names, self._arrow_schema.types, strict=True))
         if not pa.types.is_integer(types[INDEX_COLUMN].value_type):
@@ -161,9 +168,13 @@ class SparseParquetSource(ParquetSource, IndexedSource):
                     f"{INDEX_COLUMN} and {VALUE_COLUMN} differ in length",
                     int(is_different.argmax()),
                 )
-            values = convert_numbers(columns[VALUE_COLUMN].flatten(), VALUE_COLUMN)
+            cells = columns[VALUE_COLUMN].flatten()
+            if pa.types.is_float32(cells.type):
+                values = cells.to_numpy(zero_copy_only=False)
+            else:
+                values = convert_numbers(cells, VALUE_COLUMN)
         else:
-            values = np.ones(len(indices))
+            values = np.ones(len(indices), np.float32)
         labels, weights = (
             None if name is None else convert_required_numbers(columns[name], name)
             for name in (self._label_column, self._weight_column)

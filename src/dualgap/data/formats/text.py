@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from dualgap.data.limits import MAX_LINE_BYTE_COUNT
 from dualgap.errors import InvalidRowError
+from dualgap.kernels import compile_kernel
 
 LINE_FEED, CARRIAGE_RETURN = b"\n\r"
 ESTIMATE_BYTE_COUNT = 2**22
@@ -65,11 +66,17 @@ def estimate_line_count(path: Path) -> int:
         return max(1, line_count) * path.stat().st_size // file.tell()
 
 
+@compile_kernel()
 def count_line_ends(text: NDArray[np.uint8]) -> int:
     """Count LF, CRLF and CR."""
-    is_line_feed, is_return = text == LINE_FEED, text == CARRIAGE_RETURN
-    pair_count = np.count_nonzero(is_return[:-1] & is_line_feed[1:])
-    return int(np.count_nonzero(is_line_feed) + np.count_nonzero(is_return) - pair_count)
+    if len(text) == 0:
+        return 0
+    count = np.int32((text[0] == LINE_FEED) | (text[0] == CARRIAGE_RETURN))
+    for position in range(len(text) - 1):
+        previous, byte = text[position], text[position + 1]
+        is_end = (byte == CARRIAGE_RETURN) | ((byte == LINE_FEED) & (previous != CARRIAGE_RETURN))
+        count = np.int32(count + is_end)
+    return int(count)
 
 
 def find_last_line_end(text: bytes) -> int:

@@ -1,0 +1,58 @@
+"""Submits a job on files to a new temporary cluster, and parses them while that cluster starts."""
+
+from collections.abc import Sequence
+from contextlib import ExitStack
+from pathlib import Path
+
+from dualgap.client.connection import Connection
+from dualgap.client.imports import submit_with_sources
+from dualgap.client.local_sources import LocalFiles
+from dualgap.client.loop_thread import LoopThread
+from dualgap.cluster.local import LocalCluster
+from dualgap.data.specification import ReadOptions
+from dualgap.protocol.import_planning import plan_partitions
+from dualgap.protocol.records import JobOptions
+
+
+def start_temporary_job(
+    worker_count: int,
+    options: JobOptions,
+    paths: Sequence[Path],
+    read_options: ReadOptions,
+    sampling_rate: float,
+    retry_timeout: float,
+) -> LocalCluster:
+    """Return the cluster that runs the job. The caller stops it."""
+    files = LocalFiles(read_options)
+    loop: LoopThread | None = None
+
+    async def prefetch_files() -> None:
+        await files.describe_files(paths)
+        files.start_prefetch(
+            plan_partitions(
+                files.descriptions, (), sampling_rate, options.expected_partitions, worker_count, 0
+            )
+        )
+
+    def start_parsing() -> None:
+        nonlocal loop
+        loop = LoopThread(files.close)  # An earlier thread would prevent forking the launcher.
+        stack.callback(loop.close)
+        loop.run_coroutine(prefetch_files())
+
+    async def submit_job(connection: Connection) -> None:
+        try:
+            sources = files.create_sources(connection.blobs)
+            await submit_with_sources(connection, options, sources, sampling_rate)
+        finally:
+            await connection.network.close()
+
+    with ExitStack() as stack:
+        cluster = LocalCluster.start(None, worker_count, on_launch=start_parsing)
+        try:
+            assert loop is not None
+            loop.run_coroutine(submit_job(Connection(cluster.urls, None, retry_timeout)))
+        except BaseException:
+            cluster.stop()
+            raise
+    return cluster
