@@ -68,6 +68,14 @@ class UnavailableError(DualgapError):
     http_status = 503
 
 
+class CallTimeoutError(UnavailableError):
+    """A node neither answered nor refused a call, so it may be paused or cut off."""
+
+
+class ForeignClusterError(UnavailableError):
+    """The node at an address belongs to another cluster than the caller, and did nothing."""
+
+
 class DiskFullError(UnavailableError):
     """A server has no space for a write."""
 

@@ -55,6 +55,13 @@ def test_data_directory_has_one_node_and_one_process(tmp_path):
             read_node_id(parse_settings(role, tmp_path, *arguments))
 
 
+def test_metadata_directory_is_refused_at_another_address(tmp_path):
+    for _ in range(2):
+        read_node_id(parse_settings("metadata", tmp_path, "--listen=127.0.0.1:1"))
+    with pytest.raises(ConflictError, match=r"etcd member at 127\.0\.0\.1:1"):
+        read_node_id(parse_settings("metadata", tmp_path, "--listen=127.0.0.1:3"))
+
+
 def test_data_directory_with_an_unknown_format_version_is_refused_by_name(tmp_path):
     (tmp_path / NODE_FILE).write_text('{"format_version": 3}')
     with pytest.raises(FormatVersionError, match="format version 3"):

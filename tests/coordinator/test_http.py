@@ -40,10 +40,13 @@ def test_every_coordinator_returns_the_version_for_every_selector(cluster, certi
             assert version["included_workers"] in (1, 2)
 
 
-def test_weights_redirect_to_each_server_and_match_the_certificate(cluster, url, certified_version):
+def test_weights_redirect_to_each_server_and_match_the_certificate(
+    cluster, client, url, certified_version
+):
     redirects = [send_request("GET", f"{url}{VERSIONS_PATH}/certified/weights") for _ in range(2)]
     assert [redirect.status for redirect in redirects] == [307, 307]
     path = f"{VERSIONS_PATH}/{certified_version.version}/weights"
+    path += f"?cluster_tag={client._connection.network.cluster_tag}"
     locations = {redirect.headers["Location"] for redirect in redirects}
     assert locations == {node.url + path for node in cluster.nodes if node.role == "server"}
     matrix, labels = create_problem()

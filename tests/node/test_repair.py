@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from tests.simulation.datasets import encode_partition
 from tests.simulation.replicas import get_index_entries
@@ -38,3 +39,19 @@ def test_lost_record_does_not_stop_the_repair_of_other_blobs():
 
     with pytest.raises(ScenarioFinished):
         simulation.run_scenario(lose_blobs)
+
+
+def test_missing_weights_of_a_retained_version_are_not_reported_as_collected():
+    simulation = Simulation(Scenario(0, target_gap=0.1, read_seconds=1000.0))
+    history, client = simulation.history, simulation.client
+    history.replicas.check_durability = lambda references: None
+
+    async def lose_manifest():
+        await wait_until(lambda: history.states[-1].find_version("staging", "certified"))
+        version = history.states[-1].find_version("staging", "certified")
+        for server in simulation.cluster.list_machines("server"):
+            server.node._blob_service._store.remove_blob(version.manifest)
+        await client.download_version("server-0", version)
+
+    with pytest.raises(UnavailableError, match="no known server has the weights"):
+        simulation.run_scenario(lose_manifest)

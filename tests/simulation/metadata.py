@@ -10,7 +10,8 @@ METADATA_ADDRESS = "metadata"
 class MetadataServer:
     """revisions holds every state since the oldest one that a rollback can restore."""
 
-    def __init__(self):
+    def __init__(self, store_id="store"):
+        self.store_id = store_id
         self.revisions = [{}]
         self.root_observers = []
 
@@ -45,6 +46,9 @@ class MetadataClient:
         self._server = server
         self._bus = bus
         self._network = network
+
+    async def read_store_id(self):
+        return await self._call_server("ReadStoreId", lambda: self._server.store_id)
 
     async def read_value(self, key):
         name = "ReadRoot" if key == ROOT_KEY else "ReadValue"

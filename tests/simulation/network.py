@@ -4,7 +4,7 @@ import math
 
 import xxhash
 
-from dualgap.errors import UnavailableError
+from dualgap.errors import CallTimeoutError, UnavailableError
 from dualgap.transport.calls import Access
 from dualgap.transport.frames import ERROR
 from dualgap.transport.messages import decode_response, encode_error, encode_request, serve_request
@@ -88,6 +88,7 @@ class MemoryNetwork:
     def __init__(self, bus, loop, address, router=None):
         self.loop = loop
         self.address = address
+        self.cluster_tag = ""
         self.sent_byte_count = 0
         self.received_byte_count = 0
         self.open_calls = {}
@@ -96,7 +97,7 @@ class MemoryNetwork:
         bus.endpoints[address] = self
 
     async def call(self, address, request, timeout):
-        name, body = type(request).__name__, encode_request(request)
+        name, body = type(request).__name__, encode_request(request, self.cluster_tag)
         self.sent_byte_count += len(body)
         response = self.loop.create_future()
         self._bus.send_request(self, address, name, body, response)
@@ -112,7 +113,7 @@ class MemoryNetwork:
         finally:
             timer.cancel()
         if result is None:
-            raise UnavailableError(f"{address} did not answer within timeout={timeout:.3g} s")
+            raise CallTimeoutError(f"{address} did not answer within timeout={timeout:.3g} s")
         return result
 
     def receive_request(self, caller, name, body, response):

@@ -86,6 +86,7 @@ class Scenario:
     activities: tuple[str, ...] = ("train",)
     job_count: int = 1
     loss: str = "logistic"
+    methods: tuple[str, ...] = ("anchored",)
     target_gap: float = 1e-4
     max_rounds: int = 200
     job_timeout: float | None = None
@@ -120,6 +121,7 @@ def generate_scenario(seed, fault_kinds=None):
         activities=("train", *(name for name in optional_activities if generator.random() < 0.35)),
         job_count=choose([1, 2]),
         loss=choose(["logistic", "logistic", "hinge", "squared"]),
+        methods=("anchored",) * 4 + ("cocoa+",),
         target_gap=choose([0.2, 0.1, 0.03, 0.003]),
         max_rounds=choose([3, 5, 8]),
         job_timeout=choose([None] * 9 + [1.0]),

@@ -112,7 +112,7 @@ class Workload:
             gap=scenario.target_gap,
             max_rounds=scenario.max_rounds,
             timeout=scenario.job_timeout,
-            method="anchored" if random.random() < 0.8 else "cocoa+",
+            method=random.choices(scenario.methods)[0],
             warm_start=random.random() < 0.7,
         )
 

@@ -140,7 +140,7 @@ class MemoryCluster:
         router = self.routers[address] = Router()
         tasks = self.tasks[address] = TaskSet()
         marks = MarkService(node_id, disk, router, self.metadata, self.create_client())
-        tasks.start_task(BlobService(disk, router, self).run())
+        tasks.start_task(BlobService(node_id, disk, router, self).run())
         tasks.start_task(marks.run())
         self.servers[address] = ServerInfo(node_id, address, "")
         self.update_server(address)
@@ -164,7 +164,7 @@ class MemoryCluster:
         return client
 
     def create_register(self):
-        return RootRegister(self.metadata, self.create_client())
+        return RootRegister(self.metadata, self.create_client(), f"cluster{len(self.clients)}")
 
     async def list_stamps(self, digest):
         """Return the stamp of digest on each running server that has it."""

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
 from dualgap.node.retries import retry_unavailable
-from dualgap.protocol.api import Change, ClusterStatus, GetStatus
+from dualgap.protocol.api import Change, ClusterStatus, GetClusterTag, GetStatus
 from dualgap.storage.blob_client import BlobClient
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Reply, Request
@@ -42,7 +42,10 @@ def parse_cluster_urls(cluster: str | Sequence[str], has_tls: bool) -> list[str]
 
 
 class Connection:
-    """address is the coordinator that answered last, and the first one that a call tries."""
+    """address is the coordinator that answered last, and the first one that a call tries.
+
+    The first answer fixes the cluster. Nodes of any other cluster refuse all later requests.
+    """
 
     def __init__(
         self, cluster: str | Sequence[str], tls_directory: Path | None, retry_timeout: float
@@ -98,6 +101,9 @@ class Connection:
         self, request: Request[Reply], wait_seconds: float, hedge_seconds: float
     ) -> Reply:
         """Return the first answer. Each failure or silence adds a call to the next coordinator."""
+        if not self.network.cluster_tag and not isinstance(request, GetClusterTag):
+            cluster_tag = await self._call_coordinators(GetClusterTag(), 0.0, READ_HEDGE_SECONDS)
+            self.network.cluster_tag = self.network.cluster_tag or cluster_tag
         start = self._addresses.index(self.address)
         untried = self._addresses[start:] + self._addresses[:start]
         calls: dict[asyncio.Task[Reply], str] = {}

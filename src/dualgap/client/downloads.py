@@ -14,6 +14,7 @@ from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
 from dualgap.storage.digests import compute_digest
+from dualgap.transport.calls import CLUSTER_PARAMETER
 from dualgap.transport.tls import TlsContext
 
 # A server is silent while it assembles a large model, and so is a paused one. The timeout starts
@@ -36,6 +37,7 @@ async def download_version(
         url = (
             f"{'https' if tls else 'http'}://{connection.address}"
             f"/v1/models/{quote(model, safe='')}/versions/{version.version}/weights"
+            f"?{CLUSTER_PARAMETER}={connection.network.cluster_tag}"
         )
         content = await run_blocking(_fetch_verified, url, tls, socket_timeout)
         if content is None:

@@ -21,8 +21,11 @@ _NODE_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
 
 
 class _NodeRecord(VersionedRecord):
+    """member_address is the advertised address of a metadata node, which cannot change."""
+
     role: NodeRole
     node_id: str
+    member_address: str | None = None
 
 
 def open_lock_file(directory: Path) -> BinaryIO:
@@ -56,4 +59,18 @@ def open_data_directory(settings: NodeSettings) -> Iterator[str]:
                 f"data directory {directory} belongs to the node with role={record.role} "
                 f"node_id={record.node_id}"
             )
+        if settings.role == "metadata":
+            _bind_member_address(settings, record)
         yield record.node_id
+
+
+def _bind_member_address(settings: NodeSettings, record: _NodeRecord) -> None:
+    """etcd's data names its peers, so a copy at another address would vote in their cluster."""
+    if record.member_address is None:
+        record.member_address = settings.advertise
+        write_versioned_file(settings.data_directory / NODE_FILE, record)
+    elif record.member_address != settings.advertise:
+        raise ConflictError(
+            f"data directory {settings.data_directory} belongs to the etcd member at "
+            f"{record.member_address}: a member at {settings.advertise} needs an empty directory"
+        )

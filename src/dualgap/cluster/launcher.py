@@ -155,7 +155,7 @@ def run_launcher(directory: Path, node_ids: set[str]) -> None:
         ]
         stale_keys = _assign_ports(nodes, reservations)
         if stale_keys and layout.metadata == "sqlite":
-            # Nodes would otherwise join a cluster at those ports, such as the original of a copy.
+            # A node would otherwise wait for the program at its old port to answer, or time out.
             asyncio.run(_delete_sqlite_keys(directory, stale_keys))
         all_settings = _create_settings(directory, layout, nodes)
         gc.freeze()

@@ -19,7 +19,7 @@ from dualgap.server.node import Server
 from dualgap.storage.disk import FileDisk
 from dualgap.storage.metadata_factory import open_metadata_store
 from dualgap.transport.calls import Router
-from dualgap.transport.http import create_application, run_application
+from dualgap.transport.http import add_cluster_check, create_application, run_application
 from dualgap.transport.listener import bind_socket, open_listener
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import load_tls
@@ -73,8 +73,10 @@ def _create_node(
     application = create_application(context.address)
     if settings.role == "server":
         server = Server(context, FileDisk(directory / "blobs"), FileDisk(directory / "marks"))
+        add_cluster_check(application, server.binding.admit_caller)
         server_http.add_routes(application, server)
         return server, application
     coordinator = Coordinator(context)
+    add_cluster_check(application, coordinator.binding.admit_caller)
     coordinator_http.add_routes(application, coordinator)
     return coordinator, application

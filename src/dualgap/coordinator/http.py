@@ -16,7 +16,7 @@ from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions, Version
 from dualgap.protocol.validation import validate_options
 from dualgap.protocol.views import describe_job, describe_job_status
-from dualgap.transport.calls import Access
+from dualgap.transport.calls import CLUSTER_PARAMETER, Access
 from dualgap.transport.http import require_access
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -66,7 +66,8 @@ class HttpApi:
             raise UnavailableError("no server is available")
         address = servers[next(self._redirect_counter) % len(servers)].address
         path = f"/v1/models/{version.model}/versions/{version.version}/weights"
-        location = f"{self._coordinator.context.scheme}://{address}{path}"
+        query = f"{CLUSTER_PARAMETER}={await self._coordinator.get_cluster_tag()}"
+        location = f"{self._coordinator.context.scheme}://{address}{path}?{query}"
         return web.Response(status=307, headers={"Location": location})
 
     async def submit_job(self, request: web.Request) -> web.Response:

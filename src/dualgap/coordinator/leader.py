@@ -12,6 +12,7 @@ from dualgap.coordinator.job_queue import JobQueue
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.errors import UnavailableError
+from dualgap.node.duplicate_nodes import require_stopped_process
 from dualgap.node.leader_link import list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply
@@ -62,7 +63,10 @@ class Leader:
             [self._run_clock(), self._run_maintenance(), self._jobs.run(), self._collector.run()]
         )
 
-    def handle_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+    async def handle_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+        member = self._membership.members.get(heartbeat.identity.node_id)
+        if member is not None and member.identity != heartbeat.identity:
+            await require_stopped_process(self._term.context, member.identity, heartbeat.identity)
         self._membership.record_heartbeat(heartbeat)
         has_server_set = heartbeat.server_set_id == self._server_set_id
         return HeartbeatReply(
@@ -70,6 +74,7 @@ class Leader:
             self._jobs.runner is not None,
             self._server_set_id,
             None if has_server_set else self._server_set,
+            self._term.writer.register.cluster_id,
         )
 
     async def handle_request(self, request: Request[Any]) -> Any:

@@ -7,6 +7,7 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
+from xxhash import xxh3_64_hexdigest
 
 from dualgap.concurrency import await_with_check, gather_results, get_loop_time
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
@@ -42,14 +43,17 @@ class Coordinator:
         self.context = context
         self._link = LeaderLink(context, "coordinator", NodeLoad)
         self.blobs = self._link.blobs
+        self.binding = self._link.binding
         self._lease = LeaderLease(context.metadata, context.address)
-        self._register = RootRegister(context.metadata, self.blobs)
+        new_cluster_id = xxh3_64_hexdigest(f"{context.node_id}/{context.incarnation}".encode())
+        self._register = RootRegister(context.metadata, self.blobs, new_cluster_id)
         self.reader = reader = StateReader(self._register, self.blobs)
         self._leader: Leader | None = None
         self._leader_router = Router()
         router = context.router
         router.add_handler(Heartbeat, self._handle_heartbeat)
         router.add_handler(ForwardedRequest, self._handle_forwarded_request)
+        router.add_handler(api.GetClusterTag, lambda _: self.get_cluster_tag(), Access.READER)
         router.add_handler(api.GetVersion, reader.get_version, Access.READER)
         router.add_handler(api.ListVersions, reader.list_versions, Access.READER)
         router.add_handler(api.GetDataset, reader.get_dataset, Access.READER)
@@ -65,6 +69,15 @@ class Coordinator:
 
     async def run(self) -> None:
         await gather_results([self._link.run(), self._run_elections()])
+
+    async def get_cluster_tag(self) -> str:
+        """Return the complete tag, which needs a quorum only while this node does not know it."""
+        if not self.binding.cluster_id:
+            await self._register.read_pointer()
+            if not self._register.cluster_id:
+                raise UnavailableError("the cluster has no leader")
+            await self.binding.adopt_cluster_id(self._register.cluster_id)
+        return self.context.network.cluster_tag
 
     async def call_leader(self, request: Request[Reply]) -> Reply:
         """Serve one of LEADER_REQUESTS here or on the leader. The caller has checked access."""
@@ -93,9 +106,10 @@ class Coordinator:
     async def _handle_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply | LeaderRedirect:
         if self._leader is None:
             return LeaderRedirect(self._lease.leader_address)
-        return self._leader.handle_heartbeat(heartbeat)
+        return await self._leader.handle_heartbeat(heartbeat)
 
     async def _run_elections(self) -> None:
+        await self._link.joined.wait()
         while True:
             try:
                 await self._lease.acquire_lease()
@@ -137,6 +151,7 @@ class Coordinator:
         writer = RootWriter(self._register, self.blobs, pointer, root)
         leader = f"{self.context.node_id}/{self.context.incarnation}"
         await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))
+        await self.binding.adopt_cluster_id(self._register.cluster_id)
         return Term(self.context, self.blobs, self.reader, writer, nodes)
 
     async def _maintain_mark_holders(self) -> None:

@@ -29,7 +29,7 @@ class RootWriter:
         self.is_fenced = False
         self.commits = Notifier()
         self.last_stamp = 0
-        self._register = register
+        self.register = register
         self._blobs = blobs
         self._lock = asyncio.Lock()
         self._held_stamps: list[int] = []
@@ -107,7 +107,7 @@ class RootWriter:
             digest = await self._blobs.put_record(root, root.sequence, RECORD_TIMEOUT)
             pointer = RootPointer(root.sequence, digest)
             try:
-                await self._register.swap_pointer(self.pointer, pointer)
+                await self.register.swap_pointer(self.pointer, pointer)
                 self.pointer, self.root = pointer, root
             except (ConflictError, UnavailableError) as error:
                 self.is_fenced = True

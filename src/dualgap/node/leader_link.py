@@ -9,17 +9,22 @@ from typing import TypeVar
 import msgspec
 
 from dualgap.concurrency import gather_results, get_loop_time
-from dualgap.errors import UnavailableError
+from dualgap.errors import ForeignClusterError, UnavailableError
+from dualgap.node.cluster_binding import ClusterBinding
 from dualgap.node.context import NodeContext
+from dualgap.node.duplicate_nodes import require_stopped_process
+from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import Role
 from dualgap.protocol.heartbeats import (
     MIN_HEARTBEAT_SECONDS,
+    GetIdentity,
     Heartbeat,
     LeaderRedirect,
     NodeIdentity,
     NodeLoad,
 )
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.disk import Disk
 from dualgap.storage.metadata import MetadataStore
 from dualgap.storage.placement import ServerInfo, ServerSet
 from dualgap.transport.calls import Request
@@ -30,6 +35,7 @@ HEARTBEAT_TIMEOUT = 1.0
 READ_TIMEOUT = 4.0
 DISCOVERY_SECONDS = 0.5
 REGISTRATION_SECONDS = 10.0
+JOIN_WARNING_SECONDS = 5.0
 REGISTRATION_PREFIX = "nodes/"
 # A node releases a job's memory when no job is active and it has had no work for this long.
 IDLE_SECONDS = 5.0
@@ -48,9 +54,19 @@ async def list_registered_nodes(
 
 
 class LeaderLink:
-    """Keeps blobs.server_set current: from the leader, or without one from the registrations."""
+    """Keeps blobs.server_set current: from the leader, or without one from the registrations.
 
-    def __init__(self, context: NodeContext, role: Role, get_load: Callable[[], NodeLoad]) -> None:
+    disk stores the cluster id. run raises ConflictError if the metadata store belongs to another
+    cluster, or if another process has this node's id.
+    """
+
+    def __init__(
+        self,
+        context: NodeContext,
+        role: Role,
+        get_load: Callable[[], NodeLoad],
+        disk: Disk | None = None,
+    ) -> None:
         self.identity = NodeIdentity(
             context.node_id,
             role,
@@ -60,6 +76,8 @@ class LeaderLink:
             context.memory_byte_count,
         )
         self.blobs = BlobClient(context.network)
+        self.binding = ClusterBinding(context, disk)
+        self.joined = asyncio.Event()
         self._context = context
         self._get_load = get_load
         self._leader_address: str | None = None
@@ -68,6 +86,8 @@ class LeaderLink:
         self._unanswered_counts: dict[str, int] = {}
         self._is_training = False
         self._last_work_time = 0.0
+        self._refusal: str | None = None
+        context.router.add_handler(GetIdentity, self._get_identity)
 
     def record_work(self) -> None:
         self._last_work_time = get_loop_time()
@@ -94,7 +114,21 @@ class LeaderLink:
         self._server_set_id = None
 
     async def run(self) -> None:
+        await self._join_cluster()
         await gather_results([self._renew_registration(), self._follow_leaders()])
+
+    async def _get_identity(self, request: GetIdentity) -> NodeIdentity:
+        return self.identity
+
+    async def _join_cluster(self) -> None:
+        for run_step in self.binding.bind_store, self._discover_nodes:
+            while True:
+                try:
+                    await retry_unavailable(run_step, JOIN_WARNING_SECONDS)
+                    break
+                except UnavailableError as error:
+                    logger.warning("join_delayed error=%r", str(error))
+        self.joined.set()
 
     async def _renew_registration(self) -> None:
         """A rolled-back store can lose a registration without causing an election."""
@@ -105,10 +139,17 @@ class LeaderLink:
 
     async def register_node(self) -> None:
         key = get_registration_key(self.identity.role, self.identity.node_id)
-        await self._context.metadata.put_value(key, msgspec.msgpack.encode(self.identity))
+        metadata = self._context.metadata
+        await self.binding.verify_store()
+        value = await metadata.read_value(key)
+        previous = None if value is None else msgspec.msgpack.decode(value, type=NodeIdentity)
+        if previous is not None and previous.address != self.identity.address:
+            await require_stopped_process(self._context, previous, self.identity)
+        if previous != self.identity:
+            await metadata.put_value(key, msgspec.msgpack.encode(self.identity))
 
     async def _follow_leaders(self) -> None:
-        next_discovery_time = 0.0
+        next_discovery_time = get_loop_time() + DISCOVERY_SECONDS
         while True:
             if not self._coordinator_addresses or get_loop_time() >= next_discovery_time:
                 with contextlib.suppress(UnavailableError):
@@ -120,6 +161,10 @@ class LeaderLink:
             await asyncio.sleep(MIN_HEARTBEAT_SECONDS / 3)
 
     async def _discover_nodes(self) -> None:
+        if self._refusal is not None:
+            logger.warning("heartbeat_refused error=%r", self._refusal)
+            self._refusal = None
+            await self.binding.verify_store()
         if self.identity.role != "worker":
             # This repeats during every election, because a rolled-back store loses registrations.
             await self.register_node()
@@ -145,6 +190,9 @@ class LeaderLink:
             )
             try:
                 reply = await network.call(address, heartbeat, HEARTBEAT_TIMEOUT)
+            except ForeignClusterError as error:
+                self._refusal = str(error)
+                return None
             except UnavailableError:
                 self._unanswered_counts[address] = unanswered_count + 1
                 if unanswered_count == 0:
@@ -153,6 +201,7 @@ class LeaderLink:
             self._unanswered_counts[address] = 0
             if isinstance(reply, LeaderRedirect):
                 return reply.address
+            await self.binding.adopt_cluster_id(reply.cluster_id)
             self._leader_address = address
             self._is_training = reply.is_training
             if reply.server_set is not None:

@@ -58,6 +58,10 @@ class GetStatus(Request[ClusterStatus], frozen=True):
     pass
 
 
+class GetClusterTag(Request[str], frozen=True):
+    """Return the tag with which a client restricts its later requests to this cluster."""
+
+
 class DrainNode(Change[None], frozen=True):
     """Move blocks, shards and replicas off a node, or with is_draining=False use it again."""
 

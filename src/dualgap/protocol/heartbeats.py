@@ -20,6 +20,10 @@ class NodeIdentity(msgspec.Struct, frozen=True):
     memory_byte_count: int | None = None
 
 
+class GetIdentity(Request[NodeIdentity], frozen=True):
+    """Ask which process answers at an address."""
+
+
 class NodeLoad(msgspec.Struct, frozen=True):
     """A worker executes running_attempt; its current pull or push has taken transfer_seconds."""
 
@@ -36,6 +40,7 @@ class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):
     is_training: bool
     server_set_id: tuple[int, int]
     server_set: ServerSet | None
+    cluster_id: str
 
 
 class LeaderRedirect(msgspec.Struct, frozen=True, tag=True):

@@ -4,9 +4,10 @@ import asyncio
 
 from dualgap.concurrency import run_blocking
 from dualgap.data.model_file import encode_model
+from dualgap.errors import CollectedError, UnavailableError
 from dualgap.node.committed_state import read_model
 from dualgap.node.leader_link import LeaderLink
-from dualgap.protocol.api import GetVersion
+from dualgap.protocol.api import GetVersion, ListVersions
 from dualgap.protocol.records import Version
 from dualgap.storage.digests import Digest, compute_digest
 from dualgap.tasks import TaskCache
@@ -24,7 +25,16 @@ class ModelFiles:
     async def get_file(self, model: str, selector: str) -> tuple[bytes, Digest]:
         """Return the content and digest of a committed version's file."""
         version = await self._link.call_coordinator(GetVersion(model, selector))
-        return await self._files.get_result(version, lambda: self._build_file(version))
+        try:
+            return await self._files.get_result(version, lambda: self._build_file(version))
+        except CollectedError as error:
+            # The blobs may instead be on servers that this one does not know yet.
+            retained = await self._link.call_coordinator(ListVersions(model))
+            if any(other.version == version.version for other in retained):
+                raise UnavailableError(
+                    f"no known server has the weights of version {version.version} of {model!r}"
+                ) from error
+            raise
 
     async def _build_file(self, version: Version) -> tuple[bytes, Digest]:
         async with self._build_lock:

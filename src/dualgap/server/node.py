@@ -30,8 +30,11 @@ class Server:
     def __init__(self, context: NodeContext, blob_disk: Disk, mark_disk: Disk) -> None:
         self._context = context
         self._disk = blob_disk
-        self._link = LeaderLink(context, "server", self._get_load)
-        self._blob_service = BlobService(blob_disk, context.router, context.network)
+        self._link = LeaderLink(context, "server", self._get_load, mark_disk)
+        self.binding = self._link.binding
+        self._blob_service = BlobService(
+            context.node_id, blob_disk, context.router, context.network
+        )
         self._mark_service = MarkService(
             context.node_id, mark_disk, context.router, context.metadata, self._link.blobs
         )

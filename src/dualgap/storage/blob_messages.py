@@ -22,8 +22,8 @@ class BlobRange(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
 
 
-class PutBlob(Request[None], frozen=True):
-    """Store content durably, with a stamp of at least stamp."""
+class PutBlob(Request[str], frozen=True):
+    """Store content durably, with a stamp of at least stamp, and return the server's node id."""
 
     digest: Digest
     stamp: Unsigned

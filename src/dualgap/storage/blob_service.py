@@ -37,7 +37,8 @@ REPLICATION_READ_TIMEOUT = 10.0
 class BlobService:
     """Requests wait until run has loaded the index. network is used to copy from other servers."""
 
-    def __init__(self, disk: Disk, router: Router, network: Network) -> None:
+    def __init__(self, node_id: str, disk: Disk, router: Router, network: Network) -> None:
+        self._node_id = node_id
         self._disk = disk
         self._router = router
         self._network = network
@@ -92,12 +93,13 @@ class BlobService:
                 f"reserve_size={reserve_size}"
             )
 
-    async def _put_blob(self, request: PutBlob) -> None:
+    async def _put_blob(self, request: PutBlob) -> str:
         reserve_size = COMPACTION_RESERVE_SIZE if request.may_use_reserve else RECORD_RESERVE_SIZE
         self._require_space(len(request.content), reserve_size)
         if compute_digest(request.content) != request.digest:
             raise InvalidInputError(f"content does not match digest={request.digest!r}")
         await self._store.write_blobs([StampedBlob(request.digest, request.stamp, request.content)])
+        return self._node_id
 
     async def _read_extents(self, request: ReadExtents) -> list[bytes | None]:
         extents = []

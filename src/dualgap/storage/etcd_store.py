@@ -3,10 +3,11 @@
 import asyncio
 import ssl
 from base64 import b64decode, b64encode
+from collections import Counter
 from collections.abc import Sequence
 
 from dualgap.concurrency import get_loop_time
-from dualgap.errors import UnavailableError
+from dualgap.errors import ForeignClusterError, UnavailableError
 from dualgap.storage.etcd_gateway import EtcdGateway, Message
 from dualgap.storage.metadata import OPERATION_TIMEOUT
 from dualgap.tasks import CompletionQueue, TaskSet
@@ -28,6 +29,10 @@ def _decode_range(reply: Message) -> dict[str, bytes]:
         b64decode(item["key"]).removeprefix(KEY_PREFIX).decode(): b64decode(item.get("value", ""))
         for item in reply.get("kvs", ())
     }
+
+
+def _decode_store_id(reply: Message) -> str:
+    return f"{int(reply['header']['cluster_id']):016x}"
 
 
 def _decode_transaction_read(reply: Message, key: str) -> bytes | None:
@@ -60,6 +65,31 @@ class EtcdStore:
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._gateway = EtcdGateway(tls)
         self._preferred_index = 0
+        self._store_id: str | None = None
+
+    async def read_store_id(self) -> str:
+        """Return the etcd cluster id of most endpoints. Later calls ignore members with another.
+
+        etcd derives it from the first members' peer URLs, so it survives the loss of all data.
+        """
+        votes: Counter[str] = Counter()
+        cause = "the endpoints belong to different etcd clusters"
+        body = {"key": _encode_key(""), "serializable": True}
+        with TaskSet() as tasks:
+            calls: CompletionQueue[Message] = CompletionQueue(tasks)
+            for endpoint in self._endpoints:
+                calls.start_task(self._call_member(endpoint, "kv/range", body, OPERATION_TIMEOUT))
+            while calls.pending_count:
+                try:
+                    store_id = _decode_store_id((await calls.pop_task()).result())
+                except UnavailableError as error:
+                    cause = str(error)
+                    continue
+                votes[store_id] += 1
+                if 2 * votes[store_id] > len(self._endpoints):
+                    self._store_id = store_id
+                    return store_id
+        raise UnavailableError(f"no majority of etcd members answered: {cause}")
 
     async def read_value(self, key: str) -> bytes | None:
         reply, _ = await self._call_cluster("kv/txn", create_read_transaction(key))
@@ -97,6 +127,14 @@ class EtcdStore:
     async def close(self) -> None:
         await self._gateway.close()
 
+    async def _call_member(
+        self, endpoint: str, method: str, body: Message, timeout: float
+    ) -> Message:
+        reply = await self._gateway.call_member(endpoint, method, body, timeout)
+        if self._store_id is not None and _decode_store_id(reply) != self._store_id:
+            raise ForeignClusterError(f"etcd at {endpoint} belongs to another etcd cluster")
+        return reply
+
     async def _call_cluster(self, method: str, body: Message) -> tuple[Message, int]:
         """Return the first successful reply, and the number of attempts that were started.
 
@@ -112,7 +150,7 @@ class EtcdStore:
             calls: CompletionQueue[Message] = CompletionQueue(tasks)
             while (timeout := deadline - get_loop_time()) > 0:
                 index = (first_index + len(indices)) % len(self._endpoints)
-                call = self._gateway.call_member(self._endpoints[index], method, body, timeout)
+                call = self._call_member(self._endpoints[index], method, body, timeout)
                 indices[calls.start_task(call)] = index
                 while task := await calls.poll_task(HEDGE_DELAY):
                     try:

@@ -6,12 +6,10 @@ import logging
 from dualgap.concurrency import get_loop_time, run_blocking
 from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.digests import compute_digest
 from dualgap.storage.disk import Disk
 from dualgap.storage.mark_client import MarkClient, select_newest
 from dualgap.storage.metadata import MetadataStore
-from dualgap.storage.pack_format import encode_header, scan_pack
-from dualgap.storage.records import decode_record, encode_record
+from dualgap.storage.record_files import read_record_file, write_record_file
 from dualgap.storage.root_record import INITIAL_RECORD, MarkReply, PeekMark, RaiseMark, RootRecord
 from dualgap.storage.root_register import read_root_record
 from dualgap.tasks import Batcher
@@ -37,24 +35,14 @@ class MarkFile:
 
     def load_mark(self) -> RootRecord:
         mark = INITIAL_RECORD
-        sizes = self._disk.list_files()
         for index, name in enumerate(SLOT_NAMES):
-            for digest, entry in scan_pack(self._disk, name, sizes.get(name, 0)):
-                content = self._disk.read_file(name, entry.offset, entry.length)
-                if compute_digest(content) != digest:
-                    continue
-                record = decode_record(content, RootRecord)
-                if record.revision > mark.revision:
-                    self._disk.sync_file(name)  # The writer may have crashed before its sync.
-                    mark, self._next_slot_index = record, 1 - index
+            record = read_record_file(self._disk, name, RootRecord)
+            if record is not None and record.revision > mark.revision:
+                mark, self._next_slot_index = record, 1 - index
         return mark
 
     def save_mark(self, mark: RootRecord) -> None:
-        content = encode_record(mark)
-        header = encode_header(compute_digest(content), mark.revision, len(content))
-        name = SLOT_NAMES[self._next_slot_index]
-        self._disk.write_file(name, 0, [header, content])
-        self._disk.sync_file(name)
+        write_record_file(self._disk, SLOT_NAMES[self._next_slot_index], mark)
         self._next_slot_index = 1 - self._next_slot_index
 
 

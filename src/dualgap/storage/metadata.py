@@ -14,6 +14,10 @@ class MetadataStore(Protocol):
 
     replica_count: int
 
+    async def read_store_id(self) -> str:
+        """Return letters and digits that are equal for all clients, and differ for a copy."""
+        ...
+
     async def read_value(self, key: str) -> bytes | None:
         """Return the value of key, or None if it is absent. Linearizable."""
         ...

@@ -31,9 +31,10 @@ class QuorumWrite:
         self._deadline = get_loop_time() + timeout
         self._size_factor = 1 + len(request.content) / HEDGE_UNIT_SIZE
         self._unused = rank_servers(server_set.servers, request.digest)
-        self._calls: CompletionQueue[None] = CompletionQueue(health.background_tasks)
-        self._pending: dict[asyncio.Task[None], tuple[ServerInfo, float]] = {}
-        self._acknowledged: list[ServerInfo] = []
+        self._calls: CompletionQueue[str] = CompletionQueue(health.background_tasks)
+        self._pending: dict[asyncio.Task[str], tuple[ServerInfo, float]] = {}
+        # Keyed by the node id in the reply, because two addresses can lead to one server.
+        self._acknowledged: dict[str, ServerInfo] = {}
 
     async def write_blob(self) -> None:
         """Return after a majority has acknowledged. The other calls continue in the background."""
@@ -51,12 +52,14 @@ class QuorumWrite:
                 continue
             server, start_time = self._pending.pop(task)
             try:
-                task.result()
+                node_id = task.result()
             except UnavailableError as error:
                 errors.append(error)
                 self._start_call(is_required=True)
             else:
-                self._acknowledged.append(server)
+                if node_id in self._acknowledged:
+                    self._start_call(is_required=True)
+                self._acknowledged[node_id] = server
                 self._timer.record_latency((get_loop_time() - start_time) / self._size_factor)
         for task, (server, start_time) in self._pending.items():
             self._watch_call(task, server.address, start_time)
@@ -65,7 +68,7 @@ class QuorumWrite:
     def _hedge_delay(self) -> float:
         return self._timer.delay * self._size_factor
 
-    def _watch_call(self, task: asyncio.Task[None], address: str, start_time: float) -> None:
+    def _watch_call(self, task: asyncio.Task[str], address: str, start_time: float) -> None:
         """Suspect address if task is late, so that contents do not accumulate for a slow server."""
         delay = max(0.0, start_time + self._hedge_delay - get_loop_time())
         handle = asyncio.get_running_loop().call_later(delay, self._health.suspect_server, address)
@@ -80,7 +83,7 @@ class QuorumWrite:
             candidates = candidates or responsive or self._unused
         if not candidates or timeout <= 0:
             return
-        occupied = self._acknowledged + [server for server, _ in self._pending.values()]
+        occupied = [*self._acknowledged.values(), *(server for server, _ in self._pending.values())]
         (target,) = select_servers(candidates, 1, occupied)
         # A replaced server can be listed under two node ids, and must not count as two replicas.
         self._unused = [server for server in self._unused if server.address != target.address]

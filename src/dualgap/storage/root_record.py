@@ -24,27 +24,33 @@ class MarkHolder(msgspec.Struct, frozen=True, array_like=True):
     address: str
 
 
-class RootRecord(msgspec.Struct, frozen=True):
+class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """revision increases by 1 with each change of the pointer or of the holders.
 
     A record is *marked* once a majority of holders, and of outgoing_holders if there are any, has
     stored it. A holder stores at most one record per revision, and a record is only derived from
     a marked one. Marked records therefore form one chain, even if the store is rolled back, and
     previous_pointer, the pointer of the preceding revision, is always committed.
+
+    cluster_id is set by the first commit that finds it empty. An empty one is not encoded, because
+    a swap compares encodings, and records that were stored without the field must still match.
     """
 
     revision: int
     pointer: RootPointer
     previous_pointer: RootPointer
     holders: tuple[MarkHolder, ...]
-    outgoing_holders: tuple[MarkHolder, ...] = ()
+    outgoing_holders: tuple[MarkHolder, ...]
+    cluster_id: str = ""
 
     def derive_record(self, pointer: RootPointer, holders: tuple[MarkHolder, ...]) -> "RootRecord":
         outgoing_holders = () if holders == self.holders else self.holders
-        return RootRecord(self.revision + 1, pointer, self.pointer, holders, outgoing_holders)
+        return RootRecord(
+            self.revision + 1, pointer, self.pointer, holders, outgoing_holders, self.cluster_id
+        )
 
 
-INITIAL_RECORD = RootRecord(0, INITIAL_POINTER, INITIAL_POINTER, ())
+INITIAL_RECORD = RootRecord(0, INITIAL_POINTER, INITIAL_POINTER, (), ())
 
 
 class MarkReply(msgspec.Struct, frozen=True):

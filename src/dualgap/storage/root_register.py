@@ -4,6 +4,8 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
@@ -52,9 +54,13 @@ class RootRegister:
     """No method returns or acknowledges a pointer before its record is marked (see RootRecord).
 
     With replica_count = 1 there are no holders, and every stored record counts as marked.
+    cluster_id is that of the marked records, or empty until one with an id was seen. A commit
+    gives new_cluster_id to a cluster that has none.
     """
 
-    def __init__(self, metadata: MetadataStore, blobs: BlobClient) -> None:
+    def __init__(self, metadata: MetadataStore, blobs: BlobClient, new_cluster_id: str) -> None:
+        self.cluster_id = ""
+        self._new_cluster_id = new_cluster_id
         self._metadata = metadata
         self._blobs = blobs
         self._has_marks = metadata.replica_count > 1
@@ -87,7 +93,9 @@ class RootRegister:
             if base is None or base.pointer != expected:
                 base = await self._recover_record()
             while base.pointer == expected:
-                if await self._commit_record(base, base.derive_record(new, base.holders)):
+                record = base.derive_record(new, base.holders)
+                record = replace(record, cluster_id=base.cluster_id or self._new_cluster_id)
+                if await self._commit_record(base, record):
                     return
                 # A rollback or a change of holders fails the swap although the pointer is equal.
                 base = await self._recover_record()
@@ -145,11 +153,12 @@ class RootRegister:
                 return mark.previous_pointer
 
     async def _raise_marks(self, record: RootRecord) -> RootRecord:
-        if not self._has_marks:
-            return record
-        if not record.holders:
+        if self._has_marks and not record.holders:
             raise UnavailableError("no leader has initialized or restored the root pointer yet")
-        return await self._marks.raise_marks(record)
+        mark = await self._marks.raise_marks(record) if self._has_marks else record
+        if mark == record:
+            self.cluster_id = record.cluster_id or self.cluster_id
+        return mark
 
     async def _swap_record(self, expected: RootRecord, record: RootRecord) -> RootRecord:
         value = None if expected == INITIAL_RECORD else encode_record(expected)
@@ -198,7 +207,8 @@ class RootRegister:
         """Return the newest of record and all servers' marks, or a new cluster's first record."""
         servers = {server.address: server for server in self._blobs.server_set.servers}
         marks = await self._marks.peek_marks(servers)
-        newest = select_newest([record, *marks.values()])
+        own_marks = (mark for mark in marks.values() if record.cluster_id in ("", mark.cluster_id))
+        newest = select_newest([record, *own_marks])
         if newest != INITIAL_RECORD:
             return newest
         if len(servers) - len(marks) >= HOLDER_MAJORITY:

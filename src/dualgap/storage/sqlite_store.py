@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
+from xxhash import xxh3_64_hexdigest
+
 from dualgap.concurrency import get_loop_time, run_blocking
 from dualgap.errors import UnavailableError
 from dualgap.storage.metadata import OPERATION_TIMEOUT
@@ -90,6 +92,14 @@ class SqliteStore:
         self._reader = _Session(path)
         self._writer = _Session(path)
         self._lock_path = Path(f"{path}-lock")
+        self._path = path
+
+    async def read_store_id(self) -> str:
+        def hash_location(connection: sqlite3.Connection) -> str:
+            location = b"%d %s" % (self._path.stat().st_ino, bytes(self._path.resolve()))
+            return xxh3_64_hexdigest(location)
+
+        return await self._reader.run_operation(hash_location)  # The session creates the file.
 
     async def read_value(self, key: str) -> bytes | None:
         return await self._reader.run_operation(lambda connection: _select_value(connection, key))

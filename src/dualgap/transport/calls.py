@@ -15,6 +15,8 @@ from dualgap.errors import (
 
 Message = TypeVar("Message")
 Reply = TypeVar("Reply")
+# The query parameter that carries the cluster tag in an HTTP request.
+CLUSTER_PARAMETER = "cluster_tag"
 
 
 class Access(IntEnum):
@@ -33,8 +35,12 @@ AnyRequest = TypeVar("AnyRequest", bound=Request[Any])
 
 
 class Network(Protocol):
-    """The calling side. sent_byte_count includes the replies that this node has served."""
+    """The calling side. sent_byte_count includes the replies that this node has served.
 
+    Every request carries cluster_tag, which names the caller's cluster, or is empty.
+    """
+
+    cluster_tag: str
     sent_byte_count: int
     received_byte_count: int
 
@@ -71,9 +77,13 @@ def decode_message(
 
 
 class Router:
-    """The serving side: maps the class name of a request to its handler."""
+    """The serving side: maps the class name of a request to its handler.
+
+    admit_caller receives the cluster tag of each request first, and raises to refuse the request.
+    """
 
     def __init__(self) -> None:
+        self.admit_caller: Callable[[str], Awaitable[None]] | None = None
         self._routes: dict[
             str, tuple[msgspec.msgpack.Decoder[Any], Callable[[Any], Awaitable[Any]], Access]
         ] = {}

@@ -1,7 +1,7 @@
 """The HTTP application that coordinators and servers add their routes to."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 
 from aiohttp import hdrs, web
@@ -9,7 +9,7 @@ from aiohttp.typedefs import Handler
 
 from dualgap.errors import DualgapError, PermissionDeniedError
 from dualgap.transport.addresses import parse_address, parse_ip_address
-from dualgap.transport.calls import Access
+from dualgap.transport.calls import CLUSTER_PARAMETER, Access
 from dualgap.transport.tls import get_peer_access
 
 MAX_REQUEST_BODY_SIZE = 1 << 20
@@ -25,6 +25,20 @@ def create_application(advertised_address: str) -> web.Application:
     application[_ADVERTISED_HOST] = parse_address(advertised_address)[0].lower()
     application.on_response_prepare.append(_add_security_headers)
     return application
+
+
+def add_cluster_check(
+    application: web.Application, admit_caller: Callable[[str], Awaitable[None]]
+) -> None:
+    """Pass the cluster tag of each request that has one in its query to admit_caller."""
+
+    @web.middleware
+    async def check_cluster(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if cluster_tag := request.query.get(CLUSTER_PARAMETER):
+            await admit_caller(cluster_tag)
+        return await handler(request)
+
+    application.middlewares.append(check_cluster)
 
 
 @asynccontextmanager

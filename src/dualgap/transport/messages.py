@@ -12,13 +12,13 @@ from dualgap.transport.frames import ERROR, MAX_MESSAGE_SIZE, REPLY
 logger = logging.getLogger(__name__)
 
 _ENCODER = msgspec.msgpack.Encoder()
-_REQUEST_DECODER = msgspec.msgpack.Decoder(tuple[str, msgspec.Raw])
+_REQUEST_DECODER = msgspec.msgpack.Decoder(tuple[str, str, msgspec.Raw])
 _ERROR_DECODER = msgspec.msgpack.Decoder(tuple[list[str], str])
 
 
-def encode_request(request: Request[Any]) -> bytes:
+def encode_request(request: Request[Any], cluster_tag: str = "") -> bytes:
     name = type(request).__name__
-    return _encode_body((name, request), name)
+    return _encode_body((name, cluster_tag, request), name)
 
 
 def _encode_body(value: object, name: str) -> bytes:
@@ -53,7 +53,9 @@ async def serve_request(
     """Run the handler of an encoded request, and return the kind and body of the response."""
     name = "request"
     try:
-        name, request_body = decode_message(_REQUEST_DECODER, body, name)
+        name, cluster_tag, request_body = decode_message(_REQUEST_DECODER, body, name)
+        if router.admit_caller is not None:
+            await router.admit_caller(cluster_tag)
         reply = await router.dispatch_request(name, memoryview(request_body), access)
         return REPLY, _encode_body(reply, name)
     except DualgapError as error:

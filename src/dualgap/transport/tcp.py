@@ -4,7 +4,13 @@ import asyncio
 import itertools
 from typing import cast
 
-from dualgap.errors import DualgapError, FormatVersionError, InvalidInputError, UnavailableError
+from dualgap.errors import (
+    CallTimeoutError,
+    DualgapError,
+    FormatVersionError,
+    InvalidInputError,
+    UnavailableError,
+)
 from dualgap.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Reply, Request, Router
@@ -51,9 +57,11 @@ class _OutgoingConnection(Connection):
             cause = str(error) or type(error).__name__
             self.fail_calls(UnavailableError(f"cannot connect to {self._address}: {cause}"))
 
-    async def exchange_messages(self, request: Request[Reply], timeout: float) -> _Response:
+    async def exchange_messages(
+        self, request: Request[Reply], cluster_tag: str, timeout: float
+    ) -> _Response:
         call_id = next(self._call_ids)
-        self._send_message(REQUEST, call_id, encode_request(request))
+        self._send_message(REQUEST, call_id, encode_request(request, cluster_tag))
         response: asyncio.Future[_Response] = self._loop.create_future()
         self._responses[call_id] = response
         timer = self._loop.call_later(timeout, _expire_response, response)
@@ -102,6 +110,7 @@ class TcpNetwork(Endpoint):
     def __init__(self, tls: TlsContext | None = None) -> None:
         super().__init__()
         self.tls = tls
+        self.cluster_tag = ""
         self._connections: dict[str, _OutgoingConnection] = {}
         self._local_routers: dict[str, Router] = {}
         self._local_tasks = TaskSet()
@@ -114,9 +123,10 @@ class TcpNetwork(Endpoint):
         if router := self._local_routers.get(address):
             response = await self._call_local_router(router, request, timeout)
         else:
-            response = await self._get_connection(address).exchange_messages(request, timeout)
+            connection = self._get_connection(address)
+            response = await connection.exchange_messages(request, self.cluster_tag, timeout)
         if response is None:
-            raise UnavailableError(
+            raise CallTimeoutError(
                 f"{address} did not answer {type(request).__name__} within timeout={timeout:.3g} s"
             )
         return cast(Reply, decode_response(request, *response))
@@ -132,7 +142,7 @@ class TcpNetwork(Endpoint):
     ) -> _Response:
         """As in a remote call, the handler gets a copy and outlives a cancelled caller."""
         task = self._local_tasks.start_task(
-            serve_request(router, encode_request(request), Access.NODE)
+            serve_request(router, encode_request(request, self.cluster_tag), Access.NODE)
         )
         await asyncio.wait([task], timeout=timeout)
         return task.result() if task.done() and not task.cancelled() else None

@@ -1,0 +1,25 @@
+"""Files that hold one record with a checksum. The functions block."""
+
+import msgspec
+
+from dualgap.storage.digests import compute_digest
+from dualgap.storage.disk import Disk
+from dualgap.storage.pack_format import encode_header, scan_pack
+from dualgap.storage.records import Record, decode_record, encode_record
+
+
+def read_record_file(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
+    """Return the durable record in a file, or None if the file is absent, torn or corrupt."""
+    for digest, entry in scan_pack(disk, name, disk.list_files().get(name, 0)):
+        content = disk.read_file(name, entry.offset, entry.length)
+        if compute_digest(content) == digest:
+            disk.sync_file(name)  # The writer may have crashed before its sync.
+            return decode_record(content, record_type)
+    return None
+
+
+def write_record_file(disk: Disk, name: str, record: msgspec.Struct) -> None:
+    """Overwrite a file in place, durably but not atomically."""
+    content = encode_record(record)
+    disk.write_file(name, 0, [encode_header(compute_digest(content), 0, len(content)), content])
+    disk.sync_file(name)

@@ -1,0 +1,123 @@
+"""Real processes that meet another cluster, or a copy of their own."""
+
+import contextlib
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from dualgap import Client, LocalCluster, ModelReader
+from dualgap.cluster.layout import LAYOUT_FILE
+from dualgap.cluster.ports import PortReservations
+from dualgap.cluster.settings import format_sqlite_endpoint
+from dualgap.errors import UnavailableError
+from tests.client.problems import create_problem, wait_until
+from tests.coordinator.helpers import send_request
+
+EXIT_TIMEOUT = 120
+
+
+@pytest.fixture
+def start_node():
+    """Returns a function that runs a role command on a new port."""
+    reservations = PortReservations()
+
+    def start_process(role, data_directory, store_directory):
+        command = [sys.executable, "-m", "dualgap", role, "--data-directory", data_directory]
+        command += ["--listen", f"127.0.0.1:{reservations.reserve_unused_port()}"]
+        command += ["--metadata-endpoints", format_sqlite_endpoint(store_directory)]
+        process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        stack.callback(process.kill)
+        return process
+
+    with contextlib.ExitStack() as stack:
+        yield start_process
+
+
+def import_dataset(urls, name):
+    with Client(urls, retry_timeout=60) as client:
+        client.import_matrix(name, *create_problem())
+
+
+def assert_datasets(cluster, expected_names):
+    with Client(cluster.urls, retry_timeout=60) as client:
+        assert list(client.list_datasets()) == expected_names
+        assert client.train_model("check", expected_names).certified
+
+
+def assert_refusal(process, expected_message):
+    output = process.communicate(timeout=EXIT_TIMEOUT)[1]
+    assert process.returncode == 2, output
+    assert expected_message in output.splitlines()[-1]
+
+
+def test_server_refuses_an_empty_store_and_that_of_another_cluster(tmp_path, start_node):
+    with LocalCluster.start(tmp_path / "own", 1, server_count=1) as own:
+        import_dataset(own.urls, "own")
+    with LocalCluster.start(None, 1, server_count=1) as other:
+        for store_directory in other.directory, tmp_path / "empty":
+            server = start_node("server", own.directory / "server-0", store_directory)
+            assert_refusal(server, "--metadata-endpoints")
+        import_dataset(other.urls, "other")
+        assert_datasets(other, ["other"])
+    with LocalCluster.start(own.directory, None) as own:
+        assert_datasets(own, ["own"])
+
+
+def test_second_process_with_a_node_id_is_refused(tmp_path, start_node):
+    with LocalCluster.start(None, 1, server_count=1) as cluster:
+        import_dataset(cluster.urls, "rows")
+        for node in cluster.nodes:
+            copy = shutil.copytree(node.data_directory, tmp_path / node.node_id)
+            process = start_node(node.role, copy, cluster.directory)
+            assert_refusal(process, f"{node.node_id} is already running at {node.address}")
+        assert all(node.is_running for node in cluster.nodes)
+        assert_datasets(cluster, ["rows"])
+
+
+def test_copy_started_with_role_commands_does_not_join_the_original(tmp_path, start_node):
+    with LocalCluster.start(None, 1, server_count=1) as original:
+        import_dataset(original.urls, "shared")
+        copy = shutil.copytree(original.directory, tmp_path / "copy")
+        processes = {
+            node.role: start_node(node.role, copy / node.node_id, copy) for node in original.nodes
+        }
+        addresses = {role: process.args[-3] for role, process in processes.items()}
+        with Client(addresses["coordinator"], retry_timeout=60) as client:
+
+            def list_live_addresses():
+                return {node.address for node in client.get_status().nodes if node.is_live}
+
+            wait_until(lambda: list_live_addresses() == set(addresses.values()))
+            client.delete_dataset("shared")
+        expected_addresses = {node.address for node in original.nodes}
+        assert {node.address for node in original.get_status().nodes} == expected_addresses
+        assert_datasets(original, ["shared"])
+
+
+def test_clients_refuse_another_cluster_at_their_url(tmp_path):
+    with contextlib.ExitStack() as stack:
+        with LocalCluster.start(tmp_path / "first", 1, server_count=1) as first:
+            import_dataset(first.urls, "rows")
+            assert_datasets(first, ["rows"])
+            client = stack.enter_context(Client(first.urls))
+            client.list_datasets()
+            reader = stack.enter_context(ModelReader(first.urls, "check", poll_seconds=None))
+            path = "/v1/models/check/versions/certified/weights"
+            weights_url = send_request("GET", first.url + path).headers["Location"]
+        (tmp_path / "second").mkdir()
+        shutil.copy(first.directory / LAYOUT_FILE, tmp_path / "second")  # Selects the same ports.
+        second = stack.enter_context(LocalCluster.start(tmp_path / "second", None))
+        assert [node.url for node in second.nodes] == [node.url for node in first.nodes]
+        import_dataset(second.urls, "rows")
+        for _ in range(2):  # The second cluster has a higher version number.
+            assert_datasets(second, ["rows"])
+
+        client._connection.retry_timeout = reader._client._connection.retry_timeout = 2.0
+        assert not reader.refresh_model()
+        assert "another cluster" in str(reader.last_error)
+        with pytest.raises(UnavailableError, match="another cluster"):
+            client.delete_dataset("rows")
+        assert "another cluster" in send_request("GET", weights_url).parse_json(503)["error"]
+        assert_datasets(second, ["rows"])
