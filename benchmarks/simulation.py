@@ -24,7 +24,7 @@ from dualgap.solver.certificate import SUM_COUNT, Bounds, compute_bounds
 from dualgap.solver.controller import create_controller, decide_step, plan_step
 from dualgap.solver.local_problem import UNSET_DUAL, LocalProblem, StepResult
 from dualgap.solver.parameters import ShardStep, StepParameters
-from dualgap.solver.problem import METHODS, Method, Problem, create_problem
+from dualgap.solver.problem import METHODS, Method, Problem, create_problem, limit_shard_count
 from dualgap.solver.shard import (
     ShardState,
     UpdateSum,
@@ -120,6 +120,12 @@ class Simulation:
         feature_count = max(
             feature_count, summary.feature_count, previous.problem.feature_count if previous else 0
         )
+        if previous is None:
+            shard_count = limit_shard_count(
+                objective.fit_intercept, summary, feature_count, shard_count
+            )
+        elif previous.problem.is_constrained:
+            shard_count = 1
         self.problem = transmit_message(
             create_problem(
                 objective, method, target_gap, summary, feature_count, shard_count, previous_problem

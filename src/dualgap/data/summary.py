@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
@@ -11,6 +11,18 @@ if TYPE_CHECKING:  # Messages contain summaries, and importing them must not imp
     from dualgap.data.rows import Rows
 
 MAX_LABEL_COUNT = 3
+MAX_DENSE_COLUMN_COUNT = 1024
+_SAMPLE_ROW_COUNT = 64
+_MIN_DENSITY = 0.875
+
+
+class DenseColumn(NamedTuple):
+    """Estimates, without row weights, for the entries of a feature that are neither 0 nor 1."""
+
+    feature: int
+    entry_count: float
+    mean: float
+    deviation: float
 
 
 class RowSummary(msgspec.Struct, frozen=True):
@@ -18,6 +30,9 @@ class RowSummary(msgspec.Struct, frozen=True):
 
     feature_count is the largest index plus 1. The two label sums are weighted. With more than 3
     distinct labels, the smallest 3 are listed. Without rows, every number is 0.
+
+    dense_columns lists, ascending, the features that nearly all rows have and whose mean exceeds
+    their standard deviation. They come from a sample, and only affect the number of rounds.
     """
 
     row_count: int
@@ -31,6 +46,7 @@ class RowSummary(msgspec.Struct, frozen=True):
     min_label: float
     max_label: float
     label_weights: tuple[tuple[float, float], ...]
+    dense_columns: tuple[DenseColumn, ...] = ()
 
 
 def summarize_rows(rows: "Rows") -> RowSummary:
@@ -57,7 +73,41 @@ def summarize_rows(rows: "Rows") -> RowSummary:
         min_label=label_weights[0][0],
         max_label=float(rows.labels.max()),
         label_weights=tuple(label_weights),
+        dense_columns=_sample_dense_columns(rows),
     )
+
+
+def _sample_dense_columns(rows: "Rows") -> tuple[DenseColumn, ...]:
+    features, *statistics = rows.sample_columns(min(rows.row_count, _SAMPLE_ROW_COUNT))
+    columns = map(DenseColumn, features.tolist(), *(values.tolist() for values in statistics))
+    return _select_dense_columns(columns, rows.row_count)
+
+
+def _merge_dense_columns(parts: list[RowSummary]) -> tuple[DenseColumn, ...]:
+    columns_by_feature = defaultdict(list)
+    for part in parts:
+        for column in part.dense_columns:
+            columns_by_feature[column.feature].append(column)
+    merged = []
+    for feature, columns in sorted(columns_by_feature.items()):
+        count = math.fsum(column.entry_count for column in columns)
+        mean = math.fsum(column.entry_count * column.mean for column in columns) / count
+        square_sum = math.fsum(
+            column.entry_count * (column.deviation**2 + (column.mean - mean) ** 2)
+            for column in columns
+        )
+        merged.append(DenseColumn(feature, count, mean, math.sqrt(square_sum / count)))
+    return _select_dense_columns(merged, sum(part.row_count for part in parts))
+
+
+def _select_dense_columns(
+    columns: Iterable[DenseColumn], row_count: int
+) -> tuple[DenseColumn, ...]:
+    return tuple(
+        column
+        for column in columns
+        if column.entry_count > _MIN_DENSITY * row_count and abs(column.mean) > column.deviation
+    )[:MAX_DENSE_COLUMN_COUNT]
 
 
 def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
@@ -82,4 +132,5 @@ def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
             (label, math.fsum(weights_by_label[label]))
             for label in sorted(weights_by_label)[:MAX_LABEL_COUNT]
         ),
+        dense_columns=_merge_dense_columns(parts),
     )

@@ -12,7 +12,7 @@ from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
-from dualgap.solver.problem import create_problem
+from dualgap.solver.problem import create_problem, limit_shard_count
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
 MIN_SHARD_FEATURES = 16_384
@@ -52,6 +52,7 @@ def create_plan(
             f"features={feature_count}, but the rows need {summary.feature_count} features"
         )
     shard_count = max(1, min(len(servers), math.ceil(feature_count / MIN_SHARD_FEATURES)))
+    shard_count = limit_shard_count(options.fit_intercept, summary, feature_count, shard_count)
     if previous is not None:
         _validate_warm_start(options, specification, previous)
         feature_count = max(feature_count, previous.problem.feature_count)

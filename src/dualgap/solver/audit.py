@@ -9,6 +9,7 @@ import numpy as np
 from dualgap.data.rows import Rows, compute_margins
 from dualgap.errors import InvalidInputError
 from dualgap.solver.arrays import Bytes, Floats, Integers, Matrix
+from dualgap.solver.centering import center_rows
 from dualgap.solver.certificate import (
     Bounds,
     choose_dual_repair,
@@ -49,13 +50,14 @@ class Auditor:
         self._shards = [shard for shard in shards if isinstance(shard, ModelState)]
         if len(self._shards) != problem.shard_count:
             raise InvalidInputError("the audited state is not a model version")
-        self._model = assemble_weights(problem, [shard.get_weights() for shard in shards])
+        weights, _ = assemble_weights(problem, [shard.get_weights() for shard in shards])
+        self._model = weights, float(shards[0].get_weights()[0])  # For the centered rows.
         self._repair = choose_dual_repair(problem, [shard.summary for shard in shards])
         # Indexed by feature, with the intercept last: rolling by one gives column order.
         column_count = problem.shard_size * problem.shard_count
         self._binary_sums = np.zeros((CHANNEL_COUNT, column_count), np.int64)
         self._valued_sums = np.zeros((CHANNEL_COUNT, column_count, 2), np.int64)
-        self._intercept_index = column_count - 1 if problem.objective.fit_intercept else -1
+        self._intercept_index = column_count - 1 if problem.has_intercept_column else -1
         self._channel_locks = [threading.Lock() for _ in range(CHANNEL_COUNT)]
         self._total_lock = threading.Lock()
         self._sums = np.zeros(SUM_COUNT)
@@ -69,7 +71,7 @@ class Auditor:
         if (cause := self._find_invalid_input(rows, labels, duals)) is not None:
             self._mismatches.append(cause)
             return
-        duals = duals.copy()
+        rows, duals = center_rows(problem, rows), duals.copy()
         matrix = Matrix(
             rows.binary_offsets.astype(np.uint64),
             rows.binary_indices.astype(np.uint32),

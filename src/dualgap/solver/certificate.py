@@ -19,6 +19,7 @@ import msgspec
 
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Floats
+from dualgap.solver.centering import compute_offset_norm
 from dualgap.solver.evaluation import (
     DUAL_MAGNITUDE,
     DUAL_SUM,
@@ -69,7 +70,12 @@ def summarize_shard(
     statistics: ColumnStatistics,
     shared: Floats,
     weights: Floats,
+    virtual_row_error: float,
 ) -> ShardSummary:
+    """shared includes the virtual row of centering.py, if the job has one."""
+    if problem.is_constrained:
+        sums = shared[0], statistics.positive_sums[0], statistics.negative_sums[0]
+        repair = choose_intercept_repair(problem, *map(float, sums))
     # The sweep underestimates S_j by less than one rounding per row.
     square_error = problem.row_count * (1 + problem.square_scales.resolution) / problem.limit_scale
     # v and the class sums each have a fixed-point error per row, and floating-point errors relative
@@ -81,7 +87,7 @@ def summarize_shard(
             problem.l1,
             problem.l2,
             square_error,
-            fixed_error,
+            fixed_error + virtual_row_error,
             norm_error * math.sqrt(problem.weight_sum),
             shard_index == 0,
             repair,
@@ -98,7 +104,7 @@ def summarize_shard(
         max_magnitude=max_magnitude,
         product=product,
         repaired_product=repaired_product,
-        margin_norm=margin_norm,
+        margin_norm=margin_norm + compute_offset_norm(problem, shard_index, weights),
         nonzero_count=nonzero_count,
     )
 

@@ -15,6 +15,7 @@ from dualgap.errors import NotCertifiedError
 from dualgap.solver.arrays import Floats
 from dualgap.solver.certificate import choose_dual_repair, choose_intercept_repair, estimate_gap
 from dualgap.solver.evaluation import LOSS_SUM, ROW_RESIDUAL
+from dualgap.solver.model_function import MAGNITUDE_RANGE
 from dualgap.solver.parameters import (
     AnchorMode,
     AnchorRule,
@@ -326,6 +327,7 @@ def _create_metric(
         rho_scale=controller.rho_scale,
         rho_exponent=tuning.rho_exponent,
         magnitude_exponent=tuning.magnitude_exponent,
+        magnitude_range=MAGNITUDE_RANGE,
         intercept_factor=tuning.intercept_factor,
         min_intercept_rho=0.0,
         primal_resolution=primal_resolution,

@@ -37,7 +37,7 @@ class LocalMatrix:
                 raise InvalidInputError(
                     f"a block has feature index {max_index}, but feature_count is {feature_count}"
                 )
-        has_intercept = problem.objective.fit_intercept and rows.row_count > 0
+        has_intercept = problem.has_intercept_column and rows.row_count > 0
         intercept_indices = np.full(int(has_intercept), feature_count, np.uint32)
         columns, (valued_count, _, record_count) = number_features(
             [valued_indices, intercept_indices, binary_indices], feature_count + 1

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError
 from dualgap.solver.arrays import RECORD_TYPE, Buffer, Floats, Integers, Records
+from dualgap.solver.centering import center_rows
 from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums
 from dualgap.solver.feature_lists import encode_feature_list
 from dualgap.solver.local_matrix import LocalMatrix
@@ -77,7 +78,9 @@ class LocalProblem:
         del local
         for block_id in added:
             labels = convert_labels(self._problem, added[block_id].labels)
-            added[block_id] = dataclasses.replace(added[block_id], labels=labels)
+            added[block_id] = center_rows(
+                self._problem, dataclasses.replace(added[block_id], labels=labels)
+            )
         buffer.change_blocks(added, removed)
         self._load_rows(buffer)
 

@@ -30,6 +30,9 @@ _MIN_HESSIAN = 1e-100
 _MAX_GRID_INDEX = 2.0**61
 _ONE_BITS = 1023 << 52
 _MAGNITUDE_BIAS = 128
+# Where |log2(M_j)| exceeds this, M_j has the exponent 1 - rho_exponent, which makes the steps
+# independent of the column's unit.
+MAGNITUDE_RANGE = 16.0
 MAX_FLOAT32 = float(np.finfo(np.float32).max)
 
 
@@ -70,8 +73,10 @@ def compute_column_metric(metric: Metric, code: int, is_intercept: bool) -> Colu
     hessian = max(metric.curvature * decode_scale(code), _MIN_HESSIAN)
     # The bits of a float approximate its logarithm, which gives a reproducible power.
     logarithm = metric.rho_exponent * (cast_to_bits(hessian) - _ONE_BITS)
-    logarithm += metric.magnitude_exponent * (
-        ((np.int64(code) >> _CODE_BITS) - _MAGNITUDE_BIAS) << 52
+    magnitude = float((np.int64(code) >> _CODE_BITS) - _MAGNITUDE_BIAS)
+    clipped = min(metric.magnitude_range, max(-metric.magnitude_range, magnitude))
+    logarithm += 2.0**52 * (
+        metric.magnitude_exponent * clipped + (1.0 - metric.rho_exponent) * (magnitude - clipped)
     )
     rho = metric.rho_scale * cast_to_float(_ONE_BITS + np.int64(logarithm))
     l1, l2 = metric.l1 - min(0.5 * metric.l1, metric.l1_margin * math.sqrt(rho)), metric.l2
@@ -82,6 +87,8 @@ def compute_column_metric(metric: Metric, code: int, is_intercept: bool) -> Colu
     spacing = min(
         metric.primal_resolution / math.sqrt(hessian + l2), metric.dual_resolution / strength
     )
+    # A finer grid could not change a weight, and would overflow the index of a point.
+    spacing = max(spacing, threshold * 2.0**-56 * (spacing > 0.0))
     spacing = cast_to_float(cast_to_bits(spacing) & _EXPONENT_MASK)
     return ColumnMetric(hessian, rho, strength, l1, threshold, spacing)
 

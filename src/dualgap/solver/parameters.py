@@ -10,8 +10,8 @@ class Metric(NamedTuple):
     """The arguments of the model function (see model_function.py). Every field must be a float.
 
     l1 and l2 are the solver's penalties, in sum-loss units. A primal_resolution of 0 turns
-    quantization off. The defaults give a model without thresholds, which sweeps use. The last
-    four fields do not affect the weights; see compute_local_momentum.
+    quantization off. The defaults give a model without thresholds, which sweeps use. The fields
+    from local_momentum to is_initial do not affect the weights; see compute_local_momentum.
     """
 
     l1: float = 0.0
@@ -29,6 +29,7 @@ class Metric(NamedTuple):
     linear_friction: float = 0.0
     root_friction: float = 0.0
     is_initial: float = 0.0
+    magnitude_range: float = 128.0
 
 
 class AnchorMode(enum.IntEnum):

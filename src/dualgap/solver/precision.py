@@ -10,6 +10,8 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.scaling import get_tuning
 
 _STARTING_DUAL_BITS = 10
+# Rounded weights violate the constraint of centering.py by their errors times the offsets.
+_CONSTRAINED_RESOLUTION = 2.0**-46
 # Below this share of the target gap, the error falls by a bounded factor per step, so that one
 # step without movement does not refine the grids for the rest of the job.
 _MIN_ERROR_SHARE, _MIN_ERROR_DECAY = 1e-4, 0.5
@@ -64,7 +66,10 @@ def choose_resolutions(problem: Problem, precision: Precision) -> tuple[float, f
     share = get_tuning(problem).model_resolution
     weight_per_column = problem.weight_sum / (problem.feature_count + 1)
     tolerance = _compute_column_tolerance(problem, precision, weight_per_column)
-    return share * math.sqrt(precision.error * weight_per_column), share * tolerance
+    resolution = share * math.sqrt(precision.error * weight_per_column)
+    if problem.is_constrained:
+        resolution = _CONSTRAINED_RESOLUTION * math.sqrt(problem.constant_loss * problem.weight_sum)
+    return resolution, share * tolerance
 
 
 def _get_mean_weight(problem: Problem) -> float:

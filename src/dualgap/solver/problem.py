@@ -19,6 +19,7 @@ from dualgap.solver.fixed_point import (
     choose_product_scales,
     floor_to_power_of_two,
 )
+from dualgap.solver.offsets import Offsets, choose_offsets
 
 Method = Literal["anchored", "cocoa+"]
 METHODS: tuple[Method, ...] = get_args(Method)
@@ -29,6 +30,7 @@ _MAX_RESIDUAL_RATIO = 2048.0
 # The share of the target gap that the rounding of products in v may use.
 _ROUNDING_SHARE = 1e-4
 _MIN_MAX_WEIGHT = 1e-30
+_MAX_CONSTRAINED_FEATURES = 2**21
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -37,6 +39,7 @@ class Problem(msgspec.Struct, frozen=True):
     constant_margin, constant_loss and curvature describe the best model without features: its
     intercept, its mean loss, and the mean second derivative of the loss.
     previous_dual_unit is the dual_unit of the warm-start job, or None for a cold start.
+    offsets are subtracted from the rows; see centering.py.
     """
 
     objective: Objective
@@ -56,6 +59,16 @@ class Problem(msgspec.Struct, frozen=True):
     product_scales: ProductScales
     square_scales: ProductScales
     previous_dual_unit: float | None
+    offsets: Offsets = ()
+
+    @property
+    def has_intercept_column(self) -> bool:
+        return self.objective.fit_intercept or bool(self.offsets)
+
+    @property
+    def is_constrained(self) -> bool:
+        """Whether the other weights determine that of column 0. Such a job has one shard."""
+        return bool(self.offsets) and not self.objective.fit_intercept
 
     @property
     def l1(self) -> float:
@@ -71,6 +84,14 @@ class Problem(msgspec.Struct, frozen=True):
     def shard_size(self) -> int:
         """The number of positions in each shard. Positions past the last column stay zero."""
         return self.feature_count // self.shard_count + 1
+
+
+def limit_shard_count(
+    fit_intercept: bool, summary: RowSummary, feature_count: int, shard_count: int
+) -> int:
+    """Centering without an intercept needs one shard, which is worth its cost for a small model."""
+    needs_constraint = not fit_intercept and choose_offsets(summary.dense_columns, None)
+    return 1 if needs_constraint and feature_count <= _MAX_CONSTRAINED_FEATURES else shard_count
 
 
 def create_problem(
@@ -100,6 +121,11 @@ def create_problem(
         )
     if previous is not None:
         _validate_warm_start(previous, objective, feature_count, shard_count)
+    offsets: Offsets = ()
+    if method == "anchored" and (objective.fit_intercept or shard_count == 1):
+        offsets = choose_offsets(summary.dense_columns, previous.offsets if previous else None)
+    if previous is not None and previous.offsets != offsets:
+        previous = None  # No shard can convert the previous intercept by itself.
     class_labels = None if objective.loss == "squared" else _get_class_labels(objective, summary)
     constant_margin, constant_loss, curvature = _fit_constant_model(objective, summary)
     limit_scale = choose_limit_scale(summary.weight_sum, summary.max_weight)
@@ -111,7 +137,7 @@ def create_problem(
     tolerance = _choose_column_tolerance(objective, target_gap, constant_loss, feature_count)
     # Products with integer values stay exact, which keeps their updates short.
     tolerance = min(tolerance * summary.weight_sum / dual_unit, 2.0 * summary.row_count)
-    max_value = summary.max_absolute_value
+    max_value = summary.max_absolute_value + max((abs(offset) for _, offset in offsets), default=0)
     return Problem(
         objective=objective,
         method=method,
@@ -130,6 +156,7 @@ def create_problem(
         product_scales=choose_product_scales(max_value, summary.row_count, tolerance),
         square_scales=choose_product_scales(max_value * max_value, summary.row_count, 0.0),
         previous_dual_unit=None if previous is None else previous.dual_unit,
+        offsets=offsets,
     )
 
 

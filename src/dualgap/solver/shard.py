@@ -17,6 +17,7 @@ from dualgap.solver.anchor import (
     solve_anchored_problem,
 )
 from dualgap.solver.arrays import Buffer, Codes, Floats, Integers
+from dualgap.solver.centering import add_virtual_row, restore_intercept
 from dualgap.solver.certificate import summarize_shard
 from dualgap.solver.codecs import (
     compress_bytes,
@@ -31,7 +32,12 @@ from dualgap.solver.feature_lists import FeatureList as FeatureList
 from dualgap.solver.feature_lists import decode_feature_list as decode_feature_list
 from dualgap.solver.fixed_point import LIMB_COUNT
 from dualgap.solver.local_momentum import compute_drifts
-from dualgap.solver.model_function import compute_model, encode_columns, sum_hessian_ratios
+from dualgap.solver.model_function import (
+    MAGNITUDE_RANGE,
+    compute_model,
+    encode_columns,
+    sum_hessian_ratios,
+)
 from dualgap.solver.model_transfer import (
     NO_BASE,
     ModelHeader,
@@ -90,6 +96,7 @@ class ShardStatistics:
             rho_scale=1.0,
             rho_exponent=tuning.rho_exponent,
             magnitude_exponent=tuning.magnitude_exponent,
+            magnitude_range=MAGNITUDE_RANGE,
         )
         self._totals = ColumnTotals(
             int(np.count_nonzero(columns.square_sums)),
@@ -240,11 +247,18 @@ class ModelState(ShardState):
         self.metric = metric
         self.codes = statistics.codes
         shared = convert_column_sums(problem, limbs[SHARED_CHANNEL])
+        virtual_row_error = add_virtual_row(problem, metric, self.codes, shared, anchor.center)
         self.points, self.weights = compute_model(
             metric, self.codes, shard_index == 0, shared, anchor.center
         )
         self.summary = stored_summary or summarize_shard(
-            problem, shard_index, repair, statistics.columns, shared, self.weights
+            problem,
+            shard_index,
+            repair,
+            statistics.columns,
+            shared,
+            self.weights,
+            virtual_row_error,
         )
 
     def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:
@@ -266,6 +280,7 @@ class ModelState(ShardState):
     def _compute_solution(self, limbs: Integers) -> Floats:
         shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
         center = self.anchor.solution if self.metric.is_initial else self.anchor.center
+        add_virtual_row(self.problem, self.metric, self.codes, shared, center)
         return solve_anchored_problem(
             self.metric, self.codes, self.shard_index == 0, shared, center
         )
@@ -311,9 +326,11 @@ def create_shard_state(
 ) -> ShardState:
     """Return the state before the first step. previous is the warm-start job's final state."""
     weights = np.zeros(problem.shard_size)
+    if problem.previous_dual_unit is None:
+        previous = None
     if previous is not None:
         weights[: len(previous.weights)] = previous.weights
-    if shard_index == 0 and (previous is None or not problem.objective.fit_intercept):
+    if shard_index == 0 and (previous is None or not problem.has_intercept_column):
         weights[0] = problem.constant_margin
     limbs = np.zeros((CHANNEL_COUNT, LIMB_COUNT, problem.shard_size), np.int64)
     return SweepState(problem, shard_index, 0, limbs, weights)
@@ -345,4 +362,5 @@ def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffe
 def assemble_weights(problem: Problem, shard_weights: Sequence[Floats]) -> tuple[Floats, float]:
     """Return the feature weights and the intercept."""
     columns = np.stack(shard_weights, axis=1).ravel()
-    return columns[1 : problem.feature_count + 1], float(columns[0])
+    weights = columns[1 : problem.feature_count + 1]
+    return weights, restore_intercept(problem, weights, float(columns[0]))

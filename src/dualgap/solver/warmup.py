@@ -21,7 +21,8 @@ from dualgap.solver.shard import (
 def load_kernels() -> None:
     """Compile or load the kernels, so that processes forked afterwards share them.
 
-    The loss and the penalties are run-time arguments, so one problem covers them all.
+    The loss and the penalties are run-time arguments, so one problem covers them all. Feature 2
+    is centered, which without an intercept uses every kernel of centering.py.
     """
     rows = Rows(
         binary_offsets=np.array([0, 1, 2], np.int64),
@@ -32,7 +33,7 @@ def load_kernels() -> None:
         labels=np.array([0.0, 1.0]),
         weights=np.ones(2),
     )
-    objective = Objective("logistic", l1=0.0, l2=1.0, fit_intercept=True)
+    objective = Objective("logistic", l1=0.0, l2=1.0, fit_intercept=False)
     problem = create_problem(objective, "anchored", 1e-4, summarize_rows(rows), 3, 1, None)
     local = LocalProblem(problem)
     local.change_blocks({0: decode_block(encode_block(rows))}, ())
