@@ -205,3 +205,22 @@ def test_fuzzed_input_matches_a_reference_parser(path, monkeypatch, is_compiled)
 def test_real_files_match_scikit_learn(name):
     expected = create_rows(*load_svmlight_file(SHARED_DATA / name, zero_based=False))
     assert_rows_equal(read_file(SHARED_DATA / name, index_base=1), expected)
+
+
+@pytest.mark.parametrize("ending", ["", " ", " \n", "\r\n", "#:1 \n"])
+def test_binary_entries_of_every_index_length(path, ending):
+    indices = [
+        int(digits[:length]) for length in range(1, 10) for digits in ("102030405", "987654329")
+    ]
+    lines = [f"1 {index}:1 0{index + 1}:1 {index + 2}:10 {index + 3}:1" for index in indices]
+    rows = read_file(write_file(path, "\n".join(lines) + ending))
+    assert list_entries(rows) == [
+        {index: 1, index + 1: 1, index + 2: 10, index + 3: 1} for index in indices
+    ]
+
+
+def test_binary_entry_with_any_other_byte_in_its_index_is_refused(path):
+    for byte in set(range(256)).difference(b"0123456789 \t\r\n#"):
+        write_file(path, b"1 1:1 12%c4:1 99999:1 999999:1\n" % byte)
+        with pytest.raises(InvalidInputError, match="line 1: invalid LIBSVM token"):
+            read_file(path, file_format="libsvm")

@@ -116,3 +116,15 @@ def test_incomplete_directory_is_refused(directories):
     (directories[Access.READER] / KEY_FILE).unlink()
     with pytest.raises(InvalidInputError, match=KEY_FILE):
         load_tls(directories[Access.READER])
+
+
+@run_on_uvloop
+async def test_connection_opened_ahead_is_announced_and_reused(credentials):
+    tls = credentials[Access.NODE]
+    async with open_service(tls=tls) as service, open_network(tls) as network:
+        await network.open_connection(service.address, TIMEOUT)
+        async with asyncio.timeout(TIMEOUT):
+            while not service.network.received_byte_count:
+                await asyncio.sleep(0.01)
+        assert await network.call(service.address, Echo(b"x"), TIMEOUT) == b"x"
+        assert tls.server.session_stats()["accept"] == 1

@@ -191,11 +191,9 @@ class _BinaryClassifier(ClassifierMixin, _LinearModel):  # type: ignore[misc]
         class_sums = np.bincount(indices, weights)
         if np.count_nonzero(class_sums) < 2:
             raise InvalidInputError("y has only one class with a positive weight; expected 2")
-        if self.class_weight == "balanced":
-            # scikit-learn 1.6 balances row counts, which ignores sample_weight.
-            factors = class_sums.mean() / class_sums
-        else:
-            factors = compute_class_weight(self.class_weight, classes=classes, y=y)
+        factors = compute_class_weight(
+            self.class_weight, classes=classes, y=y, sample_weight=weights
+        )
         self.classes_ = classes
         return indices.astype(np.float64), _validate_weights(weights * factors[indices], len(y))
 

@@ -6,6 +6,7 @@ process that has threads.
 """
 
 import asyncio
+import atexit
 import os
 import selectors
 import socket
@@ -45,6 +46,7 @@ class ForkServer:
                     streams = remote.fileno(), null_file.fileno(), None
                     self._process = start_module("dualgap.client.parser_process", [], streams)
                 self._control = control
+                atexit.register(control.close)
             return self._control
 
     def fork_parser(self) -> socket.socket:

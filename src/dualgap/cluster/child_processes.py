@@ -6,6 +6,7 @@ import os
 import runpy
 import subprocess
 import sys
+import threading
 import traceback
 from collections.abc import Sequence
 from typing import NoReturn
@@ -45,7 +46,7 @@ def start_module(
         _run_forked_module(name, arguments, streams)
     import_paths = [os.environ.get("PYTHONPATH"), *map(os.path.abspath, sys.path)]
     python_path = os.pathsep.join(filter(None, import_paths))
-    return subprocess.Popen(
+    process = subprocess.Popen(
         [sys.executable, "-P", "-m", name, *arguments],
         stdin=streams[0],
         stdout=streams[1],
@@ -53,6 +54,8 @@ def start_module(
         env={**os.environ, **NODE_ENVIRONMENT, "PYTHONPATH": python_path},
         start_new_session=True,
     )
+    threading.Thread(target=process.wait, daemon=True).start()
+    return process
 
 
 def _run_forked_module(name: str, arguments: Sequence[str], streams: StandardStreams) -> NoReturn:

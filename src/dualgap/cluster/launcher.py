@@ -110,6 +110,7 @@ def _create_settings(directory: Path, layout: Layout, nodes: list[NodeEntry]) ->
             tls_directory=Path(layout.tls_directory) if layout.tls_directory else None,
             import_directory=Path(layout.import_directory) if layout.import_directory else None,
             peer_ports=tuple(member.ports[1] for member in members),
+            caches_blocks=not layout.is_temporary,
         )
         for node in nodes
     ]

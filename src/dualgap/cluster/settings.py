@@ -14,6 +14,8 @@ NODE_ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "OMP_NUM_THREADS": "1",
+    # Arrow's own allocator returns freed pages, and faulting them in is a tenth of an import.
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
     # Nodes trust only the cluster's authorities, and aiohttp would parse the system's bundle.
     "SSL_CERT_FILE": os.devnull,
 }
@@ -30,6 +32,7 @@ class NodeSettings:
 
     Without node_id the node uses the id in its data directory, or one derived from advertise.
     peer_ports are the Raft ports of the etcd members, in the order of metadata_endpoints.
+    caches_blocks is False in a temporary cluster, whose workers share the servers' disk.
     """
 
     role: NodeRole
@@ -43,3 +46,4 @@ class NodeSettings:
     tls_directory: Path | None = None
     import_directory: Path | None = None
     peer_ports: tuple[int, ...] | None = None
+    caches_blocks: bool = True

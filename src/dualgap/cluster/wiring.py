@@ -9,6 +9,7 @@ from contextlib import AsyncExitStack
 import psutil
 from aiohttp import web
 
+from dualgap.cluster.peer_connections import connect_to_peers
 from dualgap.cluster.settings import NodeSettings
 from dualgap.coordinator import http as coordinator_http
 from dualgap.coordinator.node import Coordinator
@@ -18,6 +19,7 @@ from dualgap.server import http as server_http
 from dualgap.server.node import Server
 from dualgap.storage.disk import FileDisk
 from dualgap.storage.metadata_factory import open_metadata_store
+from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Router
 from dualgap.transport.http import add_cluster_check, create_application, run_application
 from dualgap.transport.listener import bind_socket, open_listener
@@ -61,7 +63,10 @@ async def serve_role(
             create_http_protocol = await stack.enter_async_context(run_application(application))
         async with open_listener(listening_socket, network, router, create_http_protocol):
             report_ready()
-            await node.run()
+            with TaskSet() as tasks:
+                if tls:
+                    tasks.start_task(connect_to_peers(network, node))
+                await node.run()
 
 
 def _create_node(
@@ -69,7 +74,7 @@ def _create_node(
 ) -> tuple[Coordinator | Server | Worker, web.Application | None]:
     directory = settings.data_directory
     if settings.role == "worker":
-        return Worker(context, FileDisk(directory / "cache")), None
+        return Worker(context, FileDisk(directory / "cache"), settings.caches_blocks), None
     application = create_application(context.address)
     if settings.role == "server":
         server = Server(context, FileDisk(directory / "blobs"), FileDisk(directory / "marks"))

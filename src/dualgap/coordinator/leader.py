@@ -63,6 +63,9 @@ class Leader:
             [self._run_clock(), self._run_maintenance(), self._jobs.run(), self._collector.run()]
         )
 
+    def list_worker_addresses(self) -> list[str]:
+        return [node.address for node in self._membership.list_available_nodes("worker").values()]
+
     async def handle_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
         member = self._membership.members.get(heartbeat.identity.node_id)
         if member is not None and member.identity != heartbeat.identity:

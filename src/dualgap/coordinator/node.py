@@ -67,6 +67,10 @@ class Coordinator:
     def is_leader(self) -> bool:
         return self._leader is not None
 
+    def list_worker_addresses(self) -> list[str]:
+        """Return the workers that this node calls. Only a leader has any."""
+        return self._leader.list_worker_addresses() if self._leader else []
+
     async def run(self) -> None:
         await gather_results([self._link.run(), self._run_elections()])
 

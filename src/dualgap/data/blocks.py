@@ -24,7 +24,8 @@ FORMAT_VERSION = 1
 HEADER = struct.Struct("<4sIIII")  # Signature, version, and the row, binary and valued counts.
 MAX_BLOCK_NONZERO_COUNT = 8_000_000
 MAX_BLOCK_ROW_COUNT = 2**20
-COMPRESSION_LEVEL = 1
+# Short matches among index gaps are mostly accidental, and finding them doubles the time.
+COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, hash_log=12, min_match=7)
 
 
 def encode_block(rows: Rows) -> bytes:
@@ -34,7 +35,7 @@ def encode_block(rows: Rows) -> bytes:
     position = _encode_part(rows.valued_offsets, rows.valued_indices, planes, position)
     for numbers in (rows.values, rows.labels, rows.weights):
         position = _write_planes(numbers.view(np.uint64), planes, position)
-    frame = zstandard.compress(planes.data, COMPRESSION_LEVEL)
+    frame = zstandard.ZstdCompressor(compression_params=COMPRESSION).compress(planes.data)
     return HEADER.pack(SIGNATURE, FORMAT_VERSION, *counts) + frame
 
 

@@ -32,6 +32,7 @@ class Server:
         self._disk = blob_disk
         self._link = LeaderLink(context, "server", self._get_load, mark_disk)
         self.binding = self._link.binding
+        self.blobs = self._link.blobs
         self._blob_service = BlobService(
             context.node_id, blob_disk, context.router, context.network
         )

@@ -25,9 +25,10 @@ class BlockCache:
     Writes happen in the background and are never synced. A disk error only causes cache misses.
     """
 
-    def __init__(self, disk: Disk, blobs: BlobClient) -> None:
+    def __init__(self, disk: Disk, blobs: BlobClient, is_writable: bool = True) -> None:
         self.capacity = DEFAULT_CAPACITY
         self._reserved_size = 0
+        self._is_writable = is_writable
         self._disk = disk
         self._blobs = blobs
         self._store: PackStore | None = None
@@ -55,7 +56,8 @@ class BlockCache:
             buffers = await self._blobs.get_ranges(missing, timeout)
             fetched = {item.digest: buffer for item, buffer in zip(missing, buffers, strict=True)}
             contents.update(fetched)
-            self._writes.start_task(self._store_ranges(missing, fetched))
+            if self._is_writable:
+                self._writes.start_task(self._store_ranges(missing, fetched))
         return [contents[item.digest] for item in ranges]
 
     async def flush_writes(self) -> None:

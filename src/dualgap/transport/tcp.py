@@ -57,6 +57,10 @@ class _OutgoingConnection(Connection):
             cause = str(error) or type(error).__name__
             self.fail_calls(UnavailableError(f"cannot connect to {self._address}: {cause}"))
 
+    def announce_protocol(self) -> None:
+        """Send a frame without effect, because a listener closes a connection that stays silent."""
+        self._send_message(CANCEL, next(self._call_ids), b"")
+
     async def exchange_messages(
         self, request: Request[Reply], cluster_tag: str, timeout: float
     ) -> _Response:
@@ -130,6 +134,13 @@ class TcpNetwork(Endpoint):
                 f"{address} did not answer {type(request).__name__} within timeout={timeout:.3g} s"
             )
         return cast(Reply, decode_response(request, *response))
+
+    async def open_connection(self, address: str, timeout: float) -> None:
+        """Connect ahead of the first call. Return after success, failure or timeout."""
+        if address not in self._local_routers:
+            connection = self._get_connection(address)
+            connection.announce_protocol()
+            await asyncio.wait([connection.connect_task], timeout=timeout)
 
     def _get_connection(self, address: str) -> _OutgoingConnection:
         connection = self._connections.get(address)

@@ -17,18 +17,19 @@ from dualgap.worker.operations import add_operation_handlers
 
 
 class Worker:
-    def __init__(self, context: NodeContext, cache_disk: Disk) -> None:
+    def __init__(self, context: NodeContext, cache_disk: Disk, caches_blocks: bool = True) -> None:
         self._context = context
         self._disk = cache_disk
         self._link = LeaderLink(context, "worker", self._get_load)
-        self._block_cache = BlockCache(cache_disk, self._link.blobs)
+        self.blobs = self._link.blobs
+        self._block_cache = BlockCache(cache_disk, self.blobs, caches_blocks)
         self._job: WorkerJob | None = None
         self._load_id: AttemptId = (0, 0)
         self._attempt_id: AttemptId = (0, 0)
         self._attempt: asyncio.Task[Ready | TransferFailure] | None = None
         context.router.add_handler(LoadBlocks, self._load_blocks)
         context.router.add_handler(RunAttempt, self._run_attempt)
-        add_operation_handlers(context, self._link.blobs, self._block_cache)
+        add_operation_handlers(context, self.blobs, self._block_cache)
 
     async def run(self) -> None:
         await gather_results([self._link.run(), self._release_idle_jobs(), self._register_files()])

@@ -5,6 +5,7 @@ import re
 from typing import Any
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from dualgap.data.formats.source import (
@@ -30,14 +31,20 @@ from dualgap.kernels import compile_kernel
 CHUNK_BYTE_COUNT = 2**21
 
 TAB, SPACE = b"\t "
-NUMBER_SIGN, PLUS, MINUS, PERIOD, ZERO, ONE, NINE, COLON = b"#+-.019:"
+NUMBER_SIGN, PLUS, MINUS, PERIOD, ZERO, NINE, COLON = b"#+-.09:"
 LETTER_D, LETTER_E, LETTER_I, LETTER_Q = b"deiq"
 LOWERCASE_BIT = 0x20
+EACH_BYTE = np.uint64(0x0101010101010101)
+BINARY_SUFFIX = np.uint64(int.from_bytes(b":1 ", "little"))
+MAX_BINARY_ENTRY_LENGTH = len("12345678:1 ")
 
 # The product or quotient of two exact float64 numbers is correctly rounded (Clinger, 1990).
 EXACT_POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(23)])
 MAX_EXACT_MANTISSA = 2**53
 MAX_EXPONENT = 10**12
+
+# Without Numba's runtime, passing an array to a function updates no atomic reference count.
+compile_inlined = compile_kernel(forceinline=True, _nrt=False)
 
 
 class LibsvmSource(IndexedSource):
@@ -177,7 +184,7 @@ def _parse_sign(text: NDArray[np.uint8], position: int) -> tuple[int, int]:
     return 1 - 2 * (byte == MINUS), position + ((byte == MINUS) | (byte == PLUS))
 
 
-@compile_kernel(forceinline=True)
+@compile_inlined
 def _parse_number(text: NDArray[np.uint8], position: int) -> tuple[float, int]:
     """Return the value and end of a token. The end is -1 if invalid; the value NaN if deferred."""
     sign, start = _parse_sign(text, position)
@@ -203,7 +210,35 @@ def _parse_number(text: NDArray[np.uint8], position: int) -> tuple[float, int]:
     return value, position if is_valid & _is_token_end(_get_byte(text, position)) else -1
 
 
-@compile_kernel()
+@compile_inlined
+def _load_word(text: NDArray[np.uint8], position: int, byte_count: int) -> Any:
+    """Return byte_count bytes as a little-endian number. LLVM merges the loads."""
+    word = np.uint64(0)
+    for offset in range(byte_count):
+        word |= np.uint64(_get_byte(text, position + offset)) << np.uint64(8 * offset)
+    return word
+
+
+@compile_inlined
+def _parse_binary_entry(text: NDArray[np.uint8], position: int) -> tuple[int, int]:
+    """Return the index and end of `index:1 ` with 1 to 8 digits. The end is -1 for other text.
+
+    The digits are converted together, because a loop's exit would be mispredicted.
+    """
+    digits = _load_word(text, position, 8) ^ EACH_BYTE * np.uint64(ZERO)
+    is_other = (digits + EACH_BYTE * np.uint64(0x80 - 10) | digits) & EACH_BYTE * np.uint64(0x80)
+    digit_count = np.int64(trailing_zeros(is_other)) >> 3
+    if digit_count == 0 or _load_word(text, position + int(digit_count), 3) != BINARY_SUFFIX:
+        return 0, -1
+    digits <<= np.uint64(64 - 8 * digit_count)
+    # Each step merges adjacent groups of digits.
+    digits = digits * np.uint64(10 << 8 | 1) >> np.uint64(8) & np.uint64(0x00FF00FF00FF00FF)
+    digits = digits * np.uint64(100 << 16 | 1) >> np.uint64(16) & np.uint64(0x0000FFFF0000FFFF)
+    index = np.int64(digits * np.uint64(10_000 << 32 | 1) >> np.uint64(32))
+    return int(index), position + int(digit_count) + 3
+
+
+@compile_kernel(_nrt=False)
 def _parse_lines(
     text: NDArray[np.uint8],
     needs_labels: bool,
@@ -223,6 +258,14 @@ def _parse_lines(
     offsets[0] = 0
     is_row_open = False
     while position < len(text):
+        while is_row_open and position + MAX_BINARY_ENTRY_LENGTH < len(text):
+            index, end = _parse_binary_entry(text, position)  # Most entries of click logs.
+            if end < 0:
+                break
+            indices[np.uint64(entry_count)] = index
+            values[np.uint64(entry_count)] = 1
+            entry_count += 1
+            position = end
         byte = _get_byte(text, position)
         if _is_token_end(byte):
             position += 1
@@ -253,10 +296,7 @@ def _parse_lines(
         index, end = _parse_digits(text, position, 0, MAX_FEATURE_COUNT)
         is_entry = end > position and _get_byte(text, end) == COLON
         start = end + 1 if is_entry else position
-        if _get_byte(text, start) == ONE and _get_byte(text, start + 1) == SPACE:
-            number, end = 1.0, start + 2  # Most values of click logs.
-        else:
-            number, end = _parse_number(text, start)
+        number, end = _parse_number(text, start)
         if end < 0:
             break
         if is_entry:
