@@ -9,6 +9,7 @@ from dualgap.coordinator import garbage_collector, root_writer
 from dualgap.coordinator.leader import Leader
 from dualgap.coordinator.reads import StateReader
 from dualgap.protocol import evaluation, transitions
+from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.manifest import Manifest
 from dualgap.server.shard_host import ShardHost
 from dualgap.server.staged_updates import StagedUpdates
@@ -70,17 +71,24 @@ def accept_duplicate_update(monkeypatch):
     monkeypatch.setattr(StagedUpdates, "stage_update", stage_update)
 
 
-def accept_stale_duals(monkeypatch):
+def accept_stale_duals(monkeypatch, reports_their_state=False):
     """A worker whose update was not committed continues from the duals that it had staged."""
     original = BlockSet.stage_duals
 
     def stage_duals(blocks, groups, staged, duals):
         original(blocks, groups, staged, duals)
         for block_id in staged.block_ids:
-            states = blocks._duals[block_id]
-            states.update(dict.fromkeys(states, states[staged.state]))
+            entries = blocks._duals[block_id]
+            entry = entries[staged.state]
+            for state in entries:
+                entries[state] = entry if reports_their_state else entry._replace(state=state)
 
     monkeypatch.setattr(BlockSet, "stage_duals", stage_duals)
+
+
+def ignore_starting_states(monkeypatch):
+    accept_stale_duals(monkeypatch, reports_their_state=True)
+    monkeypatch.setattr(Attempt, "has_base_duals", lambda *_: True)
 
 
 def serve_read_from_deposed_leader(monkeypatch):
@@ -157,6 +165,7 @@ MUTATIONS = [
     (accept_update_of_earlier_attempt, ["duplication", "loss"], ["model"]),
     (accept_duplicate_update, ["duplication"], ["model"]),
     (accept_stale_duals, ["kill", "loss"], ["model", "gap"]),
+    (ignore_starting_states, ["kill", "loss"], ["update"]),
     (serve_read_from_deposed_leader, ["pause", "partition"], ["linearizability"]),
     (skip_high_water_mark, ["rollback"], ["linearizability", "history"]),
     (report_gap_from_partial_sum, ["kill", "pause"], ["gap"]),

@@ -2,32 +2,28 @@
 
 from fractions import Fraction
 
+import numba
 import numpy as np
 import pytest
 
-from dualgap.solver.arrays import Matrix
 from dualgap.solver.fixed_point import (
     EPSILON,
-    add_valued_entries,
     choose_limit_scale,
     choose_product_scales,
     combine_limbs,
+    split_products,
 )
+from dualgap.solver.vectors import create_vector
 
 
+@numba.njit
 def sum_column(coefficients, values, scales):
-    count = len(values)
-    matrix = Matrix(
-        np.zeros(count + 1, np.uint64),
-        np.zeros(0, np.uint32),
-        np.arange(count + 1, dtype=np.uint64),
-        np.zeros(count, np.uint32),
-        values,
-        -1,
-    )
-    sums = np.zeros((1, 2), np.int64)
-    add_valued_entries(matrix, coefficients, scales, False, sums)
-    return sums[0]
+    limbs = np.zeros(2, np.int64)
+    for index in range(len(values)):
+        high, low = split_products(coefficients[index], create_vector((values[index],)), scales)
+        limbs[0] += high[0]
+        limbs[1] += low[0]
+    return limbs
 
 
 @pytest.mark.parametrize("seed", range(30))

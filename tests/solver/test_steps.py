@@ -16,7 +16,6 @@ from dualgap.solver.certificate import compute_bounds
 from dualgap.solver.codecs import encode_integers
 from dualgap.solver.controller import plan_step
 from dualgap.solver.feature_lists import encode_feature_list
-from dualgap.solver.numbering import number_features
 from dualgap.solver.shard import UpdateSum, decode_feature_list, decode_shard_state
 from dualgap.solver.warmup import load_kernels
 from tests.solver.problems import create_simulation, generate_rows, train_and_check_bounds
@@ -123,18 +122,6 @@ def test_block_with_a_feature_outside_the_model_is_rejected(simulation):
     rows = generate_rows("logistic", feature_count=31)
     with pytest.raises(InvalidInputError, match="feature index 30"):
         simulation.workers[0].local.change_blocks({99: rows}, ())
-
-
-@pytest.mark.parametrize("feature_count", [5_000, 2**30])
-def test_numbering_is_a_bijection_with_frequent_features_first(feature_count):
-    generator = np.random.default_rng(0)
-    originals = [generator.zipf(1.3, size) * 7919 % feature_count for size in (50_000, 0, 30_000)]
-    parts = [part.astype(np.uint32) for part in originals]
-    features, record_counts = number_features(parts, feature_count)
-    assert sorted(features) == sorted(set(np.concatenate(originals)))
-    assert np.array_equal(features[np.concatenate(parts)], np.concatenate(originals))
-    assert record_counts[0] == len(set(originals[0]))
-    assert np.bincount(parts[0]).argmax() == 0
 
 
 def test_sweep_over_several_rounds_and_owners_gives_the_same_model():

@@ -24,11 +24,10 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.shard import ModelState, ShardState, ShardStatistics, assemble_weights
 from dualgap.solver.sweep import (
     CHANNEL_COUNT,
-    add_channel,
+    ColumnSums,
     compute_dual_range,
     compute_statistics,
     convert_labels,
-    generate_coefficients,
 )
 
 
@@ -55,10 +54,9 @@ class Auditor:
         self._repair = choose_dual_repair(problem, [shard.summary for shard in shards])
         # Indexed by feature, with the intercept last: rolling by one gives column order.
         column_count = problem.shard_size * problem.shard_count
-        self._binary_sums = np.zeros((CHANNEL_COUNT, column_count), np.int64)
-        self._valued_sums = np.zeros((CHANNEL_COUNT, column_count, 2), np.int64)
+        self._column_sums = ColumnSums(problem, column_count, column_count)
         self._intercept_index = column_count - 1 if problem.has_intercept_column else -1
-        self._channel_locks = [threading.Lock() for _ in range(CHANNEL_COUNT)]
+        self._column_lock = threading.Lock()
         self._total_lock = threading.Lock()
         self._sums = np.zeros(SUM_COUNT)
         self._row_count = 0
@@ -80,12 +78,8 @@ class Auditor:
             rows.values.copy(),
             self._intercept_index,
         )
-        for channel, coefficients in enumerate(
-            generate_coefficients(problem, duals, labels, weights)
-        ):
-            sums = self._binary_sums[channel], self._valued_sums[channel]
-            with self._channel_locks[channel]:
-                add_channel(problem, channel, matrix, coefficients, *sums)
+        with self._column_lock:
+            self._column_sums.add_rows(matrix, np.ones(len(duals), bool), duals, labels, weights)
         margins = compute_margins(rows, *self._model)
         starts, stops = np.array([[0], [rows.row_count]])
         (block_sums,) = compute_block_sums(
@@ -124,9 +118,9 @@ class Auditor:
         problem, shard_index = self._problem, stored.shard_index
         features = np.arange(problem.shard_size) * problem.shard_count + shard_index - 1
         limbs = np.empty((CHANNEL_COUNT, LIMB_COUNT, problem.shard_size), np.int64)
-        limbs[:, 0] = self._binary_sums[:, features]
-        limbs[:, 1:] = self._valued_sums[:, features].transpose(0, 2, 1)
-        intercept_sums = self._binary_sums[:3, -1] * problem.dual_unit
+        limbs[:, 0] = self._column_sums.binary[features].T
+        limbs[:, 1:] = self._column_sums.valued[features].T
+        intercept_sums = self._column_sums.binary[-1, :3] * problem.dual_unit
         expected = ModelState(
             problem,
             shard_index,

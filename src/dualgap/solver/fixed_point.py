@@ -16,9 +16,8 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Floats, Integers, Matrix
-from dualgap.solver.intrinsics import prefetch_upcoming
-from dualgap.solver.vectors import LANE_COUNT, Vector, convert_lanes, load_lanes, round_lanes
+from dualgap.solver.arrays import Floats, Integers
+from dualgap.solver.vectors import Vector, convert_lanes, round_lanes
 
 BINARY_LIMB, HIGH_LIMB, LOW_LIMB = range(3)
 LIMB_COUNT = 3
@@ -75,46 +74,10 @@ def combine_valued_limbs(limbs: Integers, scales: ProductScales) -> Floats:
 # An explicit fastmath=False keeps a fastmath caller from passing on its own setting.
 @compile_kernel(fastmath=False, forceinline=True)
 def split_products(
-    coefficient: int, values: Vector, scales: ProductScales
+    coefficient: int | Vector, values: Vector, scales: ProductScales
 ) -> tuple[Vector, Vector]:
-    """Return the high and the low limbs of coefficient * values."""
+    """Return the high and the low limbs of coefficient * values. scales may differ by lane."""
     products = values * scales.value_scale * coefficient
     high = round_lanes(products)
     low = round_lanes((products - high) * scales.fraction_scale)
     return convert_lanes(high, np.int64), convert_lanes(low, np.int64)
-
-
-@compile_kernel()
-def add_binary_entries(matrix: Matrix, coefficients: Integers, sums: Integers) -> None:
-    """Add the rows' contributions to the binary limbs in sums, the intercept's included."""
-    for row in range(len(coefficients)):
-        coefficient = coefficients[row]
-        if coefficient != 0:
-            for entry in range(matrix.binary_offsets[row], matrix.binary_offsets[row + 1]):
-                prefetch_upcoming(sums, matrix.binary_indices, entry)
-                sums[matrix.binary_indices[entry]] += coefficient
-            if matrix.intercept_index >= 0:
-                sums[matrix.intercept_index] += coefficient
-
-
-@compile_kernel()
-def add_valued_entries(
-    matrix: Matrix, coefficients: Integers, scales: ProductScales, is_squared: bool, sums: Integers
-) -> None:
-    """Add the rows' contributions to the high limbs sums[:, 0] and the low limbs sums[:, 1]."""
-    for row in range(len(coefficients)):
-        if coefficients[row] == 0:
-            continue
-        stop = np.int64(matrix.valued_offsets[row + 1])
-        for entry in range(np.int64(matrix.valued_offsets[row]), stop, LANE_COUNT):
-            values = load_lanes(matrix.values, entry, stop - entry)
-            high, low = split_products(
-                coefficients[row], values * values if is_squared else values, scales
-            )
-            for lane in range(LANE_COUNT):
-                if entry + lane == stop:
-                    break
-                prefetch_upcoming(sums, matrix.valued_indices, entry + lane)
-                index = matrix.valued_indices[np.uint64(entry + lane)]
-                sums[index, 0] += high[lane]
-                sums[index, 1] += low[lane]

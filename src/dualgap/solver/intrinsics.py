@@ -14,6 +14,8 @@ from dualgap.solver.arrays import Indices
 
 # In entries. A miss with a nested page walk takes as long as hundreds of hits.
 _LOOKAHEAD = np.uint64(384)
+# A shorter array stays in the cache, where a prefetch only costs instructions.
+_MIN_PREFETCHED_LENGTH = 2**16
 
 
 def _type_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
@@ -57,8 +59,9 @@ cast_to_float: Callable[[Any], float] = _define_unary(
 )
 
 
-@compile_kernel(forceinline=True)
+@compile_kernel(forceinline=True, _nrt=False)
 def prefetch_upcoming(array: Any, indices: Indices, entry: int) -> None:
     """Prefetch for a loop that accesses array[indices[entry]] at ascending entries."""
-    upcoming = min(np.uint64(entry) + _LOOKAHEAD, np.uint64(len(indices) - 1))
-    prefetch_element(array, indices[upcoming])
+    upcoming = np.uint64(entry) + _LOOKAHEAD
+    if len(array) >= _MIN_PREFETCHED_LENGTH and upcoming < np.uint64(len(indices)):
+        prefetch_element(array, indices[upcoming])

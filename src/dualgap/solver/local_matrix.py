@@ -1,133 +1,177 @@
 """A worker's rows as one matrix whose indices address the feature records directly.
 
-Touched columns have two orders. Their rank, by shard and then by position, is the order of every
-payload. Their record index is the order in memory (see numbering.py), in which the columns that
-have valued entries come first.
+A change renumbers only the blocks that it adds. Features keep their records when their last row is
+removed, until so many rows have been removed that renumbering all others costs little more.
 """
+
+import dataclasses
+from collections.abc import Collection
 
 import numpy as np
 
+from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Floats, Indices, Integers, Matrix
-from dualgap.solver.feature_lists import count_shard_words
-from dualgap.solver.intrinsics import count_set_bits, count_trailing_zeros, prefetch_upcoming
-from dualgap.solver.model_function import encode_scales
-from dualgap.solver.numbering import number_features
+from dualgap.solver.arrays import Flags, Floats, Indices, Matrix
+from dualgap.solver.centering import center_rows
+from dualgap.solver.intrinsics import prefetch_upcoming
+from dualgap.solver.numbering import FeatureNumbering, extend_array
 from dualgap.solver.problem import Problem
 from dualgap.solver.row_buffer import RowBuffer
+from dualgap.solver.sweep import convert_labels
+
+# Of the remaining nonzeros.
+_MAX_REMOVED_SHARE = 0.5
+# A subtraction that cancels more than this leaves only rounding error. The floor is far below the
+# rounding of S_j, so the workers' shares of a column still sum to 1.
+_MIN_REMAINING_SQUARE_SHARE = 2.0**-24
+_CHUNK_SIZE = 2**16
 
 
 class LocalMatrix:
-    """Takes ownership of rows and renumbers its indices in place.
+    """rows and matrix are views of the same arrays, in the order of block_ids, which ascends.
 
-    words holds the bitmap of each shard, and a column's key is the index of its bit. Shard s has
-    the ranks shard_offsets[s]:shard_offsets[s + 1] of record_indices and scale_codes (S_kj, rounded
-    down). Likewise, valued_offsets divides valued_positions, the columns with valued entries.
+    The intercept has the feature index problem.feature_count.
     """
 
-    def __init__(self, problem: Problem, buffer: RowBuffer) -> None:
-        self._shard_count = problem.shard_count
-        self.rows = rows = buffer.get_rows()
-        binary_indices = rows.binary_indices.view(np.uint32)
-        valued_indices = rows.valued_indices.view(np.uint32)
-        feature_count = problem.feature_count
-        for indices in (binary_indices, valued_indices):
-            if len(indices) and (max_index := int(indices.max())) >= feature_count:
-                raise InvalidInputError(
-                    f"a block has feature index {max_index}, but feature_count is {feature_count}"
-                )
-        has_intercept = problem.has_intercept_column and rows.row_count > 0
-        intercept_indices = np.full(int(has_intercept), feature_count, np.uint32)
-        columns, (valued_count, _, record_count) = number_features(
-            [valued_indices, intercept_indices, binary_indices], feature_count + 1
+    _square_sums: Floats
+    _is_valued: Flags
+    _nonzero_count: int
+    _removed_nonzero_count: int
+
+    def __init__(self, problem: Problem) -> None:
+        self._problem = problem
+        self._clear_blocks()
+
+    def get_square_sums(self) -> Floats:
+        """Return S_kj, the sum of weight_i * x_ij^2 over these rows, for each record."""
+        return self._square_sums[: self.numbering.record_count]
+
+    def list_valued_records(self) -> Indices:
+        return np.flatnonzero(self._is_valued[: self.numbering.record_count]).astype(np.uint32)
+
+    def reserve_capacity(self, row_count: int, nonzero_count: int) -> None:
+        """Announce the size after the next changes, so that those need not reallocate."""
+        self._buffer.reserve_capacity(row_count, nonzero_count)
+
+    def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
+        """added is emptied, to release its memory. After an exception the matrix is empty."""
+        try:
+            self._change_blocks(added, {*removed, *added}.intersection(self.block_ids))
+        except BaseException:
+            self._clear_blocks()
+            raise
+
+    def _change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
+        for block_id in added:
+            added[block_id] = self._convert_block(added[block_id])
+        if removed:
+            self._subtract_blocks(removed)
+        unnumbered_ids = set(added)
+        if self._removed_nonzero_count > _MAX_REMOVED_SHARE * self._nonzero_count:
+            self._restore_feature_indices()
+            unnumbered_ids.update(self.block_ids)
+        self._buffer.change_blocks(added, removed)
+        self._update_views()
+        for start, stop in self._list_row_ranges(unnumbered_ids):
+            self._number_rows(start, stop)
+
+    def _convert_block(self, rows: Rows) -> Rows:
+        feature_count = self._problem.feature_count
+        max_index = max(rows.binary_indices.max(initial=-1), rows.valued_indices.max(initial=-1))
+        if max_index >= feature_count:
+            raise InvalidInputError(
+                f"a block has feature index {max_index}, but feature_count is {feature_count}"
+            )
+        labels = convert_labels(self._problem, rows.labels)
+        return center_rows(self._problem, dataclasses.replace(rows, labels=labels))
+
+    def _number_rows(self, start: int, stop: int) -> None:
+        matrix, numbering, old_count = self.matrix, self.numbering, self.numbering.record_count
+        valued_indices = matrix.valued_indices[slice(*matrix.valued_offsets[[start, stop]])]
+        binary_indices = matrix.binary_indices[slice(*matrix.binary_offsets[[start, stop]])]
+        if matrix.intercept_index == old_count == 0:
+            numbering.renumber_indices(np.array([self._problem.feature_count], np.uint32))
+        numbering.renumber_indices(valued_indices)
+        numbering.renumber_indices(binary_indices)
+        self._is_valued = extend_array(self._is_valued, old_count, numbering.record_count)
+        self._square_sums = extend_array(self._square_sums, old_count, numbering.record_count)
+        self._nonzero_count += self._add_squares(start, stop, 1.0)
+
+    def _subtract_blocks(self, block_ids: Collection[int]) -> None:
+        square_sums = self.get_square_sums()
+        min_square_sums = _MIN_REMAINING_SQUARE_SHARE * square_sums
+        count = sum(self._add_squares(*rows, -1.0) for rows in self._list_row_ranges(block_ids))
+        np.maximum(square_sums, min_square_sums, out=square_sums)
+        self._nonzero_count -= count
+        self._removed_nonzero_count += count
+
+    def _add_squares(self, start: int, stop: int, sign: float) -> int:
+        return _add_squares(
+            self.matrix, self.rows.weights, start, stop, sign, self._square_sums, self._is_valued
         )
-        columns += 1
-        columns[intercept_indices] = 0
 
-        word_count = count_shard_words(problem)
-        self.words = np.zeros((problem.shard_count, word_count), np.int64)
-        words = self.words.reshape(-1)
-        _convert_to_keys(columns[:valued_count], self.words)
-        self.valued_offsets: list[int] = _compute_word_ranks(words)[::word_count].tolist()
-        self.valued_positions = _list_keys(words, valued_count) % np.uint32(64 * word_count)
-        _convert_to_keys(columns[valued_count:], self.words)
-        ranks = _compute_word_ranks(words)
-        self.shard_offsets: list[int] = ranks[::word_count].tolist()
-        self.record_indices = _sort_records(columns, words, ranks)
-        self.matrix = buffer.create_matrix(int(intercept_indices[0]) if has_intercept else -1)
-        square_sums = np.zeros(record_count)
-        _add_squares(self.matrix, rows.weights, square_sums)
-        self.scale_codes = encode_scales(square_sums, rounds_up=False)[self.record_indices]
+    def _list_row_ranges(self, block_ids: Collection[int]) -> list[tuple[int, int]]:
+        offsets = self.row_offsets.tolist()
+        return [
+            (offsets[index], offsets[index + 1])
+            for index, block_id in enumerate(self.block_ids)
+            if block_id in block_ids
+        ]
 
-    def restore_feature_indices(self) -> None:
-        """Undo the renumbering of rows in place. This invalidates the matrix."""
-        keys = _list_keys(self.words.reshape(-1), len(self.record_indices))
-        shard_indices, positions = np.divmod(keys, np.uint32(64 * self.words.shape[1]))
-        features = np.empty(len(keys), np.uint32)
-        features[self.record_indices] = positions * self._shard_count + shard_indices - 1
-        _replace_indices(self.matrix.binary_indices, features)
-        _replace_indices(self.matrix.valued_indices, features)
+    def _restore_feature_indices(self) -> None:
+        for indices in (self.rows.binary_indices, self.rows.valued_indices):
+            _replace_indices(indices.view(np.uint32), self.numbering.get_features())
+        self._clear_records()
+
+    def _clear_blocks(self) -> None:
+        self._buffer = RowBuffer()
+        self._clear_records()
+        self._update_views()
+
+    def _clear_records(self) -> None:
+        self.numbering = FeatureNumbering(self._problem.feature_count + 1)
+        self._square_sums = np.zeros(0)
+        self._is_valued = np.zeros(0, bool)
+        self._nonzero_count = self._removed_nonzero_count = 0
+
+    def _update_views(self) -> None:
+        self.block_ids = self._buffer.block_ids
+        self.row_offsets = self._buffer.get_row_offsets()
+        self.rows = self._buffer.get_rows()
+        has_records = bool(self.block_ids) or self.numbering.record_count > 0
+        has_intercept = self._problem.has_intercept_column and has_records
+        self.matrix = self._buffer.create_matrix(0 if has_intercept else -1)
 
 
-@compile_kernel()
 def _replace_indices(indices: Indices, replacements: Indices) -> None:
-    for entry in range(len(indices)):
-        prefetch_upcoming(replacements, indices, entry)
-        indices[entry] = replacements[indices[entry]]
-
-
-def _compute_word_ranks(words: Integers) -> Indices:
-    """Return the number of set bits before each word, followed by the total."""
-    ranks = np.zeros(len(words) + 1, np.uint32)
-    np.cumsum(np.bitwise_count(words.view(np.uint64)), dtype=np.uint32, out=ranks[1:])
-    return ranks
+    for start in range(0, len(indices), _CHUNK_SIZE):
+        chunk = indices[start : start + _CHUNK_SIZE]
+        chunk[:] = replacements.take(chunk)
 
 
 @compile_kernel()
-def _convert_to_keys(columns: Indices, words: Integers) -> None:
-    """Replace each column by its key, and set its bit."""
-    shard_count, word_count = words.shape
-    for index in range(len(columns)):
-        position = np.int64(columns[index] // np.uint32(shard_count))
-        shard_index = columns[index] - position * shard_count
-        columns[index] = 64 * word_count * shard_index + position
-        words[shard_index, position >> 6] |= 1 << (position & 63)
-
-
-@compile_kernel()
-def _list_keys(words: Integers, key_count: int) -> Indices:
-    keys = np.empty(key_count, np.uint32)
-    rank = 0
-    for word_index in range(len(words)):
-        word = np.uint64(words[word_index])
-        while word:
-            keys[rank] = 64 * word_index + count_trailing_zeros(word)
-            rank += 1
-            word &= word - np.uint64(1)
-    return keys
-
-
-@compile_kernel()
-def _sort_records(keys: Indices, words: Integers, ranks: Indices) -> Indices:
-    """Return the record index of each rank."""
-    record_indices = np.empty(len(keys), np.uint32)
-    for record_index in range(len(keys)):
-        word_index, mask = keys[record_index] >> 6, ~(-1 << (keys[record_index] & 63))
-        record_indices[ranks[word_index] + count_set_bits(words[word_index] & mask)] = record_index
-    return record_indices
-
-
-@compile_kernel()
-def _add_squares(matrix: Matrix, weights: Floats, square_sums: Floats) -> None:
-    indices = matrix.binary_indices
-    for row in range(len(weights)):
-        weight = weights[row]
-        for entry in range(matrix.binary_offsets[row], matrix.binary_offsets[row + 1]):
-            prefetch_upcoming(square_sums, indices, entry)
-            square_sums[indices[entry]] += weight
-        for entry in range(matrix.valued_offsets[row], matrix.valued_offsets[row + 1]):
-            prefetch_upcoming(square_sums, matrix.valued_indices, entry)
-            square_sums[matrix.valued_indices[entry]] += weight * matrix.values[entry] ** 2
-        if matrix.intercept_index >= 0:
-            square_sums[matrix.intercept_index] += weight
+def _add_squares(
+    matrix: Matrix,
+    weights: Floats,
+    start: int,
+    stop: int,
+    sign: float,
+    square_sums: Floats,
+    is_valued: Flags,
+) -> int:
+    """Add the rows from start to stop, flag their valued records, and return the nonzero count."""
+    binary_offsets, binary_indices, valued_offsets, valued_indices, values, intercept = matrix
+    for row in range(start, stop):
+        weight = sign * weights[row]
+        for entry in range(binary_offsets[row], binary_offsets[row + 1]):
+            prefetch_upcoming(square_sums, binary_indices, entry)
+            square_sums[binary_indices[entry]] += weight
+        for entry in range(valued_offsets[row], valued_offsets[row + 1]):
+            prefetch_upcoming(square_sums, valued_indices, entry)
+            square_sums[valued_indices[entry]] += weight * values[entry] ** 2
+            is_valued[valued_indices[entry]] = True
+        if intercept >= 0:
+            square_sums[intercept] += weight
+    binary_count = binary_offsets[stop] - binary_offsets[start]
+    return int(binary_count + valued_offsets[stop] - valued_offsets[start])

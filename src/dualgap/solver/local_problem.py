@@ -2,7 +2,6 @@
 
 import dataclasses
 import enum
-import itertools
 from collections.abc import Callable, Collection
 
 import numpy as np
@@ -11,25 +10,28 @@ from msgspec.structs import replace
 
 from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError
-from dualgap.solver.arrays import RECORD_TYPE, Buffer, Floats, Integers, Records
-from dualgap.solver.centering import center_rows
+from dualgap.solver.arrays import (
+    RECORD_TYPE,
+    Buffer,
+    Floats,
+    Integers,
+    allocate_aligned,
+    allocate_sparse_sums,
+)
 from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums
-from dualgap.solver.feature_lists import encode_feature_list
+from dualgap.solver.local_columns import list_shard_columns
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_pass import PassSettings, run_pass
 from dualgap.solver.losses import LOSS_CODES
 from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_model_payload
 from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
-from dualgap.solver.row_buffer import RowBuffer
 from dualgap.solver.sweep import UNSET_DUAL as UNSET_DUAL
 from dualgap.solver.sweep import (
-    add_channel,
-    convert_labels,
+    ColumnSums,
     create_starting_duals,
-    generate_coefficients,
 )
-from dualgap.solver.updates import extract_section
+from dualgap.solver.updates import encode_sweep_update, extract_section
 
 _NONZEROS_PER_POLL = 1_000_000
 # Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
@@ -67,37 +69,33 @@ class LocalProblem:
 
     def __init__(self, problem: Problem) -> None:
         self._problem = problem
-        self._load_rows(RowBuffer())
+        self.load_matrix(LocalMatrix(problem))
 
     def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
-        """Rebuild the matrix and forget the model. added is emptied, to release its memory."""
-        buffer, local = self._buffer, self._local
-        # An empty problem holds no memory, and is a consistent state if the rebuild fails.
-        self._load_rows(RowBuffer())
-        local.restore_feature_indices()
-        del local
-        for block_id in added:
-            labels = convert_labels(self._problem, added[block_id].labels)
-            added[block_id] = center_rows(
-                self._problem, dataclasses.replace(added[block_id], labels=labels)
-            )
-        buffer.change_blocks(added, removed)
-        self._load_rows(buffer)
+        """Change the matrix and forget the model. added is emptied, to release its memory."""
+        local = self._local
+        # An empty problem holds no memory, and is a consistent state if the change fails.
+        self.load_matrix(LocalMatrix(self._problem))
+        local.change_blocks(added, removed)
+        self.load_matrix(local)
 
-    def _load_rows(self, buffer: RowBuffer) -> None:
-        rows = buffer.get_rows()
-        self._local = LocalMatrix(self._problem, buffer)
-        self._buffer = buffer
-        self.block_ids = buffer.block_ids
-        self.row_offsets = buffer.get_row_offsets()
-        self.feature_lists = [encode_feature_list(words) for words in self._local.words]
-        self.touched_feature_count = len(self._local.record_indices)
-        self._records = _allocate_records(self.touched_feature_count)
-        self._valued_sums = np.zeros((self._local.valued_offsets[-1], 2), np.int64)
-        self._codes = np.zeros(self.touched_feature_count, np.uint32)
+    def load_matrix(self, local: LocalMatrix) -> None:
+        """Take ownership of local, in place of all blocks, and forget the model."""
+        local.numbering.release_table()
+        rows, record_count = local.rows, local.numbering.record_count
+        columns = list_shard_columns(self._problem, local)
+        valued_count = sum(len(shard.valued_records) for shard in columns)
+        self._records, self._valued_sums, self._margins = (
+            allocate_aligned((record_count,), RECORD_TYPE),
+            allocate_sparse_sums((record_count, 2), valued_count),
+            np.zeros(rows.row_count),
+        )
+        self._local, self._columns, self._valued_count = local, columns, valued_count
+        self.block_ids, self.row_offsets = local.block_ids, local.row_offsets
+        self.feature_lists = [shard.feature_list for shard in columns]
+        self.touched_feature_count = record_count
         self._model_indices = [NO_BASE] * self._problem.shard_count
         self._run_length = min(_MAX_RUN_LENGTH, max(1, rows.row_count // _MIN_RUN_COUNT))
-        self._margins = np.zeros(rows.row_count)
         self._resumed_order: Integers | None = None
         # The slopes are valid if the last step was committed, and every shard has advanced once.
         self._stepped_checksum: int | None = None
@@ -105,11 +103,10 @@ class LocalProblem:
 
     def apply_model(self, shard_index: int, payload: Buffer) -> None:
         """Apply the result of ShardState.encode_model."""
-        local = self._local
-        ranks = slice(*local.shard_offsets[shard_index : shard_index + 2])
-        header, codes, content = decode_model_payload(payload, ranks.stop - ranks.start)
+        columns = self._columns[shard_index]
+        header, codes, content = decode_model_payload(payload, len(columns.codes))
         if codes is not None:
-            self._codes[ranks] = codes
+            columns.codes[:] = codes
         elif header.base_index != self._model_indices[shard_index]:
             raise InvalidInputError(
                 f"the model of shard {shard_index} is a difference from step {header.base_index}, "
@@ -126,11 +123,11 @@ class LocalProblem:
             codes is not None,
             header.has_drifts,
             is_valid,
-            shard_index == 0 and local.matrix.intercept_index >= 0,
+            shard_index == 0 and self._local.matrix.intercept_index >= 0,
             self._problem.method == "anchored",
-            self._codes[ranks],
-            local.scale_codes[ranks],
-            local.record_indices[ranks],
+            columns.codes,
+            columns.scale_codes,
+            columns.record_indices,
             self._records,
         )
         if byte_count != len(content):
@@ -219,16 +216,12 @@ class LocalProblem:
             rows.labels,
             rows.weights,
         )
-        sections = []
-        for channel, coefficients in enumerate(
-            generate_coefficients(problem, starting_duals, rows.labels, rows.weights)
-        ):
-            sums = self._records["change"], self._valued_sums
-            add_channel(problem, channel, self._local.matrix, coefficients * is_selected, *sums)
-            sections.append(self._extract_sections()[0])
+        sums = ColumnSums(problem, self.touched_feature_count, self._valued_count)
+        sums.add_rows(self._local.matrix, is_selected, starting_duals, rows.labels, rows.weights)
+        np.copyto(starting_duals, duals, where=~is_selected)
         return StepResult(
-            duals=np.where(is_selected, starting_duals, duals) if is_selected.any() else None,
-            updates=[b"".join(shard_sections) for shard_sections in zip(*sections, strict=True)],
+            duals=starting_duals if is_selected.any() else None,
+            updates=[encode_sweep_update(sums, shard) for shard in self._columns],
             report=WorkerReport(rows.row_count, int(np.count_nonzero(is_selected))),
             evaluated_block_ids=[],
             block_sums=np.zeros((0, SUM_COUNT)),
@@ -343,30 +336,18 @@ class LocalProblem:
 
     def _extract_sections(self) -> tuple[list[bytes], float]:
         """Return the update for each shard, and the column movement."""
-        local = self._local
         results = [
             extract_section(
                 self._records,
-                local.record_indices[start:stop],
+                shard.record_indices,
                 self._valued_sums,
-                local.valued_positions[valued_start:valued_stop],
+                shard.valued_records,
+                shard.valued_positions,
             )
-            for (start, stop), (valued_start, valued_stop) in zip(
-                itertools.pairwise(local.shard_offsets),
-                itertools.pairwise(local.valued_offsets),
-                strict=True,
-            )
+            for shard in self._columns
         ]
         return [section.tobytes() for section, _ in results], sum(part for _, part in results)
 
 
 def _compute_checksum(duals: Integers) -> int:
     return xxhash.xxh3_64_intdigest(duals.data)
-
-
-def _allocate_records(count: int) -> Records:
-    """Return zeroed records, aligned so that none straddles two cache lines."""
-    size = RECORD_TYPE.itemsize
-    memory = np.zeros((count + 1) * size, np.uint8)
-    start = -memory.ctypes.data % size
-    return memory[start : start + count * size].view(RECORD_TYPE)

@@ -1,68 +1,79 @@
-"""Compact numbering of a worker's features, frequent ones first.
+"""Compact numbering of a worker's features, in order of first occurrence.
 
-The pass is limited by cache and TLB misses on feature records, so frequent features should share
-few pages. Features of similar frequency stay in order of first occurrence, which keeps those that
-occur together adjacent.
+The pass is limited by cache and TLB misses on feature records. In this order, frequent features
+share few pages, and features that occur together are adjacent.
 """
 
+from typing import Any
+
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Indices
 from dualgap.solver.intrinsics import prefetch_upcoming
 
-_SAMPLE_RUN_LENGTH = 1024
-_MIN_SAMPLE_STRIDE = 16
-_MAX_SAMPLE_SIZE = 8_000_000
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
-def number_features(parts: list[Indices], feature_count: int) -> tuple[Indices, list[int]]:
-    """Replace each feature index in parts, which must be below feature_count, by a record index.
+class FeatureNumbering:
+    """Gives each feature index below feature_count a record index, which never changes."""
 
-    Return each record's feature, and the number of records after each part.
-    """
-    table, features = _allocate_table(sum(len(part) for part in parts), feature_count)
-    record_count, record_counts = 0, []
-    for part in parts:
-        for indices in (_list_frequent_features(part, feature_count), part):
-            record_count = _assign_records(indices, feature_count, table, features, record_count)
-        record_counts.append(record_count)
-    return features[:record_count], record_counts
+    def __init__(self, feature_count: int) -> None:
+        self.record_count = 0
+        self._feature_count = feature_count
+        self._features: Indices = np.zeros(0, np.uint32)
+        self.release_table()
+
+    def get_features(self) -> Indices:
+        """Return the feature index of each record."""
+        return self._features[: self.record_count]
+
+    def release_table(self) -> None:
+        """Free the memory that only renumber_indices needs. Its next call restores the table."""
+        self._table: Indices = np.zeros(0, np.uint32)
+
+    def renumber_indices(self, indices: Indices) -> None:
+        """Replace each feature index by its record index."""
+        max_count = min(self._feature_count, self.record_count + len(indices))
+        self._features = extend_array(self._features, self.record_count, max_count)
+        # The table has a slot per feature, or is a hash table if that is smaller.
+        if len(self._table) < min(self._feature_count, 2 * max_count):
+            self._table = np.zeros(min(self._feature_count, 4 * max_count), np.uint32)
+            self._assign_records(self.get_features().copy(), 0)
+        self._assign_records(indices, self.record_count)
+
+    def _assign_records(self, indices: Indices, record_count: int) -> None:
+        is_hashed = len(self._table) < self._feature_count
+        self.record_count = _assign_records(
+            indices, is_hashed, self._table, self._features, record_count
+        )
 
 
-def _allocate_table(entry_count: int, feature_count: int) -> tuple[Indices, Indices]:
-    """The table has a slot per feature, or is a hash table if that is smaller."""
-    table = np.zeros(min(feature_count, 2 * entry_count), np.uint32)
-    return table, np.empty(min(feature_count, entry_count), np.uint32)
-
-
-def _list_frequent_features(indices: Indices, feature_count: int) -> Indices:
-    """Return the features of a sample of indices, by descending binary logarithm of their count."""
-    runs = indices[: len(indices) - len(indices) % _SAMPLE_RUN_LENGTH]
-    stride = max(_MIN_SAMPLE_STRIDE, len(indices) // _MAX_SAMPLE_SIZE)
-    sample = runs.reshape(-1, _SAMPLE_RUN_LENGTH)[::stride].flatten()
-    table, features = _allocate_table(len(sample), feature_count)
-    _assign_records(sample, feature_count, table, features, 0)
-    _, exponents = np.frexp(np.bincount(sample))
-    return features[np.argsort(-exponents.astype(np.int8), kind="stable")]
+def extend_array(array: NDArray[Any], used_count: int, min_count: int) -> NDArray[Any]:
+    """Return at least min_count elements: those in use, then zeros that occupy no memory yet."""
+    if len(array) >= min_count:
+        return array
+    extended = np.zeros(2 * min_count, array.dtype)
+    extended[:used_count] = array[:used_count]
+    return extended
 
 
 @compile_kernel()
 def _assign_records(
-    indices: Indices, feature_count: int, table: Indices, features: Indices, record_count: int
+    indices: Indices, is_hashed: bool, table: Indices, features: Indices, record_count: int
 ) -> int:
     """Renumber indices and return the new record count. A slot holds 0, or a record index + 1."""
     slot_count = np.uint64(len(table))
     for entry in range(len(indices)):
         feature = indices[entry]
         slot = np.uint64(feature)
-        if len(table) == feature_count:
-            prefetch_upcoming(table, indices, entry)
-        else:
+        if is_hashed:
             slot = (slot * _HASH_MULTIPLIER >> np.uint64(32)) * slot_count >> np.uint64(32)
             while table[slot] and features[table[slot] - np.uint64(1)] != feature:
                 slot = (slot + np.uint64(1)) % slot_count
+        else:
+            prefetch_upcoming(table, indices, entry)
         if not table[slot]:
             features[record_count] = feature
             record_count += 1

@@ -40,6 +40,7 @@ class RowBuffer:
     def __init__(self) -> None:
         self.block_ids: list[int] = []
         self._starts = np.zeros((1, 3), np.int64)
+        self._expected_row_count = self._expected_nonzero_count = 0
         self._arrays: dict[str, NDArray[Any]] = {
             name: np.zeros(LANE_COUNT, element_type) for name, (_, element_type) in _FIELDS.items()
         }
@@ -75,6 +76,17 @@ class RowBuffer:
         indices[-LANE_COUNT:] = 0
         return indices.view(np.uint32)
 
+    def reserve_capacity(self, row_count: int, nonzero_count: int) -> None:
+        self._expected_row_count, self._expected_nonzero_count = row_count, nonzero_count
+
+    def _estimate_size(self, dimension: int) -> int:
+        """Return the size to allocate for, if further blocks have the same share of each part."""
+        sizes: list[int] = self._starts[-1].tolist()
+        if dimension == _ROW:
+            return max(sizes[_ROW], self._expected_row_count)
+        growth = self._expected_nonzero_count / max(1, sizes[_BINARY] + sizes[_VALUED])
+        return int(sizes[dimension] * max(1.0, growth))
+
     def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
         """added is emptied block by block, to release its memory."""
         old_starts = dict(zip(self.block_ids, self._starts[:-1].tolist(), strict=True))
@@ -106,10 +118,11 @@ class RowBuffer:
         """Apply moves, each (old start, new start, size) in block order, to one field."""
         dimension, element_type = _FIELDS[name]
         source, size = self._arrays[name], int(self._starts[-1, dimension]) + LANE_COUNT
-        if size <= len(source) <= 2 * _CAPACITY_FACTOR * size:
+        capacity = _CAPACITY_FACTOR * (self._estimate_size(dimension) + LANE_COUNT)
+        if size <= len(source) <= 2 * capacity:
             moves = [move for move in moves if move[0] != move[1]]
         else:
-            self._arrays[name] = np.empty(_CAPACITY_FACTOR * size, element_type)
+            self._arrays[name] = np.empty(capacity, element_type)
             self._arrays[name][0] = 0
         # Blocks keep their order, so this sequence never overwrites a block before its move.
         backward = [move for move in moves if move[1][dimension] <= move[0][dimension]]

@@ -11,22 +11,30 @@ limit_i, the largest |alpha_i|, is proportional to the row's weight. The class s
 repaired duals (see DualRepair) without another exchange.
 """
 
-from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Floats, Integers, Matrix
+from dualgap.solver.arrays import (
+    Flags,
+    Floats,
+    Integers,
+    Matrix,
+    allocate_aligned,
+    allocate_sparse_sums,
+)
 from dualgap.solver.fixed_point import (
     BINARY_LIMB,
-    add_binary_entries,
-    add_valued_entries,
+    ProductScales,
     combine_limbs,
     combine_valued_limbs,
+    split_products,
 )
+from dualgap.solver.intrinsics import prefetch_upcoming
 from dualgap.solver.losses import LOSS_CODES, compute_dual_limits, compute_matching_dual
 from dualgap.solver.problem import Problem
+from dualgap.solver.vectors import Vector, add_to_row, convert_lanes, create_vector
 
 SHARED_CHANNEL, POSITIVE_CHANNEL, NEGATIVE_CHANNEL, SQUARE_CHANNEL = range(4)
 CHANNEL_COUNT = 4
@@ -114,37 +122,79 @@ def _create_duals(
     return duals
 
 
-def generate_coefficients(
-    problem: Problem, duals: Integers, labels: Floats, weights: Floats
-) -> Iterator[Integers]:
-    """Yield the rows' coefficients for each channel in order."""
-    yield duals
-    limits = (weights * problem.limit_scale).astype(np.int64)
-    is_negative = (labels < 0) & (problem.class_labels is not None)
-    yield limits * ~is_negative
-    yield limits * is_negative
-    yield np.ceil(weights * problem.limit_scale).astype(np.int64)
+class ColumnSums:
+    """The sums of all channels. valued has the high and the low limbs of a column."""
+
+    def __init__(self, problem: Problem, column_count: int, valued_count: int) -> None:
+        self._problem = problem
+        self.binary = allocate_aligned((column_count, CHANNEL_COUNT), np.dtype(np.int64))
+        self.valued = allocate_sparse_sums((column_count, 2, CHANNEL_COUNT), valued_count)
+
+    def add_rows(
+        self, matrix: Matrix, is_selected: Flags, duals: Integers, labels: Floats, weights: Floats
+    ) -> None:
+        problem = self._problem
+        _add_rows(
+            problem.limit_scale,
+            problem.class_labels is not None,
+            problem.product_scales,
+            problem.square_scales,
+            matrix,
+            is_selected,
+            duals,
+            labels,
+            weights,
+            self.binary,
+            self.valued.reshape(-1, CHANNEL_COUNT),
+        )
 
 
-def add_channel(
-    problem: Problem,
-    channel: int,
+@compile_kernel(_nrt=False)
+def _add_rows(
+    limit_scale: float,
+    has_classes: bool,
+    product_scales: ProductScales,
+    square_scales: ProductScales,
     matrix: Matrix,
-    coefficients: Integers,
+    is_selected: Flags,
+    duals: Integers,
+    labels: Floats,
+    weights: Floats,
     binary_sums: Integers,
     valued_sums: Integers,
 ) -> None:
-    if channel == SQUARE_CHANNEL:
-        add_valued_entries(matrix, coefficients, problem.square_scales, True, valued_sums)
-        pattern = matrix._replace(
-            binary_offsets=matrix.valued_offsets,
-            binary_indices=matrix.valued_indices,
-            intercept_index=-1,
-        )
-        add_binary_entries(pattern, coefficients, binary_sums)
-    else:
-        add_binary_entries(matrix, coefficients, binary_sums)
-        add_valued_entries(matrix, coefficients, problem.product_scales, False, valued_sums)
+    """Vectors have a lane per channel. Coefficients are integers that float64 holds exactly."""
+    binary_offsets, binary_indices, valued_offsets, valued_indices, values, intercept = matrix
+    scales = ProductScales(
+        _fill_channels(product_scales.value_scale, square_scales.value_scale),
+        _fill_channels(product_scales.fraction_scale, square_scales.fraction_scale),
+    )
+    for row in range(len(duals)):
+        if not is_selected[row]:
+            continue
+        limit, ceiling = np.floor(weights[row] * limit_scale), np.ceil(weights[row] * limit_scale)
+        negative = limit * (has_classes & (labels[row] < 0))
+        coefficients = create_vector((float(duals[row]), limit - negative, negative, ceiling))
+        binary_terms = convert_lanes(coefficients * _fill_channels(1.0, 0.0), np.int64)
+        valued_terms = convert_lanes(coefficients * _fill_channels(0.0, 1.0), np.int64)
+        if intercept >= 0:
+            add_to_row(binary_sums, intercept, binary_terms)
+        for entry in range(binary_offsets[row], binary_offsets[row + 1]):
+            prefetch_upcoming(binary_sums, binary_indices, entry)
+            add_to_row(binary_sums, binary_indices[entry], binary_terms)
+        for entry in range(valued_offsets[row], valued_offsets[row + 1]):
+            prefetch_upcoming(binary_sums, valued_indices, entry)
+            prefetch_upcoming(valued_sums[::2], valued_indices, entry)
+            index, value = valued_indices[entry], values[entry]
+            high, low = split_products(coefficients, _fill_channels(value, value * value), scales)
+            add_to_row(binary_sums, index, valued_terms)
+            add_to_row(valued_sums, 2 * index, high)
+            add_to_row(valued_sums, 2 * index + 1, low)
+
+
+@compile_kernel(forceinline=True)
+def _fill_channels(value: float, square_value: float) -> Vector:
+    return create_vector((value, value, value, square_value))
 
 
 def convert_column_sums(problem: Problem, limbs: Integers) -> Floats:

@@ -20,9 +20,10 @@ from dualgap.solver.codecs import (
 from dualgap.solver.feature_lists import FeatureList
 from dualgap.solver.fixed_point import BINARY_LIMB, HIGH_LIMB, LIMB_COUNT, LOW_LIMB
 from dualgap.solver.intrinsics import count_trailing_zeros, prefetch_upcoming
+from dualgap.solver.local_columns import ShardColumns
 from dualgap.solver.parameters import StepParameters
 from dualgap.solver.problem import Problem
-from dualgap.solver.sweep import CHANNEL_COUNT
+from dualgap.solver.sweep import CHANNEL_COUNT, ColumnSums
 
 _ALL_ZERO = -1
 
@@ -51,6 +52,7 @@ def extract_section(
     records: Records,
     record_indices: Indices,
     valued_sums: Integers,
+    valued_records: Indices,
     valued_positions: Indices,
 ) -> tuple[Bytes, float]:
     """Encode the sums of one shard and reset them to 0. valued_sums is indexed by record.
@@ -58,8 +60,6 @@ def extract_section(
     Also return the shard's part of WorkerReport.column_movement.
     """
     movement = 0.0
-    valued_records = np.empty(len(valued_positions) + 1, np.uint32)
-    valued_count = 0
     changes = np.empty(len(record_indices), np.int64)
     for index in range(len(record_indices)):
         prefetch_upcoming(records, record_indices, index)
@@ -68,24 +68,41 @@ def extract_section(
         record.slope = record.offset / record.gain if record.gain else 0
         movement += float(record.slope) * record.offset
         record.change = record.offset = 0
-        valued_records[valued_count] = record_indices[index]
-        valued_count += record_indices[index] < len(valued_sums)
-    output = np.empty(2 + MAX_VARINT_SIZE * (len(changes) + 3 * len(valued_positions)), np.uint8)
-    cursor = (
-        write_integers(output, changes) if changes.any() else write_varint(output, 0, _ALL_ZERO)
+    limbs = np.empty((len(valued_records), 2), np.int64)
+    for index in range(len(valued_records)):
+        prefetch_upcoming(valued_sums, valued_records, index)
+        for limb in range(2):
+            limbs[index, limb] = valued_sums[valued_records[index], limb]
+            valued_sums[valued_records[index], limb] = 0
+    return _encode_section(changes, limbs, valued_positions), movement
+
+
+def encode_sweep_update(sums: ColumnSums, columns: ShardColumns) -> bytes:
+    """Encode the sections of one shard. sums is indexed by record."""
+    binary = sums.binary.take(columns.record_indices, axis=0)
+    valued = sums.valued.take(columns.valued_records, axis=0)
+    return b"".join(
+        _encode_section(
+            binary[:, channel].copy(), valued[:, :, channel].copy(), columns.valued_positions
+        ).data
+        for channel in range(CHANNEL_COUNT)
     )
+
+
+@compile_kernel()
+def _encode_section(binary: Integers, valued: Integers, valued_positions: Indices) -> Bytes:
+    output = np.empty(2 + MAX_VARINT_SIZE * (len(binary) + 3 * len(valued)), np.uint8)
+    cursor = write_integers(output, binary) if binary.any() else write_varint(output, 0, _ALL_ZERO)
     previous_position = -1
-    for index in range(len(valued_positions)):
-        record_index = valued_records[index]
-        high, low = valued_sums[record_index, 0], valued_sums[record_index, 1]
+    for index in range(len(valued)):
+        high, low = valued[index, 0], valued[index, 1]
         if high | low:
             cursor = write_varint(output, cursor, valued_positions[index] - previous_position)
             cursor = write_varint(output, cursor, high)
             cursor = write_varint(output, cursor, low)
             previous_position = valued_positions[index]
-            valued_sums[record_index, 0] = valued_sums[record_index, 1] = 0
     output[cursor] = 0
-    return output[: cursor + 1], movement
+    return output[: cursor + 1]
 
 
 @compile_kernel()

@@ -76,6 +76,34 @@ def create_zeros(typing_context: Any, dtype: Any, lane_count: Any) -> Any:
 
 
 @_define_intrinsic
+def create_vector(typing_context: Any, values: Any) -> Any:
+    """values is a tuple of scalars of one type."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        vector = context.get_value_type(signature.return_type)(None)
+        for lane, value in enumerate(cgutils.unpack_tuple(builder, arguments[0])):
+            vector = builder.insert_element(vector, value, cgutils.int32_t(lane))
+        return vector
+
+    return _VectorType(values.dtype, values.count)(values), generate_code
+
+
+@_define_intrinsic
+def add_to_row(typing_context: Any, array: Any, row: Any, vector: Any) -> Any:
+    """array[row] += vector, for a contiguous integer array with a column for each lane."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        content = context.make_array(array)(context, builder, arguments[0]).data
+        rows = builder.bitcast(content, arguments[2].type.as_pointer())
+        address = builder.gep(rows, [arguments[1]])
+        builder.store(builder.add(builder.load(address, align=1), arguments[2]), address, align=1)
+        return context.get_dummy_value()
+
+    assert (array.layout, array.dtype) == ("C", vector.dtype)
+    return types.void(array, types.int64, vector), generate_code
+
+
+@_define_intrinsic
 def fill_lanes(typing_context: Any, value: Any, count: Any) -> Any:
     """Return value in the first count lanes, and 0 in the others."""
 

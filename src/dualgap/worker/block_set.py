@@ -1,6 +1,9 @@
 """A worker's rows and duals in memory. All of it is a cache of committed state."""
 
+import asyncio
+import itertools
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,6 +14,7 @@ from dualgap.node.committed_state import decode_rows
 from dualgap.node.duals import Duals, read_duals, split_duals
 from dualgap.protocol.manifest import Block, DualGroup
 from dualgap.protocol.messages import LoadBlocks
+from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
@@ -27,8 +31,26 @@ CONCURRENT_READ_BATCHES = 2
 CACHED_JOB_COUNT = 3
 
 
+class _BlockDuals(NamedTuple):
+    """state names the stored duals that values were read from or staged as."""
+
+    state: Digest | None
+    values: Duals
+
+
+class StartingDuals(NamedTuple):
+    """The concatenated duals of the assigned blocks, and Ready.starting_states for them."""
+
+    values: Duals
+    states: tuple[tuple[Digest | None, tuple[int, ...]], ...]
+
+
 class BlockSet:
-    """Loaded rows wait outside local_problem until an attempt assigns their blocks."""
+    """Loaded rows wait outside local_problem until an attempt assigns their blocks.
+
+    Before the first assignment they go straight into the matrix that local_problem will take over.
+    Building it then overlaps the transfer, and only a few decoded batches exist at a time.
+    """
 
     def __init__(self, problem: Problem, blobs: BlobClient, block_cache: BlockCache) -> None:
         self.local_problem = LocalProblem(problem)
@@ -38,7 +60,9 @@ class BlockSet:
         self._epoch = 0
         self._blocks: dict[int, Block] = {}
         self._unassigned_rows: dict[int, Rows] = {}
-        self._duals: dict[int, dict[Digest | None, Duals]] = {}
+        self._first_matrix: LocalMatrix | None = LocalMatrix(problem)
+        self._first_matrix_lock = asyncio.Lock()
+        self._duals: dict[int, dict[Digest | None, _BlockDuals]] = {}
 
     def get_assigned_blocks(self) -> list[Block]:
         return [self._blocks[block_id] for block_id in self.local_problem.block_ids]
@@ -58,6 +82,10 @@ class BlockSet:
         """Make local_problem consist of exactly block_ids."""
         if not self._blocks.keys() >= set(block_ids):
             raise UnavailableError("the attempt assigns blocks that this worker has not loaded")
+        async with self._first_matrix_lock:
+            matrix, self._first_matrix = self._first_matrix, None
+            if matrix is not None:
+                await run_blocking(self.local_problem.load_matrix, matrix)
         previous_ids = set(self.local_problem.block_ids)
         added_ids = [block_id for block_id in block_ids if block_id not in previous_ids]
         removed_ids = sorted(previous_ids.difference(block_ids))
@@ -66,14 +94,28 @@ class BlockSet:
         for block_id in removed_ids:
             self._duals.pop(block_id, None)
         added = {block_id: self._unassigned_rows.pop(block_id) for block_id in added_ids}
-        await run_blocking(self.local_problem.change_blocks, added, removed_ids)
+        if added_ids or removed_ids:
+            await run_blocking(self.local_problem.change_blocks, added, removed_ids)
 
-    async def get_duals(self, groups: Sequence[DualGroup]) -> Duals:
-        """Return the duals of the assigned blocks in exactly the states that groups name."""
+    async def get_duals(self, groups: Sequence[DualGroup]) -> StartingDuals:
+        """Return the duals of the assigned blocks in the states that groups name.
+
+        The reported states come from the cache entries, so that the leader detects a wrong entry.
+        """
         await self._load_duals(groups)
-        states = {block_id: group.state for group in groups for block_id in group.block_ids}
-        parts = [self._duals[block][states[block]] for block in self.local_problem.block_ids]
-        return await run_computation(sum(map(len, parts)), lambda: np.concatenate(parts))
+        entries = {
+            key: self._duals[key][group.state] for group in groups for key in group.block_ids
+        }
+        states = tuple(
+            (state, tuple(block_ids))
+            for group in groups
+            for state, block_ids in itertools.groupby(
+                group.block_ids, lambda key: entries[key].state
+            )
+        )
+        parts = [entries[block_id].values for block_id in self.local_problem.block_ids]
+        values = await run_computation(sum(map(len, parts)), lambda: np.concatenate(parts))
+        return StartingDuals(values, states)
 
     def stage_duals(self, groups: Sequence[DualGroup], staged: DualGroup, duals: Duals) -> None:
         """Keep the two states that the next attempt can name: that of groups, and staged."""
@@ -83,7 +125,7 @@ class BlockSet:
                 self._duals[block_id] = {state: self._duals[block_id][state]}
         row_counts = [block.reference.row_count for block in self.get_assigned_blocks()]
         for block_id, values in zip(staged.block_ids, split_duals(duals, row_counts), strict=True):
-            self._duals[block_id][staged.state] = values
+            self._duals[block_id][staged.state] = _BlockDuals(staged.state, values)
 
     async def _load_duals(self, groups: Sequence[DualGroup]) -> None:
         missing_groups = [
@@ -95,10 +137,11 @@ class BlockSet:
             duals = await read_duals(self._blobs, missing_groups, self._blocks, READ_TIMEOUT)
             for group in missing_groups:
                 for block_id in group.block_ids:
-                    self._duals.setdefault(block_id, {})[group.state] = duals[block_id]
+                    entry = _BlockDuals(group.state, duals[block_id])
+                    self._duals.setdefault(block_id, {})[group.state] = entry
 
     async def _load_rows(self, block_ids: Sequence[int]) -> None:
-        loaded_ids = {*self.local_problem.block_ids, *self._unassigned_rows}
+        loaded_ids = {*(self._first_matrix or self.local_problem).block_ids, *self._unassigned_rows}
         server_count = max(1, len(self._blobs.server_set.servers))
         batch_bytes = min(MAX_READ_BATCH_BYTES, READ_BATCH_BYTES_PER_SERVER * server_count)
         batches: dict[int, list[Block]] = {}
@@ -120,4 +163,14 @@ class BlockSet:
                 for block, content in zip(blocks, contents, strict=True)
             }
 
-        self._unassigned_rows.update(await run_blocking(decode_batch))
+        rows = await run_blocking(decode_batch)
+        async with self._first_matrix_lock:
+            if self._first_matrix is None:
+                self._unassigned_rows.update(rows)
+                return
+            references = [block.reference for block in self._blocks.values()]
+            self._first_matrix.reserve_capacity(
+                sum(reference.row_count for reference in references),
+                sum(reference.nonzero_count for reference in references),
+            )
+            await run_blocking(self._first_matrix.change_blocks, rows, ())

@@ -11,14 +11,13 @@ from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.duals import Duals, encode_duals
 from dualgap.node.phase_timer import PhaseTimer
-from dualgap.protocol.attempt import list_states
 from dualgap.protocol.heartbeats import AttemptId
 from dualgap.protocol.manifest import DualGroup
 from dualgap.protocol.messages import LoadBlocks, Ready, RunAttempt, TransferFailure
 from dualgap.solver.local_problem import StepResult
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
-from dualgap.worker.block_set import BlockSet
+from dualgap.worker.block_set import BlockSet, StartingDuals
 from dualgap.worker.shard_exchange import ShardExchange, ShardUnavailableError
 
 # Bounds the time to reload a block's duals, and the disk space that a version retains.
@@ -47,15 +46,15 @@ class WorkerJob:
         try:
             async with self._lock:
                 exchange = await self._assign_blocks(request)
-                duals = await self.blocks.get_duals(request.groups)
+                start = await self.blocks.get_duals(request.groups)
                 timer.end_phase("load")
                 payloads = await self._time_transfer(exchange.pull_model(request))
                 timer.end_phase("pull")
                 if request.is_evaluation:
                     return await run_blocking(
-                        self._evaluate_blocks, request, exchange, payloads, duals
+                        self._evaluate_blocks, request, exchange, payloads, start
                     )
-                return await self._stage_update(request, exchange, payloads, duals, timer)
+                return await self._stage_update(request, exchange, payloads, start, timer)
         except ShardUnavailableError as error:
             is_internal = isinstance(error.__cause__, InternalError)
             return TransferFailure(str(error), error.address, is_internal_error=is_internal)
@@ -78,14 +77,19 @@ class WorkerJob:
         return self._exchange
 
     def _evaluate_blocks(
-        self, request: RunAttempt, exchange: ShardExchange, payloads: dict[int, bytes], duals: Duals
+        self,
+        request: RunAttempt,
+        exchange: ShardExchange,
+        payloads: dict[int, bytes],
+        start: StartingDuals,
     ) -> Ready:
         exchange.apply_model(request, payloads)
         block_ids = request.selected_block_ids or ()
-        sums = self.blocks.local_problem.evaluate_blocks(request.parameters, duals, block_ids)
-        states = list_states(request.groups)
+        sums = self.blocks.local_problem.evaluate_blocks(
+            request.parameters, start.values, block_ids
+        )
         return Ready(
-            request.attempt_id, request.base, states, None, None, block_ids, sums.tobytes()
+            request.attempt_id, request.base, start.states, None, None, block_ids, sums.tobytes()
         )
 
     async def _stage_update(
@@ -93,7 +97,7 @@ class WorkerJob:
         request: RunAttempt,
         exchange: ShardExchange,
         payloads: dict[int, bytes],
-        duals: Duals,
+        start: StartingDuals,
         timer: PhaseTimer,
     ) -> Ready:
         model_byte_count = sum(map(len, payloads.values()))
@@ -101,9 +105,9 @@ class WorkerJob:
         def compute_update() -> tuple[StepResult, bytes, DualGroup | None]:
             exchange.apply_model(request, payloads)
             timer.end_phase("decode")
-            result = self._run_step(request, duals, timer)
+            result = self._run_step(request, start.values, timer)
             timer.end_phase("pass")
-            content, group = self._encode_duals(request, duals, result.duals)
+            content, group = self._encode_duals(request, start.values, result.duals)
             timer.end_phase("encode")
             return result, content, group
 
@@ -120,7 +124,7 @@ class WorkerJob:
         return Ready(
             attempt_id=request.attempt_id,
             base=request.base,
-            starting_states=list_states(request.groups),
+            starting_states=start.states,
             staged_group=staged_group,
             report=result.report,
             evaluated_block_ids=tuple(result.evaluated_block_ids),
