@@ -19,6 +19,7 @@ from dualgap.errors import (
     UnavailableError,
 )
 from dualgap.protocol import api
+from dualgap.protocol.transitions import count_responses
 from tests.simulation.cluster import DownloadModel
 from tests.simulation.network import MemoryNetwork
 from tests.simulation.violations import Violation, require_property
@@ -50,10 +51,16 @@ class CheckedClient:
 
     async def send_change(self, request, is_repeated=True):
         """After UnavailableError the request stays open, because it may still take effect."""
-        request = replace(request, request_id=f"request-{next(self._counter)}")
+        request = replace(
+            request,
+            request_id=f"request-{next(self._counter)}",
+            min_response_index=count_responses(self._history.states[-1].root),
+        )
         self._history.open_requests.append(request)
         reply = await (self.send_request if is_repeated else self.call_coordinator)(request)
         self._history.open_requests.remove(request)
+        if "may have been applied" in str(reply):
+            return await self.send_change(request, is_repeated)
         return reply
 
     async def call_coordinator(self, request, address=None, timeout=CALL_TIMEOUT, sequence=None):
@@ -134,6 +141,10 @@ def is_reply_correct(state, request, reply):
 def is_error_correct(state, request, error):
     active_models = [job.options.model for job in state.jobs if job.is_active]
     match request, error:
+        case api.Change(), ConflictError() if (
+            request.min_response_index < state.root.forgotten_response_count
+        ):
+            return True
         case api.GetVersion() | DownloadModel(), NotFoundError() | CollectedError():
             return state.find_version(request.model, request.selector) is None
         case api.GetJob() | api.CancelJob(), NotFoundError():

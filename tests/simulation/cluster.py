@@ -1,9 +1,9 @@
 """Runs the production Coordinator, Server and Worker classes on simulated machines."""
 
-import asyncio
 import random
 
 from dualgap.coordinator.node import Coordinator
+from dualgap.errors import ConflictError
 from dualgap.node.context import NodeContext
 from dualgap.server.node import Server
 from dualgap.transport.calls import Request, Router
@@ -18,6 +18,7 @@ NODE_CLASSES = {"coordinator": Coordinator, "server": Server, "worker": Worker}
 DISK_COUNTS = {"coordinator": 0, "server": 2, "worker": 1}
 # After this time the kernel has stored what a killed process wrote without fsync.
 WRITEBACK_SECONDS = 30.0
+RESTART_SECONDS = 1.0
 
 
 class DownloadModel(Request[bytes], frozen=True):
@@ -28,15 +29,22 @@ class DownloadModel(Request[bytes], frozen=True):
 
 
 class Machine:
-    """A replacement gets a new node_id. disks[0] holds a server's blobs or a worker's cache."""
+    """A replacement gets a new node_id. disks[0] holds a server's blobs or a worker's cache.
 
-    def __init__(self, cluster, role, index):
+    prefix distinguishes the machines of a fault from the cluster's own. A process may exit with a
+    refusal, and is then restarted, only if may_be_refused or if metadata is another cluster's.
+    """
+
+    def __init__(self, cluster, role, index, prefix="", metadata=None):
         self.role = role
-        self.address = self.node_id = f"{role}-{index}"
+        self.address = self.node_id = f"{prefix}{role}-{index}"
+        self.metadata = metadata or cluster.metadata
+        self.may_be_refused = False
         self.disks = [MemoryDisk() for _ in range(DISK_COUNTS[role])]
         self.loop = None
         self.node = None
         self._cluster = cluster
+        self._prefix = prefix
         self._zone = f"zone-{index % cluster.scenario.zone_count}"
         self._start_count = 0
         self._outage_count = 1
@@ -51,7 +59,9 @@ class Machine:
         else:
             self._cluster.bus.close_endpoint(self.address)
             for disk in self.disks:
-                asyncio.get_running_loop().call_later(WRITEBACK_SECONDS, disk.flush_page_cache)
+                self._cluster.scheduler.control_loop.call_later(
+                    WRITEBACK_SECONDS, disk.flush_page_cache
+                )
 
     def end_outage(self):
         """Start a new process, unless an overlapping outage continues."""
@@ -74,10 +84,10 @@ class Machine:
             node_id=self.node_id,
             address=self.address,
             zone=self._zone,
-            incarnation=str(self._start_count),
+            incarnation=f"{self._prefix}{self._start_count}",
             network=network,
             router=router,
-            metadata=MetadataClient(cluster.metadata, cluster.bus, network, replica_count),
+            metadata=MetadataClient(self.metadata, cluster.bus, network, replica_count),
             get_wall_time=loop.time,
             get_monotonic_time=loop.get_monotonic_time,
         )
@@ -92,7 +102,11 @@ class Machine:
 
     def _report_exit(self, task):
         error = None if task.cancelled() else task.exception()
-        raise Violation("exception", f"{self.node_id} exited with {error!r}") from error
+        is_misconfigured = self.may_be_refused or self.metadata is not self._cluster.metadata
+        if not (is_misconfigured and isinstance(error, ConflictError)):
+            raise Violation("exception", f"{self.node_id} exited with {error!r}") from error
+        self.begin_outage(loses_power=False)
+        self._cluster.scheduler.control_loop.call_later(RESTART_SECONDS, self.end_outage)
 
 
 class Cluster:

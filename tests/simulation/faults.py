@@ -6,16 +6,22 @@ import logging
 from collections import Counter
 
 from dualgap.concurrency import gather_results
-from dualgap.protocol.api import DrainNode
+from dualgap.errors import DualgapError
+from dualgap.protocol.api import DeclareServerLost, DrainNode
+from tests.simulation import identity_faults
 from tests.simulation.client import CLIENT_ADDRESS
 from tests.simulation.disk import DEFAULT_FREE_BYTE_COUNT
 from tests.simulation.loop import ProcessHalted, resolve_future
 from tests.simulation.metadata import METADATA_ADDRESS
 from tests.simulation.network import LOST
+from tests.simulation.scenario import REPLICATED_FAULT_KINDS
 
 logger = logging.getLogger("dualgap.simulation")
 # A fault whose trigger does not occur within this time starts anyway.
 TRIGGER_TIMEOUT = 1.0
+OPERATOR_SECONDS = 5.0
+# A copy of a cluster elects its leader after this time.
+LEASE_SECONDS = 2.0
 
 
 class FaultInjector:
@@ -31,6 +37,7 @@ class FaultInjector:
         self._random = cluster.random
         self._addresses = [*cluster.machines, METADATA_ADDRESS, CLIENT_ADDRESS]
         self._damaged_server = None
+        self._replacement_ids = {}
 
     async def inject_faults(self):
         await gather_results(map(self._run_sequence, self._cluster.scenario.fault_sequences))
@@ -73,12 +80,12 @@ class FaultInjector:
         """Return a server that may lose data: the design tolerates one until repair completes.
 
         Repair does not reveal when a corrupt file or a lost mark has stopped mattering, so a
-        scenario with corruption or rollbacks always damages the same server.
+        scenario with corruption, rollbacks or duplicates always damages the same server.
         """
         machine, scenario = self._select_role(machine, "server"), self._cluster.scenario
         state, replicas = self._history.states[-1], self._history.replicas
         if self._damaged_server is None or (
-            not any(map(scenario.has_fault, ("corruption", "rollback")))
+            not any(map(scenario.has_fault, ("corruption", "rollback", "duplicate_node")))
             and replicas.is_repair_complete(machine, state.references, state.root.horizon)
         ):
             self._damaged_server = machine
@@ -209,6 +216,7 @@ class FaultInjector:
         """Start an empty server with a new node id at the address of the old one."""
         machine = self._select_damaged_server(machine)
         machine.node_id = f"{machine.address}.{self.fault_counts[fault.kind]}"
+        self._replacement_ids.setdefault(machine, []).append(machine.node_id)
         await self._restart_machines([machine], fault.seconds, snapshots=[{}, {}])
 
     async def _inject_server_loss(self, fault, machine):
@@ -218,6 +226,17 @@ class FaultInjector:
             machine = self._select_damaged_server(machine)
             machine.begin_outage(loses_power=True)
             await self._restart_machines([machine], fault.seconds, snapshots=[{}, {}])
+            self._scheduler.control_loop.create_task(self._declare_server_lost(machine))
+
+    async def _declare_server_lost(self, machine):
+        """Act as the operator, whose decision each later restart of a holder needs again."""
+        while True:
+            await asyncio.sleep(OPERATOR_SECONDS)
+            for node_id in machine.address, *self._replacement_ids.get(machine, ()):
+                address = self._random.choice(self._client.addresses)
+                with contextlib.suppress(DualgapError):
+                    request = DeclareServerLost(node_id)
+                    await self._client.network.call(address, request, OPERATOR_SECONDS)
 
     async def _inject_old_disk(self, fault, machine):
         snapshots = {
@@ -272,6 +291,40 @@ class FaultInjector:
         await self._client.send_change(DrainNode(node_id))
         await asyncio.sleep(fault.seconds)
         await self._client.send_change(DrainNode(node_id, is_draining=False))
+
+    async def _inject_cluster_copy(self, fault, machine):
+        prefix = f"copy{self.fault_counts[fault.kind]}-"
+        stopped = [self._select_role(machine, "server")] * self._random.randint(0, 1)
+        seconds = LEASE_SECONDS + fault.seconds
+        await identity_faults.run_cluster_copy(self._cluster, prefix, stopped, seconds)
+
+    async def _inject_foreign_store(self, fault, machine):
+        """A server that is empty, or whose cluster id is corrupt, may join any cluster."""
+        prefix = f"other{self.fault_counts[fault.kind]}-"
+        if any(map(self._cluster.scenario.has_fault, REPLICATED_FAULT_KINDS)):
+            return
+        servers = [
+            server
+            for server in self._cluster.list_machines("server")
+            if has_cluster_id(server) and self._random.random() < 0.7
+        ]
+        await identity_faults.use_foreign_store(self._cluster, prefix, servers, fault.seconds)
+
+    async def _inject_duplicate_node(self, fault, machine):
+        """A duplicate takes over if the original is silent, and its disk is lost afterwards."""
+        cluster, prefix = self._cluster, f"duplicate{self.fault_counts[fault.kind]}-"
+        is_replicated_server = machine.role == "server" and cluster.scenario.replica_count > 1
+        machine = self._select_damaged_server(machine) if is_replicated_server else machine
+        duplicate = identity_faults.copy_machine(cluster, machine, prefix, cluster.metadata)
+        machine.may_be_refused = True
+        if is_replicated_server:
+            self._history.replicas.lost_disks.append(duplicate.disks[0])
+        await identity_faults.run_machines([duplicate], fault.seconds)
+
+
+def has_cluster_id(server):
+    binding = server.node and server.node.binding
+    return binding and binding.cluster_id and not binding._is_save_pending
 
 
 @contextlib.contextmanager

@@ -8,10 +8,14 @@ from tests.simulation.violations import Violation
 
 
 class ReplicaIndex:
-    """damaged_files holds the files that a fault has erased or corrupted."""
+    """damaged_files holds the files that a fault has erased or corrupted.
+
+    lost_disks belong to duplicates of servers, and count as erased from the start.
+    """
 
     def __init__(self, cluster):
         self.damaged_files = []
+        self.lost_disks = []
         self._servers = cluster.list_machines("server")
         self._majority_count = cluster.scenario.replica_count // 2 + 1
         self._contents = {}
@@ -60,7 +64,8 @@ class ReplicaIndex:
 
     def _was_damaged(self, digest):
         header_field = bytes.fromhex(digest)
-        return any(header_field in file.content for file in self.damaged_files)
+        lost_files = [file for disk in self.lost_disks for file in disk.files.values()]
+        return any(header_field in file.content for file in self.damaged_files + lost_files)
 
     def _list_durable_blobs(self, machine):
         digests = set().union(*map(self._scan_file, machine.disks[0].files.values()))

@@ -47,7 +47,8 @@ class RoundChecker:
 
     def record_reply(self, address, request, reply):
         if isinstance(reply, Ready) and not request.is_evaluation:
-            self._reports[request.base][request.attempt_id][address] = reply
+            worker_id = address[address.index("worker") :]  # A duplicate's address has a prefix.
+            self._reports[request.base][request.attempt_id][worker_id] = reply
 
     def check_round(self, base_digest, digest):
         """Require that the round consists of reports of one attempt on exactly its base."""

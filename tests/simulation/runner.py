@@ -89,6 +89,7 @@ class Simulation:
         for machine in cluster.machines.values():
             machine.end_outage()
         await require_progress("the first election", wait_until(cluster.list_leaders))
+        client.network.cluster_tag = cluster.list_leaders()[0].node.context.network.cluster_tag
         async with asyncio.TaskGroup() as tasks:
             polls = map(self._workload.poll_coordinator, client.addresses)
             readers = [tasks.create_task(poll) for poll in polls]

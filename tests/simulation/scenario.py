@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 FAULT_KINDS = (
     *("loss", "delay", "duplication", "late_message", "late_swap", "partition", "link_failure"),
     *("pause", "slowdown", "kill", "power_loss", "torn_write", "cluster_power_loss"),
-    *("full_disk", "cache_damage", "drain"),
+    *("full_disk", "cache_damage", "drain", "cluster_copy", "foreign_store"),
 )
 # With one replica, the design promises nothing about these.
 REPLICATED_FAULT_KINDS = (
@@ -16,6 +16,7 @@ REPLICATED_FAULT_KINDS = (
     "server_loss",
     "corruption",
     "rollback",
+    "duplicate_node",
 )
 ROUND_REQUESTS = (
     *("LoadBlocks", "RunAttempt", "PullModel", "PushUpdate", "PutBlob", "SumUpdates"),
@@ -41,6 +42,7 @@ CONSTANT_CHOICES = {
     "protocol.planning.MIN_SHARD_FEATURES": (4, 6, 4096, 4096),
     "protocol.transitions.RETAINED_RECENT_VERSIONS": (1, 3),
     "protocol.transitions.RETAINED_CERTIFIED_VERSIONS": (1, 5),
+    "protocol.transitions.RETAINED_RESPONSE_BYTES": (0, 7000),
     "server.staged_updates.EARLY_SUM_BYTES": (1, 2**18),
     "solver.local_problem._NONZEROS_PER_POLL": (40, 1_000_000),
     "storage.blob_service.SCRUB_PASS_INTERVAL": (3.0,),

@@ -1,13 +1,16 @@
 """Breaks one safeguard at a time, and requires that some seed reports the matching violation."""
 
 import dataclasses
+import itertools
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from dualgap.coordinator import garbage_collector, root_writer
+from dualgap.coordinator import garbage_collector, leader, root_writer
 from dualgap.coordinator.leader import Leader
 from dualgap.coordinator.reads import StateReader
+from dualgap.node import cluster_binding, leader_link
 from dualgap.protocol import evaluation, transitions
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.manifest import Manifest
@@ -15,12 +18,16 @@ from dualgap.server.shard_host import ShardHost
 from dualgap.server.staged_updates import StagedUpdates
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.mark_client import MarkClient
+from dualgap.storage.marks import MarkService
 from dualgap.storage.pack_store import PackStore
 from dualgap.storage.placement import ServerSet
 from dualgap.worker.block_set import BlockSet
+from tests.node import test_replication_status as status_tests
+from tests.simulation.metadata import MetadataClient
 from tests.simulation.runner import Simulation
-from tests.simulation.scenario import EAGER_COLLECTION, generate_scenario
+from tests.simulation.scenario import EAGER_COLLECTION, Fault, Scenario, generate_scenario
 from tests.simulation.violations import Violation
+from tests.storage import test_blobs, test_root_register
 
 MAX_SEED_COUNT = 500
 
@@ -95,9 +102,9 @@ def serve_read_from_deposed_leader(monkeypatch):
     """A coordinator that considers itself the leader reads from memory between its commits."""
     writers, create_leader, read_root = {}, Leader.__init__, StateReader.read_root
 
-    def record_writer(leader, term):
+    def record_writer(instance, term):
         writers[term.reader] = term.writer
-        create_leader(leader, term)
+        create_leader(instance, term)
 
     async def read_local_root(reader):
         writer = writers.get(reader)
@@ -157,6 +164,67 @@ def apply_request_twice(monkeypatch):
     monkeypatch.setattr(transitions, "record_response", lambda root, *_: root)
 
 
+def apply_forgotten_request(monkeypatch):
+    monkeypatch.setattr(transitions, "require_recent_request", lambda *_: None)
+
+
+async def skip_check(*arguments):
+    pass
+
+
+def ignore_store_id(monkeypatch):
+    """Nodes compare only cluster ids, which are equal in a cluster and its copy."""
+
+    async def read_store_id(store):
+        return "store"
+
+    monkeypatch.setattr(MetadataClient, "read_store_id", read_store_id)
+
+
+def forget_cluster_id(monkeypatch):
+    monkeypatch.setattr(cluster_binding, "read_record_file", lambda *_: None)
+
+
+def admit_duplicate_node(monkeypatch):
+    for module in leader_link, leader:
+        monkeypatch.setattr(module, "require_stopped_process", skip_check)
+
+
+def count_one_server_twice(monkeypatch):
+    original, counter = BlobService._put_blob, itertools.count()
+
+    async def put_blob(service, request):
+        return f"{await original(service, request)}/{next(counter)}"
+
+    monkeypatch.setattr(BlobService, "_put_blob", put_blob)
+
+
+def skip_silent_mark_holder(monkeypatch):
+    all_node_ids = property(lambda _: ("s0", "s1", "s2"), lambda *_: None)
+    monkeypatch.setattr(MarkService, "_lost_node_ids", all_node_ids, raising=False)
+
+
+def report_unconfirmed_scan(monkeypatch):
+    monkeypatch.setattr(garbage_collector.GarbageCollector, "_probe_servers", skip_check)
+
+
+def report_scan_without_mark_holders(monkeypatch):
+    monkeypatch.setattr(MarkClient, "require_all_votes", skip_check)
+
+
+def repair_only_referenced_blobs(monkeypatch):
+    original = garbage_collector.maintain_blobs
+    monkeypatch.setattr(
+        garbage_collector, "maintain_blobs", lambda *arguments, **_: original(*arguments)
+    )
+
+
+def run_duplicate_of_the_only_server():
+    fault = Fault("duplicate_node", "RunAttempt", 1, "server", 3.0)
+    scenario = Scenario(0, replica_count=1, server_count=1, fault_sequences=((fault,),))
+    Simulation(scenario).run_scenario()
+
+
 # The defect, the faults that expose it, and the checks that may report it.
 MUTATIONS = [
     (acknowledge_before_fsync, ["cluster_power_loss"], ["durability"]),
@@ -173,7 +241,27 @@ MUTATIONS = [
     (delete_rewritten_blob, ["late_message"], ["durability"]),
     (commit_expired_import, ["late_message"], ["durability"]),
     (apply_request_twice, ["duplication"], ["history"]),
+    (apply_forgotten_request, ["duplication"], ["history"]),
+    (ignore_store_id, ["cluster_copy"], ["durability", "history"]),
+    (forget_cluster_id, ["foreign_store"], ["durability"]),
 ]
+# Defects that only a specific schedule exposes, and the test that has that schedule.
+SCRIPTED_MUTATIONS = {
+    admit_duplicate_node: run_duplicate_of_the_only_server,
+    count_one_server_twice: test_blobs.test_server_with_two_addresses_is_one_replica,
+    skip_silent_mark_holder: partial(
+        test_root_register.test_holder_with_a_stale_disk_reads_both_peers_first, False, False
+    ),
+    report_unconfirmed_scan: partial(
+        status_tests.test_count_is_never_zero_after_a_server_has_stopped, status_tests.kill_server
+    ),
+    report_scan_without_mark_holders: (
+        status_tests.test_zero_count_implies_that_a_lost_mark_holder_was_replaced
+    ),
+    repair_only_referenced_blobs: (
+        status_tests.test_open_import_survives_the_replacement_of_every_server
+    ),
+}
 
 
 def generate_focused_scenario(seed, fault_kinds):
@@ -207,3 +295,13 @@ def test_broken_safeguard_is_caught(monkeypatch, break_safeguard, fault_kinds, e
     scenario = find_violating_scenario(fault_kinds, expected_checks)
     monkeypatch.undo()
     Simulation(scenario).run_scenario()
+
+
+@pytest.mark.parametrize("break_safeguard", SCRIPTED_MUTATIONS)
+def test_broken_safeguard_fails_its_scripted_test(monkeypatch, break_safeguard):
+    run_test = SCRIPTED_MUTATIONS[break_safeguard]
+    run_test()
+    break_safeguard(monkeypatch)
+    with pytest.raises((Violation, AssertionError, pytest.fail.Exception)) as failure:
+        run_test()
+    print(f"{failure.value!s:.200}")

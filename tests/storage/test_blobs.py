@@ -245,3 +245,13 @@ async def test_full_cluster_still_reads_commits_and_deletes():
     assert (await maintain_blobs(client, [record_digest], 2)).deleted_count == 3
     assert await client.get_record(record_digest, RootPointer, 5.0) == RootPointer(1, None)
     await client.put_blob(b"content", 2, 5.0)
+
+
+@use_virtual_time
+async def test_server_with_two_addresses_is_one_replica():
+    cluster = MemoryCluster(3)
+    cluster.stop_server("s1")
+    cluster.stop_server("s2")
+    cluster.routers["s1"] = cluster.routers["s0"]
+    with pytest.raises(UnavailableError, match="stored on 1 of 2"):
+        await cluster.create_client().put_blob(b"content", 1, 5.0)

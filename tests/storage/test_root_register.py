@@ -4,10 +4,11 @@ import random
 
 import pytest
 
-from dualgap.errors import ConflictError, UnavailableError
-from dualgap.storage.marks import LOST_PEER_TIMEOUT, MarkFile
-from dualgap.storage.root_record import INITIAL_POINTER, INITIAL_RECORD, RaiseMark
-from dualgap.storage.root_register import RootPointer, read_root_record
+from dualgap.errors import ConflictError, NotFoundError, UnavailableError
+from dualgap.storage.marks import MarkFile
+from dualgap.storage.records import encode_record
+from dualgap.storage.root_record import INITIAL_POINTER, INITIAL_RECORD, MarkHolder, RaiseMark
+from dualgap.storage.root_register import ROOT_KEY, RootPointer, read_root_record
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
 
 
@@ -155,6 +156,7 @@ async def test_holder_with_a_stale_disk_reads_both_peers_first(is_disk_empty, is
     for operation in register.read_pointer, register.recover_pointer:
         with pytest.raises(UnavailableError):
             await operation()
+        await asyncio.sleep(300)
     cluster.paused.clear()
     assert await register.recover_pointer() == pointer
 
@@ -166,10 +168,14 @@ async def test_cluster_recovers_from_a_power_loss_that_destroys_one_holder():
     for address in cluster.servers:
         cluster.start_server(address)
     cluster.stop_server("s0")
-    with pytest.raises(UnavailableError):
-        await cluster.create_register().recover_pointer()
-    await asyncio.sleep(LOST_PEER_TIMEOUT)
-    assert await cluster.create_register().recover_pointer() == pointer
+    register = cluster.create_register()
+    with pytest.raises(UnavailableError, match="dualgap node declare-lost s0"):
+        await register.recover_pointer()
+    for node_id, error_type in ("s1", ConflictError), ("s7", NotFoundError):
+        with pytest.raises(error_type):
+            await register.declare_holder_lost(node_id)
+    await register.declare_holder_lost("s0")
+    assert await register.recover_pointer() == pointer
 
 
 @pytest.mark.parametrize("replacement", ["same_address", "new_address", "drain"])
@@ -222,6 +228,49 @@ async def test_empty_holder_does_not_adopt_an_unmarked_fork(forked_address):
         pointer = await advance_pointer(register)
         cluster.start_server("s0", MemoryDisk())
         assert await register.recover_pointer() == pointer
+
+
+async def create_forks(cluster, addresses_by_record):
+    """Store each record as after a rollback, and deliver it only to the holders at addresses."""
+    for record, addresses in addresses_by_record.items():
+        cluster.metadata.values[ROOT_KEY] = encode_record(record)
+        for address in addresses:
+            await cluster.call(address, RaiseMark(record), 5.0)
+
+
+@pytest.mark.parametrize("is_store_behind", [False, True])
+@pytest.mark.parametrize("is_holder_lost", [False, True])
+@use_virtual_time
+async def test_recovery_continues_after_each_holder_stored_another_fork(
+    is_holder_lost, is_store_behind
+):
+    cluster = MemoryCluster(3)
+    register = cluster.create_register()
+    await advance_pointer(register)
+    base = await read_root_record(cluster.metadata)
+    forks = {
+        base.derive_record(RootPointer(2, key), base.holders): [key] for key in cluster.servers
+    }
+    await create_forks(cluster, forks | ({base: []} if is_store_behind else {}))
+    if is_holder_lost:
+        cluster.stop_server("s0")
+        with pytest.raises(UnavailableError):  # s0 may have completed the majority of either fork.
+            await register.recover_pointer()
+        await register.declare_holder_lost("s0")
+    assert await register.recover_pointer() in [fork.pointer for fork in forks]
+    assert await advance_pointer(register) == await cluster.create_register().read_pointer()
+
+
+@use_virtual_time
+async def test_recovery_adopts_a_rolled_back_change_of_holders_that_has_a_majority():
+    cluster = MemoryCluster(4)
+    register = cluster.create_register()
+    pointer = await advance_pointer(register)
+    base = await read_root_record(cluster.metadata)
+    change = base.derive_record(pointer, (*base.holders[1:], MarkHolder("s3", "s3")))
+    fork = base.derive_record(RootPointer(2, "fork"), base.holders)
+    await create_forks(cluster, {change: ["s0", "s1"], fork: ["s2"]})
+    assert await register.recover_pointer() == pointer
 
 
 def test_torn_mark_write_keeps_the_previous_mark():

@@ -30,7 +30,7 @@ COMMANDS = {
     "job": "list, show or cancel jobs",
     "version": "list a model's versions",
     "model": "list or delete models",
-    "node": "drain or undrain a node",
+    "node": "drain or undrain a node, or declare a server lost",
     "cluster": "start, inspect or stop a cluster on this machine",
     "coordinator": "run a coordinator",
     "server": "run a server",

@@ -1,4 +1,4 @@
-"""Take a worker or server out of service, or return it to service."""
+"""Take a worker or server out of service, return it to service, or declare a server lost."""
 
 import argparse
 
@@ -8,6 +8,7 @@ from dualgap.cli.output import print_record
 ACTIONS = {
     "drain": "start moving a node's blocks, shards and replicas to other nodes",
     "undrain": "use a drained node again",
+    "declare-lost": "stop waiting for a server whose disk is lost, when an error asks for that",
 }
 
 
@@ -17,8 +18,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    is_draining = arguments.action == "drain"
     with create_client(arguments) as client:
-        client.drain_node(arguments.node_id, is_draining)
-    print_record({"id": arguments.node_id, "draining": is_draining}, arguments.json)
+        if arguments.action == "declare-lost":
+            client.declare_server_lost(arguments.node_id)
+            state = {"lost": True}
+        else:
+            state = {"draining": arguments.action == "drain"}
+            client.drain_node(arguments.node_id, state["draining"])
+    print_record({"id": arguments.node_id, **state}, arguments.json)
     return 0

@@ -10,7 +10,14 @@ from msgspec.structs import replace
 
 from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
 from dualgap.node.retries import retry_unavailable
-from dualgap.protocol.api import Change, ClusterStatus, GetClusterTag, GetStatus
+from dualgap.protocol.api import (
+    Change,
+    ClusterStatus,
+    CountResponses,
+    DeclareServerLost,
+    GetClusterTag,
+    GetStatus,
+)
 from dualgap.storage.blob_client import BlobClient
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Reply, Request
@@ -70,7 +77,8 @@ class Connection:
     async def send_write(self, request: Request[Reply]) -> Reply:
         """Retried and hedged copies share a request id, so the leader applies only one."""
         if isinstance(request, Change):
-            request = replace(request, request_id=secrets.token_hex(8))
+            index = await self.send_read(CountResponses())
+            request = replace(request, request_id=secrets.token_hex(8), min_response_index=index)
         return await retry_unavailable(
             lambda: self._call_coordinators(request, 0.0, WRITE_HEDGE_SECONDS), self.retry_timeout
         )
@@ -101,7 +109,8 @@ class Connection:
         self, request: Request[Reply], wait_seconds: float, hedge_seconds: float
     ) -> Reply:
         """Return the first answer. Each failure or silence adds a call to the next coordinator."""
-        if not self.network.cluster_tag and not isinstance(request, GetClusterTag):
+        # A cluster that needs DeclareServerLost may be unable to read its own id.
+        if not (self.network.cluster_tag or isinstance(request, GetClusterTag | DeclareServerLost)):
             cluster_tag = await self._call_coordinators(GetClusterTag(), 0.0, READ_HEDGE_SECONDS)
             self.network.cluster_tag = self.network.cluster_tag or cluster_tag
         start = self._addresses.index(self.address)

@@ -8,12 +8,13 @@ from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.coordinator.term import Term
 from dualgap.errors import NotFoundError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
-from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
 from dualgap.protocol.manifest import Manifest, Plan
 from dualgap.protocol.records import BlockList, Dataset, JobArchive, Root
 from dualgap.storage.digests import Digest
 from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
 from dualgap.storage.placement import ServerSet
+from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
 Record = Root | Dataset | BlockList | JobArchive | Plan | Manifest
@@ -21,6 +22,7 @@ Record = Root | Dataset | BlockList | JobArchive | Plan | Manifest
 References = dict[Digest, type[Record] | None]
 ServerStates = tuple[ServerSet, list[NodeIdentity]]
 POLL_SECONDS = 0.5
+PROBE_TIMEOUT = 1.0
 SCAN_SECONDS = 3.0
 MAX_SCAN_SECONDS = 30.0
 # Lets downloads of a just superseded version start, and imports renew a lease with a new leader.
@@ -65,6 +67,8 @@ class GarbageCollector:
         self._references: dict[Digest, References | None] = {}
         self._recent_stamps: deque[tuple[float, int]] = deque()
         self._horizon_limit = 0
+        self._repaired_states: ServerStates | None = None
+        self._probes = Batcher[None, None](lambda _: self._probe_servers())
 
     @property
     def report(self) -> MaintenanceReport | None:
@@ -72,6 +76,30 @@ class GarbageCollector:
         if self._report is None or self._report[0] != self._get_server_states():
             return None
         return self._report[1]
+
+    async def confirm_report(self) -> MaintenanceReport | None:
+        """Like report, but None if it finds nothing to repair and a server has stopped since.
+
+        Operators remove the next server on that result, so it cannot rest on heartbeat timeouts.
+        """
+        report, states = self.report, self._get_server_states()
+        if report is not None and report.under_replicated_count == 0:
+            try:
+                await self._probes.submit_item(None)
+            except UnavailableError:
+                return None
+        return report if states == self._get_server_states() else None
+
+    async def _probe_servers(self) -> None:
+        async def probe_server(server: NodeIdentity) -> None:
+            network = self._term.context.network
+            if await network.call(server.address, GetIdentity(), PROBE_TIMEOUT) != server:
+                raise UnavailableError(f"server {server.node_id} has restarted")
+
+        server_set, identities = self._get_server_states()
+        live_ids = {server.node_id for server in server_set.servers if server.is_live}
+        probes = (probe_server(server) for server in identities if server.node_id in live_ids)
+        await gather_results([self._term.writer.register.require_all_holders(), *probes])
 
     def _get_server_states(self) -> ServerStates:
         servers = self._term.membership.list_members("server")
@@ -102,7 +130,14 @@ class GarbageCollector:
         referenced, is_complete = await self._find_referenced_blobs(root_digest, writer.root)
         states = self._get_server_states()
         # An incomplete list of references allows repairs, but no deletion and no clean report.
-        report = await maintain_blobs(self._term.blobs, referenced, horizon if is_complete else 0)
+        report = await maintain_blobs(
+            self._term.blobs,
+            referenced,
+            horizon if is_complete else 0,
+            repairs_staged=is_complete and states != self._repaired_states,
+        )
+        if is_complete and report.under_replicated_count == 0:
+            self._repaired_states = states
         if is_complete or report.missing_count:
             self._report = states, report
 

@@ -84,7 +84,7 @@ class Leader:
         """Serve one of LEADER_REQUESTS."""
         writer = self._term.writer
         if isinstance(request, api.GetStatus):
-            return self._get_status()
+            return await self._get_status()
         await writer.confirm_root(await self._term.reader.read_root())
         match request:
             case api.GetJob():
@@ -153,9 +153,10 @@ class Leader:
             return "most workers are unreachable"
         return None
 
-    def _get_status(self) -> api.ClusterStatus:
+    async def _get_status(self) -> api.ClusterStatus:
         self._update_server_set()
-        report, members = self._collector.report, self._term.registry.list_known_nodes()
+        report = await self._collector.confirm_report()
+        members = self._term.registry.list_known_nodes()
         return api.ClusterStatus(
             leader=self._term.context.node_id,
             nodes=tuple(self._get_node_status(members[node_id]) for node_id in sorted(members)),

@@ -49,6 +49,7 @@ class Coordinator:
         self._register = RootRegister(context.metadata, self.blobs, new_cluster_id)
         self.reader = reader = StateReader(self._register, self.blobs)
         self._leader: Leader | None = None
+        self._term_start_error = ""
         self._leader_router = Router()
         router = context.router
         router.add_handler(Heartbeat, self._handle_heartbeat)
@@ -59,6 +60,8 @@ class Coordinator:
         router.add_handler(api.GetDataset, reader.get_dataset, Access.READER)
         router.add_handler(api.ListDatasets, reader.list_datasets, Access.READER)
         router.add_handler(api.ListJobs, reader.list_jobs, Access.READER)
+        router.add_handler(api.CountResponses, reader.count_responses, Access.READER)
+        router.add_handler(api.DeclareServerLost, self._declare_server_lost, Access.OPERATOR)
         for request_type, access in LEADER_REQUESTS.items():
             router.add_handler(request_type, self.call_leader, access)
             self._leader_router.add_handler(request_type, self._handle_as_leader)
@@ -98,9 +101,13 @@ class Coordinator:
         body = await await_with_check(call, require_same_leader, TICK_SECONDS)
         return cast(Reply, get_reply_decoder(type(request)).decode(body))
 
+    async def _declare_server_lost(self, request: api.DeclareServerLost) -> None:
+        await self._register.declare_holder_lost(request.node_id)
+
     async def _handle_as_leader(self, request: Request[Any]) -> Any:
         if self._leader is None:
-            raise UnavailableError("the cluster has no leader")
+            cause = self._term_start_error and f": {self._term_start_error}"
+            raise UnavailableError(f"the cluster has no leader{cause}")
         return await self._leader.handle_request(request)
 
     async def _handle_forwarded_request(self, request: ForwardedRequest) -> bytes:
@@ -134,12 +141,13 @@ class Coordinator:
             try:
                 term = await self._start_term()
                 break
-            except UnavailableError:
+            except UnavailableError as error:
+                self._term_start_error = str(error)
                 if get_loop_time() > end_time:
                     raise
                 await asyncio.sleep(TICK_SECONDS)
         logger.info("term_started epoch=%d", term.writer.root.epoch)
-        self._leader = Leader(term)
+        self._leader, self._term_start_error = Leader(term), ""
         try:
             await gather_results([self._leader.run_term(), self._maintain_mark_holders()])
         finally:

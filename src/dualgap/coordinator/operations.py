@@ -68,8 +68,16 @@ class Operations:
         A refusal and a change without effect are committed too, because a delayed copy could
         otherwise succeed in a later state.
         """
-        if response := self._writer.root.responses.get(request.request_id):
+        root = self._writer.root
+        if response := root.responses.get(request.request_id):
+            # The root stores no job as a reply, because a job is large and can be read.
+            match request:
+                case (
+                    api.SubmitJob(options=JobOptions(job_id=job_id)) | api.CancelJob(job_id=job_id)
+                ) if response[0] == REPLY:
+                    return await self._reader.read_job(root, job_id)
             return decode_response(request, *response)
+        transitions.require_recent_request(root, request.request_id, request.min_response_index)
         try:
             return await handler(request)
         except InvalidInputError as error:
@@ -114,6 +122,7 @@ class Operations:
             raise InvalidInputError("a job needs at least one dataset")
         if job := await self._reader.find_job(root, options.job_id):
             transitions.require_same_options(job, options)
+            await self._commit_request(request, lambda root: root)
             return job
         transitions.require_idle_model(root, options.model)
         source = (
@@ -128,7 +137,9 @@ class Operations:
                 warm_start_version=source.version if source else None,
             )
             self._term.submission_times[options.job_id] = start_time
-            await self._writer.commit_change(lambda root: transitions.add_job(root, new_job), stamp)
+            await self._commit_request(
+                request, lambda root: transitions.add_job(root, new_job), stamp
+            )
         logger.info("job_submitted job=%s model=%s", options.job_id, options.model)
         return new_job
 
@@ -136,6 +147,7 @@ class Operations:
         job = await self._reader.read_job(self._writer.root, request.job_id)
         if job.is_active:
             await self._term.finish_job(job, "cancelled", "cancelled by a user")
+        await self._commit_request(request, lambda root: root)
         return await self._reader.read_job(self._writer.root, request.job_id)
 
     async def promote_version(self, request: api.PromoteVersion) -> Version:

@@ -7,7 +7,14 @@ import msgspec
 from dualgap.concurrency import gather_results
 from dualgap.errors import CollectedError, NotFoundError, UnavailableError
 from dualgap.protocol import transitions
-from dualgap.protocol.api import GetDataset, GetVersion, ListDatasets, ListJobs, ListVersions
+from dualgap.protocol.api import (
+    CountResponses,
+    GetDataset,
+    GetVersion,
+    ListDatasets,
+    ListJobs,
+    ListVersions,
+)
 from dualgap.protocol.records import (
     Dataset,
     Job,
@@ -104,6 +111,9 @@ class StateReader:
     async def list_jobs(self, request: ListJobs) -> tuple[Job, ...]:
         root = await self.read_root()
         return await self.read_archived_jobs(root) + root.jobs
+
+    async def count_responses(self, request: CountResponses) -> int:
+        return transitions.count_responses(await self.read_root())
 
     async def _find_in_history(self, root: Root, model: str, number: int) -> Version | None:
         for job in reversed(await self.read_archived_jobs(root) + root.jobs):

@@ -15,9 +15,18 @@ MAX_WAIT_SECONDS = 5.0
 
 
 class Change(Request[Reply], frozen=True, kw_only=True):
-    """A request whose delayed copy must have no effect. All copies have the same request_id."""
+    """A request whose delayed copy must have no effect. All copies have the same request_id.
+
+    min_response_index is the reply to a CountResponses that preceded the first copy. It tells the
+    leader whether the root can have forgotten a response to this request.
+    """
 
     request_id: str = ""
+    min_response_index: int = 0
+
+
+class CountResponses(Request[int], frozen=True):
+    """Return the number of responses to changes that were ever committed."""
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -43,6 +52,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     """The blob figures come from the last storage scan.
 
     They are None from any change of the servers (restart, loss, drain) until the next scan.
+    An under_replicated_blob_count of 0 was also confirmed during the request: the scanned server
+    processes and all holders of the high-water mark answered.
     """
 
     leader: str
@@ -67,6 +78,12 @@ class DrainNode(Change[None], frozen=True):
 
     node_id: str
     is_draining: bool = True
+
+
+class DeclareServerLost(Request[None], frozen=True):
+    """Let the holders of the high-water mark continue without one of them. Needs no leader."""
+
+    node_id: str
 
 
 class ImportLease(msgspec.Struct, frozen=True):

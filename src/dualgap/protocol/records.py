@@ -156,7 +156,8 @@ class Root(msgspec.Struct, frozen=True):
 
     leader makes the roots of two candidates differ, so that only one sees its swap succeed.
     Unreferenced blobs with a stamp below horizon may be deleted at any time. jobs is in
-    submission order. responses holds the kind and body of recent responses by request id.
+    submission order. responses holds the kind and body of recent responses by request id, and
+    forgotten_response_count older ones have been removed from it.
     """
 
     sequence: int = 0
@@ -169,3 +170,4 @@ class Root(msgspec.Struct, frozen=True):
     job_archive: Digest | None = None
     drained_nodes: tuple[str, ...] = ()
     responses: dict[str, tuple[int, bytes]] = {}
+    forgotten_response_count: int = 0

@@ -47,7 +47,22 @@ def record_response(root: Root, request_id: str, kind: int, body: bytes) -> Root
     while byte_count > RETAINED_RESPONSE_BYTES:
         oldest_id = next(iter(responses))
         byte_count -= len(oldest_id) + len(responses.pop(oldest_id)[1])
-    return replace(root, responses={**responses, request_id: (kind, body)})
+    forgotten_count = root.forgotten_response_count + len(root.responses) - len(responses)
+    responses[request_id] = kind, body
+    return replace(root, responses=responses, forgotten_response_count=forgotten_count)
+
+
+def count_responses(root: Root) -> int:
+    return root.forgotten_response_count + len(root.responses)
+
+
+def require_recent_request(root: Root, request_id: str, min_response_index: int) -> None:
+    """Refuse a request without a response in root, if root may have forgotten the response."""
+    if request_id and min_response_index < root.forgotten_response_count:
+        raise ConflictError(
+            f"{count_responses(root) - min_response_index} other changes were committed since this "
+            "request was first sent, and it may have been applied: check before you repeat it"
+        )
 
 
 def find_job(root: Root, job_id: str) -> Job | None:

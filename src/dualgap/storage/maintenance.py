@@ -1,7 +1,7 @@
 """Garbage collection, replica repair and removal of surplus replicas, run by the leader.
 
 Every deletion is conditional on `stamp < horizon`, evaluated by the server. Before a surplus
-replica is deleted, the retained replicas are verified and stamped with the same horizon. The
+replica is deleted, the retained replicas are verified and stamped with that horizon or more. The
 replicas retained by the pass with the highest horizon therefore survive every delayed deletion.
 """
 
@@ -50,22 +50,26 @@ class _Replicas:
 
 
 async def maintain_blobs(
-    blobs: BlobClient, referenced: Collection[Digest], horizon: int
+    blobs: BlobClient, referenced: Collection[Digest], horizon: int, repairs_staged: bool = False
 ) -> MaintenanceReport:
     """Run one pass. Unreachable servers are skipped.
 
     The caller has committed horizon, and no later commit adds a blob that is outside referenced
-    and was put with a stamp below horizon.
+    and was put with a stamp below horizon. The other unreferenced blobs are *staged*: an open
+    import or attempt may still commit them. With repairs_staged they count as referenced.
     """
-    return await _MaintenancePass(blobs, referenced, horizon).run_pass()
+    return await _MaintenancePass(blobs, referenced, horizon, repairs_staged).run_pass()
 
 
 class _MaintenancePass:
-    def __init__(self, blobs: BlobClient, referenced: Collection[Digest], horizon: int) -> None:
+    def __init__(
+        self, blobs: BlobClient, referenced: Collection[Digest], horizon: int, repairs_staged: bool
+    ) -> None:
         self._network = blobs.network
         self._server_set = blobs.server_set
         self._referenced = frozenset(referenced)
         self._horizon = horizon
+        self._repairs_staged = repairs_staged
         self._start_time = get_loop_time()
         self._servers: dict[str, ServerInfo] = {}  # Those that answered and are not draining.
         self._replicas: dict[Digest, _Replicas] = {}
@@ -82,7 +86,7 @@ class _MaintenancePass:
         deficient = await run_blocking(self._plan_copies)
         await gather_results(self._copy_blobs(address) for address in self._copies)
         await self._delete_surplus()
-        missing_count = len(self._referenced) - len(self._replicas)
+        missing_count = len(self._referenced - self._replicas.keys())
         unrepaired_count = sum(
             len(self._list_holders(digest)) < self._server_set.replica_count for digest in deficient
         )
@@ -111,7 +115,7 @@ class _MaintenancePass:
         garbage = {}
         for digest, stamp, length in listing:
             self._stored_byte_count += length
-            if digest in self._referenced:
+            if digest in self._referenced or (self._repairs_staged and stamp >= self._horizon):
                 if digest not in self._replicas:
                     self._replicas[digest] = _Replicas(length)
                 self._replicas[digest].stamps[server.address] = stamp
@@ -170,7 +174,10 @@ class _MaintenancePass:
         failure_count = 0
         for source, ranges in self._copies[target].items():
             for batch in split_into_batches(ranges):
-                request = ReplicateBlobs([item.blob for item in batch], source, self._horizon)
+                digests = [item.blob for item in batch]
+                # A copy of a staged blob must not expire before the original.
+                stamps = (max(self._replicas[digest].stamps.values()) for digest in digests)
+                request = ReplicateBlobs(digests, source, max(self._horizon, *stamps))
                 stored = await self._call_server(target, request, UPDATE_TIMEOUT)
                 if stored is None:
                     failure_count += 1

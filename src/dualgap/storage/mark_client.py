@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterable
 
 from dualgap.concurrency import gather_results
-from dualgap.errors import UnavailableError
+from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.root_record import (
     HOLDER_MAJORITY,
@@ -13,11 +13,23 @@ from dualgap.storage.root_record import (
     PeekMark,
     RaiseMark,
     RootRecord,
+    SkipHolder,
 )
 from dualgap.tasks import CompletionQueue, TaskSet
 
 RAISE_TIMEOUT = 2.0
 PEEK_TIMEOUT = 1.0
+
+
+class SplitVoteError(UnavailableError):
+    """Rollbacks have left holders with different records of one revision, and none is marked."""
+
+
+def describe_absent_holder(holder: MarkHolder) -> str:
+    return (
+        f"mark holder {holder.node_id} at {holder.address} does not answer (start it, or if its "
+        f"disk is lost, run `dualgap node declare-lost {holder.node_id}`)"
+    )
 
 
 def select_newest(records: Iterable[RootRecord]) -> RootRecord:
@@ -37,6 +49,24 @@ def _is_marked(record: RootRecord, replies: dict[MarkHolder, MarkReply]) -> bool
     return _has_quorum(record, votes)
 
 
+def _find_majority_fork(record: RootRecord, replies: dict[MarkHolder, MarkReply]) -> RootRecord:
+    """Return the one other record of record's revision that is or can still become marked.
+
+    replies come from a quorum and have that revision. Every record of it needs a majority of the
+    previous revision's holders. Raises SplitVoteError if there is no such record.
+    """
+    lost_ids = {node_id for reply in replies.values() for node_id in reply.lost_node_ids}
+    for holder in record.holders + record.outgoing_holders:
+        if holder not in replies and holder.node_id not in lost_ids:
+            raise UnavailableError(f"the marks differ, and {describe_absent_holder(holder)}")
+    previous_holders = record.outgoing_holders or record.holders
+    marks = [replies[holder].mark for holder in previous_holders if holder in replies]
+    for mark in marks:
+        if mark != record and marks.count(mark) >= HOLDER_MAJORITY:
+            return mark
+    raise SplitVoteError(f"no record with revision={record.revision} has a majority of holders")
+
+
 class MarkClient:
     def __init__(self, blobs: BlobClient) -> None:
         self._blobs = blobs
@@ -52,7 +82,8 @@ class MarkClient:
     async def raise_marks(self, record: RootRecord) -> RootRecord:
         """Return record once it is marked, or else a record that supersedes it.
 
-        That is the newest mark of a majority, or a marked record of the same revision.
+        That is the newest mark of a majority, or the only record of the same revision that can
+        be marked.
 
         A holder can vote, lose its disk, and catch up from a peer that receives record only later.
         That peer's peek_count has then changed, and the votes are collected a second time. The
@@ -74,13 +105,13 @@ class MarkClient:
             for holder in dict.fromkeys(record.holders + record.outgoing_holders)
         }
         replies: dict[MarkHolder, MarkReply] = {}
-        cause = "the holders store different records"
+        causes = []
         while calls.pending_count:
             task = await calls.pop_task()
             try:
                 reply = replies[holders[task]] = task.result()
             except UnavailableError as error:
-                cause = str(error)
+                causes.append(str(error))
                 continue
             self._peek_counts[reply.node_id] = reply.peek_count
             if _is_marked(reply.mark, replies):
@@ -88,8 +119,39 @@ class MarkClient:
             newest = select_newest(reply.mark for reply in replies.values())
             if newest.revision > record.revision and _has_quorum(record, replies):
                 return newest, replies.values()
+        if _has_quorum(record, replies):
+            return _find_majority_fork(record, replies), replies.values()
         raise UnavailableError(
-            f"no majority of mark holders confirmed sequence={record.pointer.sequence}: {cause}"
+            f"no majority of mark holders confirmed sequence={record.pointer.sequence}: "
+            + "; ".join(causes)
+        )
+
+    async def require_all_votes(self, record: RootRecord) -> None:
+        """Raise UnavailableError unless every holder has caught up to the marked record."""
+        await gather_results(
+            self._blobs.network.call(self.resolve_address(holder), RaiseMark(record), PEEK_TIMEOUT)
+            for holder in dict.fromkeys(record.holders + record.outgoing_holders)
+        )
+
+    async def declare_holder_lost(self, node_id: str, stored: RootRecord) -> None:
+        """Let the running servers continue without a holder. stored may be rolled back."""
+        addresses = [server.address for server in self._blobs.server_set.servers]
+        addresses += map(self.resolve_address, stored.holders)
+        marks = await self.peek_marks(dict.fromkeys(addresses))
+        if len(marks) < HOLDER_MAJORITY:
+            raise UnavailableError(f"{len(marks)} servers answered, {HOLDER_MAJORITY} are required")
+        holders = {
+            holder.node_id: holder
+            for record in (*marks.values(), stored)
+            for holder in record.outgoing_holders + record.holders
+        }
+        if node_id not in holders:
+            raise NotFoundError(f"node {node_id!r} is not a holder of the high-water mark")
+        if (address := self.resolve_address(holders[node_id])) in marks:
+            raise ConflictError(f"node {node_id!r} is not lost: a server answers at {address}")
+        await gather_results(
+            self._blobs.network.call(address, SkipHolder(node_id), RAISE_TIMEOUT)
+            for address in marks
         )
 
     async def peek_marks(self, addresses: Iterable[str]) -> dict[str, RootRecord]:

@@ -3,14 +3,21 @@
 import asyncio
 import logging
 
-from dualgap.concurrency import get_loop_time, run_blocking
+from dualgap.concurrency import run_blocking
 from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.disk import Disk
-from dualgap.storage.mark_client import MarkClient, select_newest
+from dualgap.storage.mark_client import MarkClient, describe_absent_holder, select_newest
 from dualgap.storage.metadata import MetadataStore
 from dualgap.storage.record_files import read_record_file, write_record_file
-from dualgap.storage.root_record import INITIAL_RECORD, MarkReply, PeekMark, RaiseMark, RootRecord
+from dualgap.storage.root_record import (
+    INITIAL_RECORD,
+    MarkReply,
+    PeekMark,
+    RaiseMark,
+    RootRecord,
+    SkipHolder,
+)
 from dualgap.storage.root_register import read_root_record
 from dualgap.tasks import Batcher
 from dualgap.transport.calls import Router
@@ -20,9 +27,6 @@ logger = logging.getLogger(__name__)
 SLOT_NAMES = ("mark-0", "mark-1")
 CATCH_UP_RETRY_INTERVAL = 0.1
 CATCH_UP_WAIT_TIMEOUT = 1.0
-# After this time the metadata store substitutes for one unreachable peer. Otherwise a power loss
-# that also destroys one holder would stop the cluster permanently.
-LOST_PEER_TIMEOUT = 15.0
 
 
 class MarkFile:
@@ -50,7 +54,8 @@ class MarkService:
     """Runs on every server, and is idle until a RaiseMark request names it as a holder.
 
     A server cannot tell whether its disk is current, so after every start it reads the marks of
-    its peers before it answers RaiseMark.
+    its peers before it answers RaiseMark. A silent peer may have the only copy of the newest mark,
+    so no timeout ends that wait: only an operator can declare the peer lost.
     """
 
     def __init__(
@@ -63,49 +68,53 @@ class MarkService:
         self._mark = INITIAL_RECORD
         self._newest_requested = INITIAL_RECORD
         self._peek_count = 0
+        self._lost_node_ids: tuple[str, ...] = ()
+        self._catch_up_error = "it has not read both peers yet"
         self._loaded = asyncio.Event()
         self._requested = asyncio.Event()
         self._caught_up = asyncio.Event()
         self._writes = Batcher(self._store_newest)
         router.add_handler(RaiseMark, self._raise_mark)
         router.add_handler(PeekMark, self._peek_mark)
+        router.add_handler(SkipHolder, self._skip_holder)
 
     async def run(self) -> None:
         self._mark = await run_blocking(self._file.load_mark)
         self._loaded.set()
         await self._requested.wait()
-        deadline = get_loop_time() + LOST_PEER_TIMEOUT
         while not self._caught_up.is_set():
             try:
-                record = await self._read_peers(may_skip_peer=get_loop_time() > deadline)
-                await self._writes.submit_item(record)
+                await self._writes.submit_item(await self._read_peers())
                 self._caught_up.set()
             except UnavailableError as error:
-                logger.debug("mark_catch_up_failed error=%s", error)
+                if str(error) != self._catch_up_error:
+                    logger.warning("mark_catch_up_delayed error=%r", str(error))
+                self._catch_up_error = str(error)
                 await asyncio.sleep(CATCH_UP_RETRY_INTERVAL)
         logger.info("mark_caught_up sequence=%d", self._mark.pointer.sequence)
         await asyncio.Future()
 
-    async def _read_peers(self, may_skip_peer: bool) -> RootRecord:
+    async def _read_peers(self) -> RootRecord:
         """Return the newest mark, following changes of the holders to the current ones."""
         records = [self._mark]
         queried: list[str] = []
         while True:
             # Stored marks precede the requested record, which may be a fork of equal revision.
             newest = select_newest([*records, self._newest_requested])
-            peers = (holder for holder in newest.holders if holder.node_id != self._node_id)
+            peers = [holder for holder in newest.holders if holder.node_id != self._node_id]
             addresses = [self._client.resolve_address(holder) for holder in peers]
             if addresses == queried:
                 return await self._resolve_fork(newest, records)
             marks = await self._client.peek_marks(addresses)
             records += marks.values()
             queried = addresses
-            unreachable = [address for address in addresses if address not in marks]
-            if unreachable and select_newest([newest, *records]).holders == newest.holders:
-                if len(unreachable) > 1 or not may_skip_peer:
-                    raise UnavailableError(f"mark holders {unreachable} did not answer")
-                records.append(await read_root_record(self._metadata))
-                logger.warning("mark_peer_skipped address=%s", unreachable[0])
+            if select_newest([newest, *records]).holders != newest.holders:
+                continue
+            for peer, address in zip(peers, addresses, strict=True):
+                if address not in marks:
+                    if peer.node_id not in self._lost_node_ids:
+                        raise UnavailableError(describe_absent_holder(peer))
+                    records.append(await read_root_record(self._metadata))
 
     async def _resolve_fork(self, newest: RootRecord, records: list[RootRecord]) -> RootRecord:
         """After a rollback, peers can have different records of one revision: the store decides."""
@@ -132,13 +141,21 @@ class MarkService:
                     await self._caught_up.wait()
             except TimeoutError:
                 raise UnavailableError(
-                    f"mark holder {self._node_id} restarted and has not read both peers yet"
+                    f"mark holder {self._node_id} has restarted, and {self._catch_up_error}"
                 ) from None
         if request.record.revision > self._mark.revision:
             await self._writes.submit_item(request.record)
-        return MarkReply(self._node_id, self._mark, self._peek_count)
+            self._lost_node_ids = ()
+        return self._create_reply()
 
     async def _peek_mark(self, request: PeekMark) -> MarkReply:
         await self._loaded.wait()
         self._peek_count += 1
-        return MarkReply(self._node_id, self._mark, self._peek_count)
+        return self._create_reply()
+
+    async def _skip_holder(self, request: SkipHolder) -> None:
+        logger.warning("mark_holder_declared_lost node=%s", request.node_id)
+        self._lost_node_ids = tuple(dict.fromkeys([*self._lost_node_ids, request.node_id]))
+
+    def _create_reply(self) -> MarkReply:
+        return MarkReply(self._node_id, self._mark, self._peek_count, self._lost_node_ids)

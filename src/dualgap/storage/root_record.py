@@ -1,6 +1,7 @@
 """The value that the metadata store and the mark holders keep, and the requests that carry it."""
 
 import msgspec
+from msgspec.structs import replace
 
 from dualgap.storage.digests import Digest
 from dualgap.transport.calls import Request
@@ -30,7 +31,8 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     A record is *marked* once a majority of holders, and of outgoing_holders if there are any, has
     stored it. A holder stores at most one record per revision, and a record is only derived from
     a marked one. Marked records therefore form one chain, even if the store is rolled back, and
-    previous_pointer, the pointer of the preceding revision, is always committed.
+    previous_pointer, the pointer of the preceding revision, is committed. The one exception is
+    repeat_record, whose result has previous_pointer == pointer.
 
     cluster_id is set by the first commit that finds it empty. An empty one is not encoded, because
     a swap compares encodings, and records that were stored without the field must still match.
@@ -49,16 +51,24 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
             self.revision + 1, pointer, self.pointer, holders, outgoing_holders, self.cluster_id
         )
 
+    def repeat_record(self) -> "RootRecord":
+        """Propose the same state in the next revision, because none of this one can be marked."""
+        return replace(self, revision=self.revision + 1, previous_pointer=self.pointer)
+
 
 INITIAL_RECORD = RootRecord(0, INITIAL_POINTER, INITIAL_POINTER, (), ())
 
 
 class MarkReply(msgspec.Struct, frozen=True):
-    """peek_count is the number of PeekMark requests that the server has answered."""
+    """peek_count is the number of PeekMark requests that the server has answered.
+
+    lost_node_ids are the holders that were declared lost since the server last voted.
+    """
 
     node_id: str
     mark: RootRecord
     peek_count: int
+    lost_node_ids: tuple[str, ...]
 
 
 class RaiseMark(Request[MarkReply], frozen=True):
@@ -69,3 +79,9 @@ class RaiseMark(Request[MarkReply], frozen=True):
 
 class PeekMark(Request[MarkReply], frozen=True):
     """Return the stored mark, even if the server has not caught up since it started."""
+
+
+class SkipHolder(Request[None], frozen=True):
+    """Stop waiting for a holder whose disk an operator has declared lost."""
+
+    node_id: str

@@ -1,6 +1,7 @@
 """The root pointer: a compare-and-swap register in the metadata store, backed by the mark."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
@@ -11,7 +12,7 @@ from dualgap.errors import ConflictError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs
 from dualgap.storage.holder_selection import HolderSelector, select_initial_holders
-from dualgap.storage.mark_client import MarkClient, select_newest
+from dualgap.storage.mark_client import MarkClient, SplitVoteError, select_newest
 from dualgap.storage.metadata import MetadataStore
 from dualgap.storage.records import decode_record, encode_record
 from dualgap.storage.root_record import HOLDER_MAJORITY, INITIAL_RECORD, RootPointer, RootRecord
@@ -54,12 +55,10 @@ class RootRegister:
     """No method returns or acknowledges a pointer before its record is marked (see RootRecord).
 
     With replica_count = 1 there are no holders, and every stored record counts as marked.
-    cluster_id is that of the marked records, or empty until one with an id was seen. A commit
-    gives new_cluster_id to a cluster that has none.
+    A commit gives new_cluster_id to a cluster that has none.
     """
 
     def __init__(self, metadata: MetadataStore, blobs: BlobClient, new_cluster_id: str) -> None:
-        self.cluster_id = ""
         self._new_cluster_id = new_cluster_id
         self._metadata = metadata
         self._blobs = blobs
@@ -68,7 +67,13 @@ class RootRegister:
         self._selector = HolderSelector()
         self._reads: Batcher[None, RootPointer] = Batcher(lambda _: self._read_marked_pointer())
         self._write_lock = asyncio.Lock()
-        self._marked_record: RootRecord | None = None
+        self._marked_record: RootRecord | None = None  # None while the stored one is unknown.
+        self._newest_marked = INITIAL_RECORD
+
+    @property
+    def cluster_id(self) -> str:
+        """The committed cluster id, or empty until a marked record with one was seen."""
+        return self._newest_marked.cluster_id
 
     async def read_pointer(self) -> RootPointer:
         """Return the committed pointer. Concurrent calls share a read that starts after them."""
@@ -102,6 +107,16 @@ class RootRegister:
             if base.pointer != new:
                 raise ConflictError(f"the root pointer is {base.pointer}, expected {expected}")
 
+    async def require_all_holders(self) -> None:
+        """Raise UnavailableError unless every holder votes. This makes a restarted one catch up."""
+        await self._marks.require_all_votes(self._newest_marked)
+
+    async def declare_holder_lost(self, node_id: str) -> None:
+        """Apply an operator's decision that a holder will not return with its disk."""
+        if not self._has_marks:
+            raise ConflictError("a cluster on SQLite has no holders of the high-water mark")
+        await self._marks.declare_holder_lost(node_id, await read_root_record(self._metadata))
+
     async def maintain_holders(self) -> None:
         """Restore a rolled-back store, and replace at most one draining or lost holder."""
         if not self._has_marks:
@@ -115,6 +130,9 @@ class RootRegister:
         now = get_loop_time()
         holders = self._selector.select_holders(base.holders, self._blobs.server_set.servers, now)
         if holders == base.holders and not base.outgoing_holders:
+            # In an idle cluster, a restarted holder must catch up while both peers still answer.
+            with contextlib.suppress(UnavailableError):
+                await self.require_all_holders()
             return
         # A new holder must read both peers before it votes.
         if len(await self._marks.peek_marks(holder.address for holder in holders)) < len(holders):
@@ -149,7 +167,8 @@ class RootRegister:
             mark = await self._raise_marks(record)
             if mark == record:
                 return record.pointer
-            if is_bounded and mark.revision > record.revision:
+            has_marked_parent = mark.previous_pointer != mark.pointer
+            if is_bounded and mark.revision > record.revision and has_marked_parent:
                 return mark.previous_pointer
 
     async def _raise_marks(self, record: RootRecord) -> RootRecord:
@@ -157,7 +176,7 @@ class RootRegister:
             raise UnavailableError("no leader has initialized or restored the root pointer yet")
         mark = await self._marks.raise_marks(record) if self._has_marks else record
         if mark == record:
-            self.cluster_id = record.cluster_id or self.cluster_id
+            self._newest_marked = select_newest([self._newest_marked, record])
         return mark
 
     async def _swap_record(self, expected: RootRecord, record: RootRecord) -> RootRecord:
@@ -188,6 +207,8 @@ class RootRegister:
         while True:
             try:
                 successor = await self._raise_marks(record)
+            except SplitVoteError:
+                successor = record.repeat_record()
             except UnavailableError:
                 # The store may have been rolled back to before its current holders were chosen.
                 successor = await self._search_servers(record)
