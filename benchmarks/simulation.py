@@ -20,8 +20,9 @@ from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.solver.arrays import Floats, Integers
 from dualgap.solver.audit import Auditor, AuditResult
-from dualgap.solver.certificate import SUM_COUNT, Bounds, compute_bounds
+from dualgap.solver.certificate import Bounds, compute_bounds
 from dualgap.solver.controller import create_controller, decide_step, plan_step
+from dualgap.solver.evaluation import count_sums
 from dualgap.solver.local_problem import UNSET_DUAL, LocalProblem, StepResult
 from dualgap.solver.parameters import ShardStep, StepParameters
 from dualgap.solver.problem import METHODS, Method, Problem, create_problem, limit_shard_count
@@ -197,7 +198,7 @@ class Simulation:
         workers = [worker for worker in self.workers if worker.index not in absent]
         results = map_in_threads(run_worker, workers, self.thread_count)
         totals = map_in_threads(sum_updates, range(problem.shard_count), self.thread_count)
-        base_sums, evaluated_row_count = np.zeros(SUM_COUNT), 0
+        base_sums, evaluated_row_count = np.zeros(count_sums(problem)), 0
         for worker, result in zip(workers, results, strict=True):
             self.pending_block_ids.difference_update(worker.local.block_ids)
             if result.duals is not None:

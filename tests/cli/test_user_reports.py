@@ -6,8 +6,11 @@ import scipy.sparse
 import scipy.special
 from sklearn.linear_model import LogisticRegression
 
+from benchmarks.hard_inputs import generate_table
 from dualgap import load_model
+from dualgap.data.matrices import convert_to_csr
 from tests.client.problems import compute_objective, create_problem, write_libsvm
+from tests.solver.problems import compute_objective as compute_row_objective
 
 
 @pytest.fixture
@@ -44,6 +47,19 @@ def test_round_limit_reports_gap_and_target(run_on_cluster, tmp_path, unique_nam
     assert f"last gap={fields['gap']:.6g}" in result.stderr
     assert "target gap=1e-07" in result.stderr and fields["reason"] in result.stderr
     assert not (tmp_path / "model.npz").exists()
+
+
+@pytest.mark.parametrize("options", ["", "--no-intercept"])
+def test_years_prices_and_timestamps_certify(train_model, tmp_path, options):
+    rows = generate_table(0, has_timestamps=True)
+    write_libsvm(tmp_path / "rows", convert_to_csr(rows, 11), rows.labels)
+    model = train_model(f"rows --max-rounds 300 {options}")
+    objective = compute_row_objective(
+        rows, model.metadata.objective, model.weights, model.intercept
+    )
+    certificate = model.metadata.certificate
+    assert certificate.dual <= objective <= certificate.primal <= certificate.dual + 1e-4
+    assert (model.intercept == 0) == bool(options)
 
 
 @pytest.mark.parametrize("scale", [1, 10, 1000])

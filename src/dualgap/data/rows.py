@@ -35,6 +35,14 @@ class Rows:
     def nonzero_count(self) -> int:
         return len(self.binary_indices) + len(self.valued_indices)
 
+    def find_column_maxima(self, min_value: float) -> list[tuple[int, float]]:
+        """Return (feature, largest absolute value) where that is at least min_value > 1."""
+        entries = np.flatnonzero(abs(self.values) >= min_value)
+        features, ranks = np.unique(self.valued_indices[entries], return_inverse=True)
+        maxima = np.zeros(len(features))
+        np.maximum.at(maxima, ranks, abs(self.values[entries]))
+        return list(zip(features.tolist(), maxima.tolist(), strict=True))
+
     def sample_columns(self, sample_count: int) -> tuple[NDArray[Any], ...]:
         """Describe the features that have a valued entry in most of sample_count equidistant rows.
 

@@ -1,6 +1,7 @@
 """Totals over a set of rows, small enough to pass through a coordinator."""
 
 import math
+import sys
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, NamedTuple
@@ -12,6 +13,8 @@ if TYPE_CHECKING:  # Messages contain summaries, and importing them must not imp
 
 MAX_LABEL_COUNT = 3
 MAX_DENSE_COLUMN_COUNT = 1024
+MAX_LARGE_COLUMN_COUNT = 24
+MIN_LARGE_VALUE = 4096.0
 _SAMPLE_ROW_COUNT = 64
 _MIN_DENSITY = 0.875
 
@@ -29,10 +32,12 @@ class RowSummary(msgspec.Struct, frozen=True):
     """label_weights lists (label, sum of row weights), ascending, for at most 3 distinct labels.
 
     feature_count is the largest index plus 1. The two label sums are weighted. With more than 3
-    distinct labels, the smallest 3 are listed. Without rows, every number is 0.
+    distinct labels, the smallest 3 are listed. Without rows, every total is 0.
 
     dense_columns lists, ascending, the features that nearly all rows have and whose mean exceeds
     their standard deviation. They come from a sample, and only affect the number of rounds.
+    large_columns lists (feature, largest absolute value), ascending, wherever that value exceeds
+    max_unlisted_value.
     """
 
     row_count: int
@@ -47,6 +52,8 @@ class RowSummary(msgspec.Struct, frozen=True):
     max_label: float
     label_weights: tuple[tuple[float, float], ...]
     dense_columns: tuple[DenseColumn, ...] = ()
+    large_columns: tuple[tuple[int, float], ...] = ()
+    max_unlisted_value: float = sys.float_info.max
 
 
 def summarize_rows(rows: "Rows") -> RowSummary:
@@ -60,6 +67,11 @@ def summarize_rows(rows: "Rows") -> RowSummary:
         label_weights.append((label, float(weights[~is_larger].sum())))
         labels, weights = labels[is_larger], weights[is_larger]
     weighted_labels = rows.weights * rows.labels
+    max_value = float(abs(rows.values).max(initial=len(rows.binary_indices) > 0))
+    large_columns, max_unlisted_value = _select_large_columns(
+        rows.find_column_maxima(MIN_LARGE_VALUE) if max_value > MIN_LARGE_VALUE else (),
+        MIN_LARGE_VALUE,
+    )
     max_index = max(rows.binary_indices.max(initial=-1), rows.valued_indices.max(initial=-1))
     return RowSummary(
         row_count=rows.row_count,
@@ -67,14 +79,26 @@ def summarize_rows(rows: "Rows") -> RowSummary:
         feature_count=int(max_index) + 1,
         weight_sum=float(rows.weights.sum()),
         max_weight=float(rows.weights.max()),
-        max_absolute_value=float(abs(rows.values).max(initial=len(rows.binary_indices) > 0)),
+        max_absolute_value=max_value,
         label_sum=float(weighted_labels.sum()),
         label_square_sum=float((weighted_labels * rows.labels).sum()),
         min_label=label_weights[0][0],
         max_label=float(rows.labels.max()),
         label_weights=tuple(label_weights),
         dense_columns=_sample_dense_columns(rows),
+        large_columns=large_columns,
+        max_unlisted_value=max_unlisted_value,
     )
+
+
+def _select_large_columns(
+    columns: Iterable[tuple[int, float]], max_unlisted_value: float
+) -> tuple[tuple[tuple[int, float], ...], float]:
+    """Return large_columns and max_unlisted_value. columns may repeat a feature."""
+    maxima = dict(sorted(columns))
+    omitted_values = sorted(maxima.values(), reverse=True)[MAX_LARGE_COLUMN_COUNT:]
+    limit = max([max_unlisted_value, *omitted_values])
+    return tuple(column for column in maxima.items() if column[1] > limit), limit
 
 
 def _sample_dense_columns(rows: "Rows") -> tuple[DenseColumn, ...]:
@@ -113,6 +137,15 @@ def _select_dense_columns(
 def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
     """Return the summary of the union. Sums are correctly rounded, so the order has no effect."""
     parts = [summary for summary in summaries if summary.row_count]
+    large_columns, max_unlisted_value = _select_large_columns(
+        (column for part in parts for column in part.large_columns),
+        max(
+            [
+                MIN_LARGE_VALUE,
+                *(min(part.max_unlisted_value, part.max_absolute_value) for part in parts),
+            ]
+        ),
+    )
     weights_by_label = defaultdict(list)
     for part in parts:
         for label, weight in part.label_weights:
@@ -133,4 +166,6 @@ def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
             for label in sorted(weights_by_label)[:MAX_LABEL_COUNT]
         ),
         dense_columns=_merge_dense_columns(parts),
+        large_columns=large_columns,
+        max_unlisted_value=max_unlisted_value,
     )

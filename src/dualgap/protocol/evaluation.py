@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 from dualgap.errors import NotCertifiedError
 from dualgap.protocol.messages import Ready
-from dualgap.solver.certificate import SUM_COUNT, Bounds, compute_bounds, estimate_bounds
+from dualgap.solver.certificate import Bounds, compute_bounds, estimate_bounds
+from dualgap.solver.evaluation import count_sums
 from dualgap.solver.parameters import ShardSummary
 from dualgap.solver.problem import Problem
 from dualgap.storage.digests import Digest
@@ -26,13 +27,14 @@ class Evaluation:
         self._problem = problem
         self._summaries = summaries
         self._row_counts = row_counts
-        self._block_sums = np.zeros((len(row_counts), SUM_COUNT))
+        self._block_sums = np.zeros((len(row_counts), count_sums(problem)))
         self._is_evaluated = np.zeros(len(row_counts), bool)
 
     def add_report(self, ready: Ready) -> None:
         if ready.base == self.manifest:
             block_ids = np.array(ready.evaluated_block_ids, np.int64)
-            self._block_sums[block_ids] = np.frombuffer(ready.block_sums).reshape(-1, SUM_COUNT)
+            sums = np.frombuffer(ready.block_sums)
+            self._block_sums[block_ids] = sums.reshape(-1, count_sums(self._problem))
             self._is_evaluated[block_ids] = True
 
     def get_missing_blocks(self) -> set[int]:

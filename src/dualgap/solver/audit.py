@@ -17,8 +17,9 @@ from dualgap.solver.certificate import (
     compute_bounds,
 )
 from dualgap.solver.controller import ControllerState
-from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums
+from dualgap.solver.evaluation import compute_block_sums, count_sums
 from dualgap.solver.fixed_point import LIMB_COUNT
+from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.parameters import ShardStep
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard import ModelState, ShardState, ShardStatistics, assemble_weights
@@ -54,11 +55,12 @@ class Auditor:
         self._repair = choose_dual_repair(problem, [shard.summary for shard in shards])
         # Indexed by feature, with the intercept last: rolling by one gives column order.
         column_count = problem.shard_size * problem.shard_count
-        self._column_sums = ColumnSums(problem, column_count, column_count)
+        self._large_slots = assign_slots(problem, np.arange(column_count, dtype=np.uint32))
+        self._column_sums = ColumnSums(problem, column_count, column_count, self._large_slots)
         self._intercept_index = column_count - 1 if problem.has_intercept_column else -1
         self._column_lock = threading.Lock()
         self._total_lock = threading.Lock()
-        self._sums = np.zeros(SUM_COUNT)
+        self._sums = np.zeros(count_sums(problem))
         self._row_count = 0
         self._mismatches: list[str] = []
 
@@ -83,7 +85,16 @@ class Auditor:
         margins = compute_margins(rows, *self._model)
         starts, stops = np.array([[0], [rows.row_count]])
         (block_sums,) = compute_block_sums(
-            problem, self._repair, matrix, labels, weights, duals, margins, starts, stops
+            problem,
+            self._repair,
+            matrix,
+            self._large_slots,
+            labels,
+            weights,
+            duals,
+            margins,
+            starts,
+            stops,
         )
         with self._total_lock:
             self._sums += block_sums
@@ -126,7 +137,7 @@ class Auditor:
             shard_index,
             stored.step_index,
             limbs[:1],
-            ShardStatistics(problem, compute_statistics(problem, limbs)),
+            ShardStatistics(problem, compute_statistics(problem, shard_index, limbs)),
             stored.anchor,
             stored.drifts,
             stored.metric,

@@ -8,6 +8,8 @@ D(alpha) <= P* for every feasible alpha. Stored duals become feasible in two lin
    the sweep has computed, so each shard knows v' of the repaired duals.
 2. With l2 = 0, g* is finite only if max|v'_j| <= l1, so all duals are scaled down until it is.
 
+large_columns.py adds a third step for columns with very large values.
+
 The feasible point is defined in exact arithmetic. Every computed term differs from its exact value
 by at most the error that is added to the primal bound or subtracted from the dual bound.
 """
@@ -16,9 +18,10 @@ import math
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Floats
+from dualgap.solver.arrays import Floats, Integers
 from dualgap.solver.centering import compute_offset_norm
 from dualgap.solver.evaluation import (
     DUAL_MAGNITUDE,
@@ -29,7 +32,8 @@ from dualgap.solver.evaluation import (
 )
 from dualgap.solver.evaluation import SUM_COUNT as SUM_COUNT
 from dualgap.solver.fixed_point import EPSILON
-from dualgap.solver.parameters import DualRepair, ShardSummary
+from dualgap.solver.large_columns import bound_dual_cost
+from dualgap.solver.parameters import DualRepair, LargeColumnTerms, ShardSummary
 from dualgap.solver.penalty import compute_conjugate, compute_penalty
 from dualgap.solver.problem import Problem
 from dualgap.solver.sweep import ColumnStatistics
@@ -82,6 +86,9 @@ def summarize_shard(
     # to sum_i limit_i * |x_ij|, which the Cauchy-Schwarz inequality bounds.
     fixed_error = 2 * problem.row_count * problem.product_scales.resolution * problem.dual_unit
     norm_error = 16 * EPSILON * problem.dual_unit * problem.limit_scale
+    columns = problem.locate_large_columns(shard_index)
+    features = [column.feature for column in columns.values()]
+    large_terms = np.empty((len(columns), 3))
     penalty, conjugate, max_magnitude, product, repaired_product, margin_norm, nonzero_count = (
         _sum_column_terms(
             problem.l1,
@@ -94,6 +101,9 @@ def summarize_shard(
             statistics,
             shared,
             weights,
+            np.array([*columns, -1]),
+            np.array([column.factor for column in columns.values()]),
+            large_terms,
         )
     )
     return ShardSummary(
@@ -106,6 +116,7 @@ def summarize_shard(
         repaired_product=repaired_product,
         margin_norm=margin_norm + compute_offset_norm(problem, shard_index, weights),
         nonzero_count=nonzero_count,
+        large_columns=tuple(map(LargeColumnTerms, features, *large_terms.T.tolist())),
     )
 
 
@@ -121,13 +132,23 @@ def _sum_column_terms(
     statistics: ColumnStatistics,
     shared: Floats,
     weights: Floats,
+    large_positions: Integers,
+    large_factors: Floats,
+    large_terms: Floats,
 ) -> tuple[float, float, float, float, float, float, int]:
-    """Sum in index order without fastmath, so that every CPU computes the same bits."""
+    """Sum in index order without fastmath, so that every CPU computes the same bits.
+
+    large_positions ends with -1. large_terms receives the float fields of LargeColumnTerms.
+    """
     penalty = conjugate = max_magnitude = product = repaired_product = margin_norm = 0.0
-    nonzero_count = 0
+    nonzero_count = large_count = 0
     for position in range(len(weights)):
         weight = weights[position]
-        norm = math.sqrt(statistics.square_sums[position] + square_error)
+        is_large = position == large_positions[large_count]
+        missing_squares = (
+            square_error / large_factors[large_count] ** 2 if is_large else square_error
+        )
+        norm = math.sqrt(statistics.square_sums[position] + missing_squares)
         product += shared[position] * weight
         margin_norm += abs(weight) * norm
         if has_intercept and position == 0:
@@ -137,10 +158,15 @@ def _sum_column_terms(
             + repair.positive_shift * statistics.positive_sums[position]
             + repair.negative_shift * statistics.negative_sums[position]
         )
-        magnitude = abs(repaired) + (fixed_error + norm_error * norm)
+        error = fixed_error + norm_error * norm
         penalty += compute_penalty(weight, l1, l2)
-        conjugate += compute_conjugate(magnitude, l1, l2) if l2 else 0.0
-        max_magnitude = max(max_magnitude, magnitude)
+        if is_large:
+            large_terms[large_count] = repaired, error, weight
+            large_count += 1
+        else:
+            magnitude = abs(repaired) + error
+            conjugate += compute_conjugate(magnitude, l1, l2) if l2 else 0.0
+            max_magnitude = max(max_magnitude, magnitude)
         repaired_product += repaired * weight
         nonzero_count += weight != 0
     return penalty, conjugate, max_magnitude, product, repaired_product, margin_norm, nonzero_count
@@ -167,9 +193,27 @@ def _choose_dual_scale(problem: Problem, summaries: Sequence[ShardSummary]) -> t
     return 1.0, conjugate
 
 
+def _bound_conjugate(
+    problem: Problem, summaries: Sequence[ShardSummary], sums: Floats
+) -> tuple[float, float]:
+    """Return _choose_dual_scale, with the cost of the large columns added to g*."""
+    scale, conjugate = _choose_dual_scale(problem, summaries)
+    if not problem.large_columns:
+        return scale, conjugate
+    columns = sorted(
+        column._replace(shared=scale * column.shared)
+        for summary in summaries
+        for column in summary.large_columns
+    )
+    max_magnitude = scale * max(summary.max_magnitude for summary in summaries)
+    return scale, bound_dual_cost(
+        problem, columns, sums[SUM_COUNT:], sums[DUAL_SUM], conjugate, max_magnitude
+    )
+
+
 def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Floats) -> Bounds:
     """Return true bounds. sums must cover every block exactly once."""
-    _, conjugate = _choose_dual_scale(problem, summaries)
+    _, conjugate = _bound_conjugate(problem, summaries, sums)
     penalty = math.fsum(summary.penalty for summary in summaries)
     # A sum of n terms, in any order, has an error below n * EPSILON * sum|term|.
     relative_error = EPSILON * (problem.row_count + problem.feature_count + 64)
@@ -191,7 +235,8 @@ def estimate_gap(
     Only the rows' residuals are extrapolated. They are nonnegative and sum to less than the gap,
     so the sampling error is relative to the gap, not to the objective.
     """
-    scale, conjugate = _choose_dual_scale(problem, summaries)
+    extrapolated_sums = sums * (problem.row_count / evaluated_row_count)
+    scale, conjugate = _bound_conjugate(problem, summaries, extrapolated_sums)
     feature_residual = conjugate + math.fsum(
         summary.penalty - scale * summary.repaired_product for summary in summaries
     )

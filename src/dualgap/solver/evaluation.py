@@ -6,12 +6,15 @@ DUAL_MAGNITUDE       a bound on the magnitudes of the terms of DUAL_SUM
 MARGIN_SENSITIVITY   weight_i * (the margin's term count * the loss's slope)^2
 ROW_RESIDUAL         loss_i + loss_i*(-alpha_i) + alpha_i * margin_i, which is nonnegative
 REPAIRED_RESIDUAL    the same for the repaired duals
+
+The sums of large_columns.py follow, if the job has such columns.
 """
 
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Floats, Integers, Matrix
+from dualgap.solver.arrays import Bytes, Floats, Integers, Matrix
+from dualgap.solver.large_columns import compute_move_sums, count_move_sums
 from dualgap.solver.losses import LOSS_CODES, SQUARED, compute_dual_term, compute_loss
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
@@ -21,10 +24,15 @@ SUM_COUNT = 6
 _BATCH_SIZE = 64
 
 
+def count_sums(problem: Problem) -> int:
+    return SUM_COUNT + count_move_sums(problem)
+
+
 def compute_block_sums(
     problem: Problem,
     repair: DualRepair,
     matrix: Matrix,
+    large_slots: Bytes,
     labels: Floats,
     weights: Floats,
     duals: Integers,
@@ -32,8 +40,8 @@ def compute_block_sums(
     starts: Integers,
     stops: Integers,
 ) -> Floats:
-    """Return SUM_COUNT sums for each row range starts[k]:stops[k]."""
-    return _compute_block_sums(
+    """Return count_sums(problem) sums for each row range starts[k]:stops[k]."""
+    sums = _compute_block_sums(
         LOSS_CODES[problem.objective.loss],
         problem.dual_unit,
         problem.limit_scale,
@@ -49,6 +57,12 @@ def compute_block_sums(
         starts,
         stops,
     )
+    if not problem.large_columns:
+        return sums
+    move_sums = compute_move_sums(
+        problem, repair, matrix, large_slots, labels, weights, duals, starts, stops
+    )
+    return np.hstack([sums, move_sums])
 
 
 @compile_kernel()

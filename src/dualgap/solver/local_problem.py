@@ -18,7 +18,8 @@ from dualgap.solver.arrays import (
     allocate_aligned,
     allocate_sparse_sums,
 )
-from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums
+from dualgap.solver.evaluation import compute_block_sums, count_sums
+from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.local_columns import list_shard_columns
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_pass import PassSettings, run_pass
@@ -94,6 +95,7 @@ class LocalProblem:
         self.block_ids, self.row_offsets = local.block_ids, local.row_offsets
         self.feature_lists = [shard.feature_list for shard in columns]
         self.touched_feature_count = record_count
+        self._large_slots = assign_slots(self._problem, local.numbering.get_features())
         self._model_indices = [NO_BASE] * self._problem.shard_count
         self._run_length = min(_MAX_RUN_LENGTH, max(1, rows.row_count // _MIN_RUN_COUNT))
         self._resumed_order: Integers | None = None
@@ -189,6 +191,7 @@ class LocalProblem:
             self._problem,
             parameters.repair,
             self._local.matrix,
+            self._large_slots,
             self._local.rows.labels,
             self._local.rows.weights,
             np.require(duals, np.int64, ["C", "W"]),
@@ -216,7 +219,9 @@ class LocalProblem:
             rows.labels,
             rows.weights,
         )
-        sums = ColumnSums(problem, self.touched_feature_count, self._valued_count)
+        sums = ColumnSums(
+            problem, self.touched_feature_count, self._valued_count, self._large_slots
+        )
         sums.add_rows(self._local.matrix, is_selected, starting_duals, rows.labels, rows.weights)
         np.copyto(starting_duals, duals, where=~is_selected)
         return StepResult(
@@ -224,7 +229,7 @@ class LocalProblem:
             updates=[encode_sweep_update(sums, shard) for shard in self._columns],
             report=WorkerReport(rows.row_count, int(np.count_nonzero(is_selected))),
             evaluated_block_ids=[],
-            block_sums=np.zeros((0, SUM_COUNT)),
+            block_sums=np.zeros((0, count_sums(problem))),
             processed_nonzero_count=int(self._count_block_nonzeros()[is_block_selected].sum()),
         )
 

@@ -136,12 +136,22 @@ class ShardStep(msgspec.Struct, frozen=True):
     repair: DualRepair = DualRepair()
 
 
+class LargeColumnTerms(NamedTuple):
+    """shared is v_j of the repaired duals, within error."""
+
+    feature: int
+    shared: float
+    error: float
+    weight: float
+
+
 class ShardSummary(msgspec.Struct, frozen=True):
     """A shard's terms of the bounds, in sum-loss units. v' is v of the repaired duals.
 
     penalty is g(w). conjugate bounds g*(v') from above, and is 0 if l2 = 0. max_magnitude bounds
     max|v'_j| from above. product is v.w and repaired_product is v'.w. margin_norm bounds
-    sum_j |w_j| * sqrt(S_j), which bounds the rounding error of the margins.
+    sum_j |w_j| * sqrt(S_j), which bounds the rounding error of the margins. conjugate and
+    max_magnitude omit large_columns.
     """
 
     is_model: bool
@@ -153,3 +163,4 @@ class ShardSummary(msgspec.Struct, frozen=True):
     repaired_product: float = 0.0
     margin_norm: float = 0.0
     nonzero_count: int = 0
+    large_columns: tuple[LargeColumnTerms, ...] = ()

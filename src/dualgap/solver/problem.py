@@ -19,7 +19,13 @@ from dualgap.solver.fixed_point import (
     choose_product_scales,
     floor_to_power_of_two,
 )
-from dualgap.solver.offsets import Offsets, choose_offsets
+from dualgap.solver.offsets import (
+    LargeColumn,
+    Offsets,
+    bound_ordinary_values,
+    choose_large_columns,
+    choose_offsets,
+)
 
 Method = Literal["anchored", "cocoa+"]
 METHODS: tuple[Method, ...] = get_args(Method)
@@ -40,6 +46,7 @@ class Problem(msgspec.Struct, frozen=True):
     intercept, its mean loss, and the mean second derivative of the loss.
     previous_dual_unit is the dual_unit of the warm-start job, or None for a cold start.
     offsets are subtracted from the rows; see centering.py.
+    large_columns ascends by feature; see large_columns.py.
     """
 
     objective: Objective
@@ -60,6 +67,7 @@ class Problem(msgspec.Struct, frozen=True):
     square_scales: ProductScales
     previous_dual_unit: float | None
     offsets: Offsets = ()
+    large_columns: tuple[LargeColumn, ...] = ()
 
     @property
     def has_intercept_column(self) -> bool:
@@ -84,6 +92,14 @@ class Problem(msgspec.Struct, frozen=True):
     def shard_size(self) -> int:
         """The number of positions in each shard. Positions past the last column stay zero."""
         return self.feature_count // self.shard_count + 1
+
+    def locate_large_columns(self, shard_index: int) -> dict[int, LargeColumn]:
+        """Return the shard's large columns by position."""
+        return {
+            (column.feature + 1) // self.shard_count: column
+            for column in self.large_columns
+            if (column.feature + 1) % self.shard_count == shard_index
+        }
 
 
 def limit_shard_count(
@@ -154,9 +170,12 @@ def create_problem(
         dual_unit=dual_unit,
         limit_scale=limit_scale,
         product_scales=choose_product_scales(max_value, summary.row_count, tolerance),
-        square_scales=choose_product_scales(max_value * max_value, summary.row_count, 0.0),
+        square_scales=choose_product_scales(
+            bound_ordinary_values(summary, offsets) ** 2, summary.row_count, 0.0
+        ),
         previous_dual_unit=None if previous is None else previous.dual_unit,
         offsets=offsets,
+        large_columns=choose_large_columns(summary, offsets),
     )
 
 

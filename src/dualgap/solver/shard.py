@@ -220,7 +220,8 @@ class SweepState(ShardState):
 
     def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics:
         return ShardStatistics(
-            self.problem, compute_statistics(self.problem, self.limbs + total.limbs)
+            self.problem,
+            compute_statistics(self.problem, self.shard_index, self.limbs + total.limbs),
         )
 
 

@@ -17,6 +17,7 @@ import numpy as np
 
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import (
+    Bytes,
     Flags,
     Floats,
     Integers,
@@ -125,8 +126,10 @@ def _create_duals(
 class ColumnSums:
     """The sums of all channels. valued has the high and the low limbs of a column."""
 
-    def __init__(self, problem: Problem, column_count: int, valued_count: int) -> None:
-        self._problem = problem
+    def __init__(
+        self, problem: Problem, column_count: int, valued_count: int, large_slots: Bytes
+    ) -> None:
+        self._problem, self._large_slots = problem, large_slots
         self.binary = allocate_aligned((column_count, CHANNEL_COUNT), np.dtype(np.int64))
         self.valued = allocate_sparse_sums((column_count, 2, CHANNEL_COUNT), valued_count)
 
@@ -139,6 +142,8 @@ class ColumnSums:
             problem.class_labels is not None,
             problem.product_scales,
             problem.square_scales,
+            np.array([1.0, *(column.factor for column in problem.large_columns)]),
+            self._large_slots,
             matrix,
             is_selected,
             duals,
@@ -155,6 +160,8 @@ def _add_rows(
     has_classes: bool,
     product_scales: ProductScales,
     square_scales: ProductScales,
+    large_factors: Floats,
+    large_slots: Bytes,
     matrix: Matrix,
     is_selected: Flags,
     duals: Integers,
@@ -186,7 +193,9 @@ def _add_rows(
             prefetch_upcoming(binary_sums, valued_indices, entry)
             prefetch_upcoming(valued_sums[::2], valued_indices, entry)
             index, value = valued_indices[entry], values[entry]
-            high, low = split_products(coefficients, _fill_channels(value, value * value), scales)
+            # One scale cannot resolve the squares of both timestamps and small values.
+            scaled = value * large_factors[large_slots[index]] if len(large_slots) else value
+            high, low = split_products(coefficients, _fill_channels(value, scaled * scaled), scales)
             add_to_row(binary_sums, index, valued_terms)
             add_to_row(valued_sums, 2 * index, high)
             add_to_row(valued_sums, 2 * index + 1, low)
@@ -202,10 +211,13 @@ def convert_column_sums(problem: Problem, limbs: Integers) -> Floats:
     return combine_limbs(limbs, problem.product_scales) * problem.dual_unit
 
 
-def compute_statistics(problem: Problem, limbs: Integers) -> ColumnStatistics:
+def compute_statistics(problem: Problem, shard_index: int, limbs: Integers) -> ColumnStatistics:
     """limbs has shape (CHANNEL_COUNT, LIMB_COUNT, shard_size)."""
     binary_sums = limbs[POSITIVE_CHANNEL, BINARY_LIMB] + limbs[NEGATIVE_CHANNEL, BINARY_LIMB]
-    square_sums = binary_sums + combine_valued_limbs(limbs[SQUARE_CHANNEL], problem.square_scales)
+    square_sums = combine_valued_limbs(limbs[SQUARE_CHANNEL], problem.square_scales)
+    for position, column in problem.locate_large_columns(shard_index).items():
+        square_sums[position] /= column.factor**2
+    square_sums += binary_sums
     return ColumnStatistics(
         convert_column_sums(problem, limbs[POSITIVE_CHANNEL]),
         convert_column_sums(problem, limbs[NEGATIVE_CHANNEL]),

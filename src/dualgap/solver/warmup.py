@@ -22,14 +22,14 @@ def load_kernels() -> None:
     """Compile or load the kernels, so that processes forked afterwards share them.
 
     The loss and the penalties are run-time arguments, so one problem covers them all. Feature 2
-    is centered, which without an intercept uses every kernel of centering.py.
+    is large and centered, and without an intercept that uses the remaining kernels.
     """
     rows = Rows(
         binary_offsets=np.array([0, 1, 2], np.int64),
         binary_indices=np.array([0, 1], np.int32),
         valued_offsets=np.array([0, 1, 2], np.int64),
         valued_indices=np.array([2, 2], np.int32),
-        values=np.array([0.5, 0.3]),
+        values=np.array([5e4, 3e4]),
         labels=np.array([0.0, 1.0]),
         weights=np.ones(2),
     )

@@ -1,0 +1,192 @@
+"""Train every objective on every hard input, and list the cases that do not certify.
+
+    python -m benchmarks.hard_inputs
+
+The matrix is input x loss x penalty x intercept x row weights x worker count x passes per round.
+"""
+
+import argparse
+import collections
+import dataclasses
+import itertools
+import math
+import multiprocessing
+import os
+import statistics
+import sys
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+from unittest import mock
+
+import numpy as np
+from scipy import sparse
+
+from benchmarks.simulation import Simulation, generate_partitions
+from dualgap.data.generator import GeneratorSettings
+from dualgap.data.matrices import convert_to_csr, create_rows
+from dualgap.data.objective import LOSSES, Objective
+from dualgap.data.rows import Rows, concatenate_rows
+from dualgap.errors import NotCertifiedError
+from dualgap.protocol.records import JobOptions
+from dualgap.solver import controller
+from dualgap.solver.warmup import load_kernels
+from tests.solver.problems import compute_objective, create_simulation, generate_rows
+
+# (l1, l2) in sum-loss units for rows of weight 1.
+PENALTIES = {"l2": (0.0, 1.0), "both": (1.0, 1.0), "l1": (2.0, 0.0)}
+WORKER_COUNTS = (1, 4, 16, 64)
+DEFAULT_MAX_ROUND_COUNT = JobOptions("", "", ()).max_rounds
+
+
+def generate_clicks(row_count: int, feature_count: int, seed: int = 0, **options) -> Rows:
+    options = {"positive_rate": 0.2, "signal": 3.0} | options
+    settings = GeneratorSettings(row_count, feature_count, 8, seed=seed, **options)
+    return concatenate_rows(generate_partitions(settings))
+
+
+def transform_rows(seed: int, transform_matrix: Callable[[np.ndarray], np.ndarray]) -> Rows:
+    """Return 400 rows whose 30 columns are transformed after the labels are drawn."""
+    rows = generate_rows("logistic", seed, is_weighted=False)
+    matrix = transform_matrix(convert_to_csr(rows, 30).toarray())
+    return create_rows(sparse.csr_array(matrix), rows.labels)
+
+
+def generate_sorted_rows(seed: int) -> Rows:
+    rows = generate_rows("logistic", seed, is_weighted=False)
+    order = np.argsort(rows.labels, kind="stable")
+    return create_rows(convert_to_csr(rows, 30)[order], rows.labels[order])
+
+
+def generate_separable_rows(seed: int, scale: float) -> Rows:
+    generator = np.random.default_rng(seed)
+    matrix = generator.normal(size=(600, 20)) * (generator.random((600, 20)) < 0.3) * scale
+    return create_rows(sparse.csr_array(matrix), (matrix @ generator.normal(size=20) > 0) * 1.0)
+
+
+def generate_table(seed: int, has_timestamps: bool, row_count: int = 800) -> Rows:
+    """Return the columns of an ordinary CSV file in their own units. Each affects the label."""
+    generator = np.random.default_rng(seed)
+    columns = [
+        generator.integers(2000, 2025, row_count),  # Year.
+        generator.normal(37.7, 0.1, row_count),  # Latitude.
+        generator.normal(-122.4, 0.1, row_count),  # Longitude.
+        generator.lognormal(13, 0.5, row_count).round(),  # Price.
+        generator.poisson(2, row_count),
+        *np.eye(5)[generator.integers(5, size=row_count)].T,
+    ]
+    if has_timestamps:
+        columns.append(1.7e9 + np.sort(generator.integers(30 * 86400, size=row_count)))
+    matrix = np.column_stack(columns)
+    margins = (matrix - matrix.mean(0)) / matrix.std(0) @ generator.normal(0, 0.5, len(columns))
+    labels = margins + generator.logistic(size=row_count) > 0.5
+    return create_rows(sparse.csr_array(matrix), labels * 1.0)
+
+
+# Each function takes a seed and a worker count. Workers own consecutive rows, so the click rows
+# are unmixed time-ordered partitions.
+HARD_INPUTS: dict[str, Callable[[int, int], Rows]] = {
+    "200 time-ordered rows per worker": lambda seed, count: generate_clicks(200 * count, 60, seed),
+    "far more features than rows": lambda seed, _: generate_clicks(200, 5_000, seed),
+    "0.2% positives": lambda seed, _: generate_clicks(4000, 60, seed, positive_rate=0.002),
+    "unit-norm rows": lambda seed, _: transform_rows(
+        seed, lambda matrix: matrix / np.linalg.norm(matrix, axis=1, keepdims=True).clip(1e-9)
+    ),
+    "one class per worker": lambda seed, _: generate_sorted_rows(seed),
+    "duplicate and constant columns": lambda seed, _: transform_rows(
+        seed, lambda matrix: np.c_[matrix, matrix[:, ::3], np.full((len(matrix), 2), [1.0, 7.0])]
+    ),
+    "uncentered columns": lambda seed, _: transform_rows(seed, lambda matrix: matrix[:, -3:] + 100),
+    "unscaled columns": lambda seed, _: transform_rows(
+        seed, lambda matrix: matrix * np.logspace(-3, 3, 30)
+    ),
+    "separable rows scaled by 1000": lambda seed, _: generate_separable_rows(seed, 1000),
+    "years, coordinates and prices": lambda seed, _: generate_table(seed, has_timestamps=False),
+    "Unix timestamps": lambda seed, _: generate_table(seed, has_timestamps=True),
+}
+
+
+class Case(NamedTuple):
+    """Row weights range from 0.01 to 100. is_single_pass gives a small job a large job's rounds."""
+
+    input_name: str
+    loss: str
+    penalty: str
+    fit_intercept: bool = True
+    is_weighted: bool = False
+    worker_count: int = 4
+    is_single_pass: bool = False
+    seed: int = 0
+
+
+def create_objective(rows: Rows, loss: str, penalty: str, fit_intercept: bool = True) -> Objective:
+    l1, l2 = PENALTIES[penalty]
+    return Objective(loss, l1 / rows.row_count, l2 / rows.row_count, fit_intercept)
+
+
+def create_case_simulation(case: Case) -> tuple[Simulation, Rows]:
+    rows = HARD_INPUTS[case.input_name](case.seed, case.worker_count)
+    if case.is_weighted:
+        weights = 10 ** np.random.default_rng(case.seed).uniform(-2, 2, rows.row_count)
+        rows = dataclasses.replace(rows, weights=weights)
+    objective = create_objective(rows, case.loss, case.penalty, case.fit_intercept)
+    return create_simulation(rows, objective, case.worker_count, is_mixed=False), rows
+
+
+def count_rounds(case: Case, max_round_count: int = DEFAULT_MAX_ROUND_COUNT) -> float:
+    """Return the rounds to a certificate, or infinity. The bounds are checked against the rows."""
+    simulation, rows = create_case_simulation(case)
+    max_pass_count = 1 if case.is_single_pass else controller._MAX_PASS_COUNT
+    try:
+        with mock.patch.object(controller, "_MAX_PASS_COUNT", max_pass_count):
+            (record,) = collections.deque(simulation.run_rounds(max_round_count), 1)
+    except NotCertifiedError:
+        return math.inf
+    model = simulation.get_model(record.base)
+    primal = compute_objective(rows, simulation.problem.objective, *model)
+    assert simulation.best_dual <= primal <= record.bounds.primal, f"{case} has a false bound"
+    return record.index if record.gap <= simulation.problem.target_gap else math.inf
+
+
+def print_table(counts: dict[Case, float], field: str) -> None:
+    """Print the median and the maximum for each value of field and each group of objectives."""
+    groups = {
+        "logistic, squared": lambda case: case.loss != "hinge",
+        "hinge with L2": lambda case: case.loss == "hinge" and case.penalty != "l1",
+        "hinge, L1 only": lambda case: case.loss == "hinge" and case.penalty == "l1",
+    }
+    print(f"| {field} | {' | '.join(groups)} |\n" + "|---" * (len(groups) + 1) + "|")
+    for value in dict.fromkeys(getattr(case, field) for case in counts):
+        cases = [case for case in counts if getattr(case, field) == value]
+        columns = [[counts[case] for case in filter(test, cases)] for test in groups.values()]
+        print(f"| {value} | {' | '.join(map(format_counts, columns))} |")
+    print()
+
+
+def format_counts(counts: Sequence[float]) -> str:
+    return f"{statistics.median(counts):,.0f} ({max(counts):,.0f})" if counts else ""
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1001, help="the solver was tuned on seed 0")
+    parser.add_argument("--workers", type=int, nargs="+", default=WORKER_COUNTS)
+    parser.add_argument("--losses", choices=LOSSES, nargs="+", default=LOSSES)
+    parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1))
+    arguments = parser.parse_args()
+    flags = False, True
+    axes = HARD_INPUTS, arguments.losses, PENALTIES, flags, flags, arguments.workers, flags
+    cases = [Case(*values, arguments.seed) for values in itertools.product(*axes)]
+    load_kernels()
+    with multiprocessing.Pool(arguments.processes) as pool:
+        counts = dict(zip(cases, pool.map(count_rounds, cases, 1), strict=True))
+    for field in ("input_name", "worker_count", "is_single_pass"):
+        print_table(counts, field)
+    failure_count = sum(count == math.inf for count in counts.values())
+    for case in sorted(cases, key=counts.get, reverse=True)[: failure_count + 5]:
+        print(counts[case], case)
+    print(f"{failure_count} of {len(cases)} cases fail in {DEFAULT_MAX_ROUND_COUNT:,} rounds")
+    sys.exit(failure_count > 0)
+
+
+if __name__ == "__main__":
+    main()
