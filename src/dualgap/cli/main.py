@@ -13,7 +13,7 @@ from typing import NoReturn
 from dualgap import __version__
 from dualgap.cluster.child_processes import allow_forking
 from dualgap.cluster.process_setup import freeze_new_objects, hide_unused_modules
-from dualgap.errors import DualgapError
+from dualgap.errors import DualgapError, InvalidInputError
 
 COMMANDS = {
     "demo": "train on a local cluster while 30%% of its workers are killed, then audit",
@@ -78,10 +78,21 @@ def _parse_arguments(argv: Sequence[str]) -> argparse.Namespace:
 
 def _run_command(arguments: argparse.Namespace) -> int:
     try:
+        _require_utf8(arguments)
         return int(arguments.run_command(arguments))
     except DualgapError as error:
         print(f"dualgap {arguments.command}: {error}", file=sys.stderr)
         return error.exit_status
+
+
+def _require_utf8(arguments: argparse.Namespace) -> None:
+    """Names and paths are stored in records and printed as JSON, which hold only Unicode."""
+    for value in vars(arguments).values():
+        for text in map(str, value if isinstance(value, list | tuple) else [value]):
+            try:
+                text.encode()
+            except UnicodeEncodeError:
+                raise InvalidInputError(f"argument {text!r} is not valid UTF-8") from None
 
 
 def _discard_output() -> None:

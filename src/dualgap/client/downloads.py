@@ -7,9 +7,11 @@ from contextlib import suppress
 from functools import partial
 from urllib.parse import quote
 
+import msgspec
+
 from dualgap.client.connection import Connection
 from dualgap.concurrency import run_blocking
-from dualgap.errors import CollectedError, UnavailableError
+from dualgap.errors import CollectedError, DualgapError, FormatVersionError, UnavailableError
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
@@ -52,6 +54,17 @@ async def download_version(
     raise UnavailableError(f"no server sent model {model!r} within timeout={socket_timeout} s")
 
 
+def _decode_http_error(response: urllib.error.HTTPError) -> DualgapError:
+    """Every error but a format error is worth a retry, which may reach another server."""
+    try:
+        body = msgspec.json.decode(response.read(), type=dict[str, str])
+    except (msgspec.DecodeError, OSError, http.client.HTTPException):
+        body = {}
+    if body.get("type") == FormatVersionError.__name__:
+        return FormatVersionError(body["error"])
+    return UnavailableError(f"GET {response.url} failed: {body.get('error', response)}")
+
+
 def _fetch_verified(url: str, tls: TlsContext | None, timeout: float) -> bytes | None:
     """Return None if retention has removed the weights."""
     # Unlike the default opener, this one uses no proxy and cannot be redirected to another scheme.
@@ -68,10 +81,10 @@ def _fetch_verified(url: str, tls: TlsContext | None, timeout: float) -> bytes |
         with opener.open(url, timeout=timeout) as response:
             content: bytes = response.read()
     except urllib.error.HTTPError as error:
-        error.close()
-        if error.code == CollectedError.http_status:
-            return None
-        raise UnavailableError(f"GET {error.url} failed: {error}") from error
+        with error:
+            if error.code == CollectedError.http_status:
+                return None
+            raise _decode_http_error(error) from error
     except (OSError, http.client.HTTPException) as error:
         if isinstance(getattr(error, "reason", error), TimeoutError):
             raise TimeoutError from error

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,7 +11,7 @@ from dualgap.data.blocks import decode_block
 from dualgap.data.model_file import Certificate, Model, ModelMetadata
 from dualgap.data.rows import Rows
 from dualgap.data.sampling import reweight_rows
-from dualgap.errors import CollectedError, NotFoundError
+from dualgap.errors import CollectedError, FormatVersionError, NotFoundError
 from dualgap.protocol.manifest import Block, Manifest, Plan, ShardParts, enumerate_blocks
 from dualgap.protocol.records import BlockList, Partition, Version
 from dualgap.solver.problem import Problem
@@ -52,7 +53,13 @@ async def read_shard(
     blobs: BlobClient, problem: Problem, shard_index: int, parts: ShardParts
 ) -> ShardState:
     contents = await gather_results(blobs.get_blob(part, SHARD_TIMEOUT) for part in parts)
-    return await run_blocking(decode_shard_state, problem, shard_index, contents)
+    try:
+        return await run_blocking(decode_shard_state, problem, shard_index, contents)
+    except (msgspec.DecodeError, ValueError, IndexError) as error:
+        # The contents match their digests, so they are not corrupt.
+        raise FormatVersionError(
+            f"shard {shard_index} has a state that this release cannot read: {error}"
+        ) from error
 
 
 async def read_model(blobs: BlobClient, version: Version) -> Model:

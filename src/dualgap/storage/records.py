@@ -22,4 +22,9 @@ def decode_record(content: Buffer, record_type: type[Record]) -> Record:
             f"stored {record_type.__name__} has format_version={content[0]}, "
             f"this release reads format_version={FORMAT_VERSION}"
         )
-    return msgspec.msgpack.decode(memoryview(content)[1:], type=record_type)
+    try:
+        return msgspec.msgpack.decode(memoryview(content)[1:], type=record_type)
+    except msgspec.DecodeError as error:
+        raise FormatVersionError(
+            f"stored {record_type.__name__} has a layout that this release cannot read: {error}"
+        ) from error

@@ -22,7 +22,10 @@ def encode_request(request: Request[Any], cluster_tag: str = "") -> bytes:
 
 
 def _encode_body(value: object, name: str) -> bytes:
-    body = _ENCODER.encode(value)
+    try:
+        body = _ENCODER.encode(value)
+    except UnicodeEncodeError as error:
+        raise InvalidInputError(f"{error.object!r:.200} is not valid UTF-8") from error
     if len(body) > MAX_MESSAGE_SIZE:
         raise InvalidInputError(
             f"a message of {name} has {len(body)} bytes, the limit is {MAX_MESSAGE_SIZE}"
