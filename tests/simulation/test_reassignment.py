@@ -13,7 +13,7 @@ from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
 WORKER_COUNT = 10
-ABSENT_COUNT = 3
+ABSENT_FRACTION = 0.3
 LEADER_RECOVERY_SECONDS = 5.0
 
 
@@ -99,10 +99,10 @@ class FaultExperiment:
                 self.load_times.setdefault(block.block_id, seconds)
 
 
-def run_worker_fault(apply_fault, seed):
+def run_worker_fault(apply_fault, seed, worker_count=WORKER_COUNT):
     """Return the times until the reload and until the next round, in round deadlines."""
-    experiment = FaultExperiment(seed, WORKER_COUNT)
-    absent = experiment.cluster.list_machines("worker")[:ABSENT_COUNT]
+    experiment = FaultExperiment(seed, worker_count)
+    absent = experiment.cluster.list_machines("worker")[: round(ABSENT_FRACTION * worker_count)]
     absent_ids = [machine.address for machine in absent]
 
     def get_reload_seconds():
@@ -128,9 +128,13 @@ def test_blocks_of_absent_workers_are_loaded_within_two_deadlines(apply_fault, s
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_blocks_leave_workers_that_reach_only_the_leader(seed):
-    """Heartbeats still arrive, so the leader can detect the fault only during an attempt."""
-    assert max(run_worker_fault(drop_messages_to_servers, seed)) <= 2
+@pytest.mark.parametrize("worker_count", [10, 20])
+def test_blocks_leave_workers_that_reach_only_the_leader(worker_count, seed):
+    """Heartbeats still arrive, so the leader can detect the fault only during an attempt.
+
+    Finding the workers one after another would take half a deadline for each.
+    """
+    assert max(run_worker_fault(drop_messages_to_servers, seed, worker_count)) <= 1.5
 
 
 @pytest.mark.parametrize("seed", range(2))

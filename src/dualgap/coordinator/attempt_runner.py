@@ -8,7 +8,7 @@ from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt
-from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.protocol.heartbeats import AttemptId, NodeIdentity
 from dualgap.protocol.manifest import select_groups
 from dualgap.protocol.messages import RunAttempt, TransferFailure
 from dualgap.protocol.pacing import Pacing
@@ -25,6 +25,7 @@ class AttemptRunner:
         self._shards = shards
         self._pacing = pacing
         self._failure_counts: Counter[str] = Counter()
+        self._probed_attempt_id: AttemptId | None = None
 
     async def run_attempt(
         self,
@@ -83,6 +84,8 @@ class AttemptRunner:
         self._attribute_failures(failures)
         if not attempt.included:
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
+        if failures:
+            self._probe_workers(attempt)
         return attempt
 
     async def _call_worker(
@@ -118,6 +121,8 @@ class AttemptRunner:
         elapsed_seconds = membership.time - start_time
         for worker_id in attempt.pending_workers:
             load = membership.members[worker_id].load
+            if attempt.is_worker_stalled(load.transfer_seconds):
+                self._probe_workers(attempt)
             if attempt.is_worker_isolated(elapsed_seconds, load.transfer_seconds):
                 pool.evict_worker(worker_id, f"waited {load.transfer_seconds:.2f} s for servers")
             elif attempt.is_worker_late(elapsed_seconds, load.running_attempt):
@@ -128,6 +133,12 @@ class AttemptRunner:
         for worker_id in list(attempt.pending_workers):
             if not pool.scheduler.owned_blocks.get(worker_id):
                 attempt.exclude_worker(worker_id)
+
+    def _probe_workers(self, attempt: Attempt) -> None:
+        """Test all workers, once per attempt, because one of them has lost the servers."""
+        if self._probed_attempt_id != attempt.attempt_id:
+            self._probed_attempt_id = attempt.attempt_id
+            self._workers.probe_workers(self._shards.locations[0][0], attempt.deadline_seconds)
 
     def _attribute_failures(self, failures: dict[str, TransferFailure]) -> None:
         """Blame a server that many workers cannot reach, and a worker that keeps failing."""

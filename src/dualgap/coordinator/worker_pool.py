@@ -1,9 +1,10 @@
 """Keeps a job's blocks loaded on the available workers."""
 
 import asyncio
+import contextlib
 import logging
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Coroutine, Mapping, Sequence
 from dataclasses import dataclass
 
 from dualgap.concurrency import Notifier
@@ -11,7 +12,7 @@ from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.errors import DualgapError, NotCertifiedError
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Block, Manifest, Plan, select_groups
-from dualgap.protocol.messages import LoadBlocks
+from dualgap.protocol.messages import LoadBlocks, ProbeServer
 from dualgap.protocol.pacing import Pacing
 from dualgap.protocol.scheduler import BlockScheduler
 
@@ -21,16 +22,27 @@ ROW_COST = 10
 # Workers find a new leader within this time.
 FAILOVER_SECONDS = 1.5
 MAX_ERRORS_PER_WORKER = 5
+# The share of a deadline that a worker has to answer a probe: about that of a missed heartbeat.
+PROBE_DEADLINES = 0.4
 
 
 @dataclass
-class LoadBatch:
-    """Loads that started together. One is late if it takes far longer than most of them."""
+class CallBatch:
+    """Calls that started together. One is late if it takes far longer than most of them."""
 
     start_time: float
     size: int
+    eviction_reason: str
     finished_count: int = 0
     expiry_time: float = math.inf
+
+    def record_reply(self) -> bool:
+        """Return whether this reply completes two thirds of the batch."""
+        self.finished_count += 1
+        return self.finished_count == math.ceil(2 * self.size / 3)
+
+    def set_expiry(self, time: float, min_seconds: float) -> None:
+        self.expiry_time = self.start_time + max(min_seconds, 4 * (time - self.start_time))
 
 
 class WorkerPool:
@@ -57,7 +69,7 @@ class WorkerPool:
         self._plan = plan
         self._blocks = blocks
         self._pacing = pacing
-        self._loads: dict[asyncio.Task[None], tuple[str, LoadBatch | None]] = {}
+        self._calls: dict[asyncio.Task[None], tuple[str, CallBatch | None]] = {}
         self._expected_worker_count = len(set(previous_owners.values()))
         self._last_join_time = -math.inf
         self._imbalance: float | None = None  # None until it is computed again.
@@ -65,7 +77,7 @@ class WorkerPool:
         self._admit_workers(term.membership.list_available_nodes("worker"))
 
     def close(self) -> None:
-        for task in self._loads:
+        for task in self._calls:
             task.cancel()
 
     def record_commit(self, manifest: Manifest, have_speeds_changed: bool) -> None:
@@ -95,10 +107,10 @@ class WorkerPool:
         self._term.membership.suspend_node(worker_id, self._pacing.get_deadline_seconds())
         self.scheduler.remove_worker(worker_id)
         del self.workers[worker_id]
-        for task, (loading_id, _) in list(self._loads.items()):
+        for task, (loading_id, _) in list(self._calls.items()):
             if loading_id == worker_id:
                 task.cancel()
-                del self._loads[task]
+                del self._calls[task]
         self.changes.notify_waiters()
 
     def update_workers(self) -> None:
@@ -112,9 +124,9 @@ class WorkerPool:
         for worker_id, identity in list(self.workers.items()):
             if available.get(worker_id) is not identity:
                 self.evict_worker(worker_id, "absent, restarted or drained")
-        for worker_id, batch in list(self._loads.values()):
+        for worker_id, batch in list(self._calls.values()):
             if batch is not None and membership.time > batch.expiry_time:
-                self.evict_worker(worker_id, "loaded its blocks too slowly")
+                self.evict_worker(worker_id, batch.eviction_reason)
                 available.pop(worker_id, None)
         if len(available) > len(self.workers):
             self._last_join_time = membership.time
@@ -122,7 +134,19 @@ class WorkerPool:
         can_assign = scheduler.count_unowned_blocks() and self._is_membership_settled()
         if can_assign and (loads := scheduler.plan_unowned_blocks()):
             self._expected_worker_count = len(self.workers)
-            self._start_loads(loads, LoadBatch(membership.time, len(loads)))
+            batch = CallBatch(membership.time, len(loads), "loaded its blocks too slowly")
+            self._start_loads(loads, batch)
+
+    def probe_workers(self, server_address: str, deadline_seconds: float) -> None:
+        """Evict, in the background, every worker that cannot reach a server which most can.
+
+        Such a worker would otherwise be found only after it has been given the blocks of another,
+        and each of them in turn would delay those blocks by half a deadline.
+        """
+        batch = CallBatch(self._term.membership.time, len(self.workers), "cannot reach the servers")
+        request = ProbeServer(server_address, deadline_seconds)
+        for worker_id, worker in self.workers.items():
+            self._start_call(worker_id, batch, self._run_probe(worker, request, batch))
 
     async def wait_for_owners(self, max_wait_seconds: float) -> None:
         """Return when all blocks are loaded, or after max_wait_seconds when most are."""
@@ -163,17 +187,31 @@ class WorkerPool:
     def _has_owners(self) -> bool:
         return self.scheduler.count_unowned_blocks() < len(self._blocks)
 
-    def _start_loads(self, loads: Mapping[str, Sequence[int]], batch: LoadBatch | None) -> None:
+    def _start_loads(self, loads: Mapping[str, Sequence[int]], batch: CallBatch | None) -> None:
         load_id, problem = self._term.create_id(), self._plan.problem
         for worker_id, groups in select_groups(self.manifest.groups, loads).items():
             blocks = tuple(self._blocks[block_id] for block_id in loads[worker_id])
             request = LoadBlocks(load_id, self.manifest.plan, problem, blocks, groups)
-            task = asyncio.create_task(self._run_load(self.workers[worker_id], request, batch))
-            self._loads[task] = (worker_id, batch)
-            task.add_done_callback(lambda task: self._loads.pop(task, None))
+            load = self._run_load(self.workers[worker_id], request, batch)
+            self._start_call(worker_id, batch, load)
+
+    def _start_call(
+        self, worker_id: str, batch: CallBatch | None, call: Coroutine[None, None, None]
+    ) -> None:
+        task = asyncio.create_task(call)
+        self._calls[task] = (worker_id, batch)
+        task.add_done_callback(lambda task: self._calls.pop(task, None))
+
+    async def _run_probe(
+        self, worker: NodeIdentity, request: ProbeServer, batch: CallBatch
+    ) -> None:
+        with contextlib.suppress(DualgapError):
+            await self._term.context.network.call(worker.address, request, request.timeout)
+            if batch.record_reply():
+                batch.set_expiry(self._term.membership.time, PROBE_DEADLINES * request.timeout)
 
     async def _run_load(
-        self, worker: NodeIdentity, request: LoadBlocks, batch: LoadBatch | None
+        self, worker: NodeIdentity, request: LoadBlocks, batch: CallBatch | None
     ) -> None:
         pacing, worker_id = self._pacing, worker.node_id
         byte_count = sum(block.reference.location.length for block in request.blocks)
@@ -189,14 +227,11 @@ class WorkerPool:
         self.scheduler.confirm_load(worker_id, [block.block_id for block in request.blocks])
         if batch is None:
             return
-        batch.finished_count += 1
         seconds = self._term.membership.time - batch.start_time
-        if batch.finished_count == math.ceil(2 * batch.size / 3):
+        if batch.record_reply():
             if is_first_load:
                 pacing.load_seconds = max(pacing.load_seconds, seconds)
-            batch.expiry_time = batch.start_time + max(
-                pacing.get_deadline_seconds() / 2, 4 * seconds
-            )
+            batch.set_expiry(self._term.membership.time, pacing.get_deadline_seconds() / 2)
         if self.scheduler.count_unowned_blocks() == 0:
             logger.info("blocks_loaded workers=%d seconds=%.2f", len(self.workers), seconds)
             self.changes.notify_waiters()

@@ -62,6 +62,10 @@ class Attempt:
             self._has_ready_majority() or running_attempt != self.attempt_id
         )
 
+    def is_worker_stalled(self, transfer_seconds: float) -> bool:
+        """Tell whether a worker has waited for servers half as long as an isolated one."""
+        return self._has_ready_majority() and transfer_seconds > self.deadline_seconds / 4
+
     def is_worker_isolated(self, elapsed_seconds: float, transfer_seconds: float) -> bool:
         """Tell whether a worker that has waited transfer_seconds for servers cannot reach them."""
         has_waited = self._has_ready_majority() and elapsed_seconds > self._min_wait_seconds

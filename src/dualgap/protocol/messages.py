@@ -70,6 +70,13 @@ class TransferFailure(msgspec.Struct, frozen=True, tag=True):
         return (InternalError if self.is_internal_error else UnavailableError)(self.message)
 
 
+class ProbeServer(Request[None], frozen=True):
+    """Have a worker call the server at address, and fail if it gets no answer within timeout."""
+
+    address: str
+    timeout: float
+
+
 class RunAttempt(Request[Ready | TransferFailure], frozen=True):
     """Leader to worker: run one step on the blocks of groups, starting from their duals.
 

@@ -8,8 +8,8 @@ from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
 from dualgap.node.retries import retry_unavailable
-from dualgap.protocol.heartbeats import AttemptId, NodeLoad
-from dualgap.protocol.messages import LoadBlocks, Ready, RunAttempt, TransferFailure
+from dualgap.protocol.heartbeats import AttemptId, GetIdentity, NodeLoad
+from dualgap.protocol.messages import LoadBlocks, ProbeServer, Ready, RunAttempt, TransferFailure
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.disk import Disk
 from dualgap.worker.job import WorkerJob
@@ -28,6 +28,7 @@ class Worker:
         self._attempt_id: AttemptId = (0, 0)
         self._attempt: asyncio.Task[Ready | TransferFailure] | None = None
         context.router.add_handler(LoadBlocks, self._load_blocks)
+        context.router.add_handler(ProbeServer, self._probe_server)
         context.router.add_handler(RunAttempt, self._run_attempt)
         add_operation_handlers(context, self.blobs, self._block_cache)
 
@@ -60,6 +61,12 @@ class Worker:
             self._job = WorkerJob(self._context, self._link.blobs, self._block_cache, request)
         self._load_id = max(self._load_id, request.attempt_id)
         await self._job.blocks.load_blocks(request)
+
+    async def _probe_server(self, request: ProbeServer) -> None:
+        network, timeout = self._context.network, request.timeout
+        await retry_unavailable(
+            lambda: network.call(request.address, GetIdentity(), timeout), timeout
+        )
 
     async def _run_attempt(self, request: RunAttempt) -> Ready | TransferFailure:
         """Run each attempt at most once, so that all its staged slices belong to one update."""
