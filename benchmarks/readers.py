@@ -13,6 +13,7 @@ every read that it delays. Downloads run in another process than version reads.
 import argparse
 import asyncio
 import contextlib
+import gc
 import multiprocessing
 import os
 import secrets
@@ -112,6 +113,8 @@ async def collect_samples(workload: Workload, pipe: Connection) -> list[Sample]:
 
 
 def run_reader_process(workload: Workload, pipe: Connection) -> list[Sample]:
+    # A full collection of the imported modules would pause all readers at once for 40 to 60 ms.
+    gc.freeze()
     with pipe:
         return uvloop.run(collect_samples(workload, pipe))
 

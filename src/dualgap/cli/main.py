@@ -12,7 +12,11 @@ from typing import NoReturn
 
 from dualgap import __version__
 from dualgap.cluster.child_processes import allow_forking
-from dualgap.cluster.process_setup import freeze_new_objects, hide_unused_modules
+from dualgap.cluster.process_setup import (
+    configure_allocator,
+    freeze_new_objects,
+    hide_unused_modules,
+)
 from dualgap.errors import DualgapError, InvalidInputError
 
 COMMANDS = {
@@ -46,6 +50,7 @@ def run_program() -> NoReturn:
     # No command needs BLAS threads, and they spin on every core when NumPy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     allow_forking()
+    configure_allocator()
     try:
         with hide_unused_modules():
             with freeze_new_objects():

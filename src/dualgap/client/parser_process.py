@@ -17,9 +17,6 @@ from dualgap.cluster.process_setup import (
     hide_unused_modules,
 )
 
-MAX_REUSED_ARRAY_BYTES = 2**25
-MAX_FREE_HEAP_BYTES = 2**27
-
 
 def run_fork_server() -> None:
     with freeze_new_objects():
@@ -39,7 +36,7 @@ def run_fork_server() -> None:
 
 
 if __name__ == "__main__":
-    configure_allocator(MAX_REUSED_ARRAY_BYTES, MAX_FREE_HEAP_BYTES)
+    configure_allocator()
     with hide_unused_modules():
         run_fork_server()
     os._exit(0)  # The client's standard error stays open until every process has exited.

@@ -1,17 +1,24 @@
 """Submits a job on files to a new temporary cluster, and parses them while that cluster starts."""
 
+import importlib
 from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from dualgap.client.connection import Connection
-from dualgap.client.imports import submit_with_sources
+from dualgap.client.imports import TEMPORARY_DATASET_PREFIX, import_sources
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
 from dualgap.cluster.local import LocalCluster
 from dualgap.data.specification import ReadOptions
+from dualgap.protocol.api import SubmitJob
 from dualgap.protocol.import_planning import plan_partitions
 from dualgap.protocol.records import JobOptions
+
+# Client.export_model imports these after the job, whereas this process is idle before it.
+EXPORT_MODULES = ("dualgap.client.downloads", "dualgap.data.model_file", "encodings.idna")
 
 
 def start_temporary_job(
@@ -38,12 +45,16 @@ def start_temporary_job(
         nonlocal loop
         loop = LoopThread(files.close)  # An earlier thread would prevent forking the launcher.
         stack.callback(loop.close)
+        for name in EXPORT_MODULES:
+            importlib.import_module(name)
         loop.run_coroutine(prefetch_files())
 
     async def submit_job(connection: Connection) -> None:
         try:
             sources = files.create_sources(connection.blobs)
-            await submit_with_sources(connection, options, sources, sampling_rate)
+            dataset, partition_count = TEMPORARY_DATASET_PREFIX, options.expected_partitions
+            await import_sources(connection, dataset, sources, sampling_rate, partition_count)
+            await connection.send_write(SubmitJob(replace(options, datasets=(dataset,))))
         finally:
             await connection.network.close()
 

@@ -31,6 +31,7 @@ from dualgap.cluster.processes import (
 )
 from dualgap.cluster.settings import NodeRole
 from dualgap.cluster.status_query import query_status, require_voting_members
+from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from dualgap.protocol.api import ClusterStatus
 from dualgap.transport.tls import TlsContext, load_tls
@@ -236,8 +237,8 @@ class LocalCluster:
             return
         with lock_layout(self.directory):
             layout = read_layout(self.directory)
-            servers = layout.list_nodes("server") if layout.is_temporary else []
-            with _delete_concurrently([self.directory / node.node_id for node in servers]):
+            pack_paths = list(self.directory.glob("*/*/*.pack")) if layout.is_temporary else []
+            with _delete_concurrently(pack_paths):
                 kill_process_groups(node.process for node in layout.nodes)
         if layout.is_temporary:
             shutil.rmtree(self.directory)
@@ -273,12 +274,18 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def _delete_concurrently(directories: list[Path]) -> Iterator[None]:
-    """Delete what can be deleted of directories while the body runs."""
+def _delete_concurrently(paths: list[Path]) -> Iterator[None]:
+    """Delete files on all cores while the body runs. Releasing their cached pages is slow."""
+    shared_paths = iter(paths)
+
+    def delete_files() -> None:
+        for path in shared_paths:
+            path.unlink(missing_ok=True)
+
     threads = []
     with contextlib.suppress(RuntimeError):  # Python 3.12 starts no thread in an atexit handler.
-        for directory in directories:
-            thread = threading.Thread(target=shutil.rmtree, args=(directory, True))
+        for _ in range(min(len(paths), count_cores())):
+            thread = threading.Thread(target=delete_files)
             thread.start()
             threads.append(thread)
     try:

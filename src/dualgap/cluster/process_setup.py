@@ -11,7 +11,9 @@ M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 UNUSED_MODULES = ("scipy.linalg", "pandas")
 
 
-def configure_allocator(max_reused_bytes: int, max_free_bytes: int, arena_count: int = 0) -> None:
+def configure_allocator(
+    max_reused_bytes: int = 2**25, max_free_bytes: int = 2**27, arena_count: int = 0
+) -> None:
     """Make glibc reuse freed memory. Call this before any thread starts.
 
     By default each large array is mapped and unmapped, and in a virtual machine its page faults

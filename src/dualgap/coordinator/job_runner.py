@@ -11,7 +11,7 @@ from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import DualgapError, NotCertifiedError
-from dualgap.node.committed_state import RECORD_TIMEOUT, read_manifest
+from dualgap.node.committed_state import read_manifest
 from dualgap.node.phase_timer import PhaseTimer
 from dualgap.protocol import measurements, transitions
 from dualgap.protocol.attempt import Attempt
@@ -24,7 +24,8 @@ from dualgap.protocol.records import Job, Root, RoundRecord, Version
 from dualgap.solver.certificate import Bounds
 from dualgap.solver.controller import decide_step, plan_step
 from dualgap.solver.parameters import StepParameters
-from dualgap.storage.digests import Digest
+from dualgap.storage.digests import Digest, compute_digest
+from dualgap.storage.records import encode_record
 
 logger = logging.getLogger(__name__)
 
@@ -216,7 +217,7 @@ class JobRunner:
         stamp: int,
         timer: PhaseTimer,
     ) -> None:
-        head = await self._term.blobs.put_record(manifest, stamp, RECORD_TIMEOUT)
+        head = compute_digest(encode_record(manifest))
         reports = list(attempt.included.values())
         record = RoundRecord(
             round=manifest.round,
@@ -240,7 +241,7 @@ class JobRunner:
             )
             return transitions.commit_round(root, job_id, base, head, record)
 
-        root = await self._term.writer.commit_change(add_round, stamp)
+        root = await self._term.writer.commit_change(add_round, stamp, [manifest])
         self.job = transitions.get_job_at(root, job_id, head)
         timer.end_phase("commit")
         self._commit_seconds = timer.phase_seconds["commit"]

@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
+import msgspec
 from msgspec.structs import replace
 
-from dualgap.concurrency import Notifier, get_loop_time, start_shared_task
+from dualgap.concurrency import Notifier, gather_results, get_loop_time, start_shared_task
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.protocol.api import IMPORT_LEASE_SECONDS
@@ -81,20 +82,28 @@ class RootWriter:
 
         await asyncio.shield(start_shared_task(self._swap_root(set_horizon, None)))
 
-    async def commit_change(self, transition: Transition, stamp: int | None = None) -> Root:
+    async def commit_change(
+        self,
+        transition: Transition,
+        stamp: int | None = None,
+        records: Sequence[msgspec.Struct] = (),
+    ) -> Root:
         """Commit transition(root). stamp is that of the blobs that it newly references.
 
+        records are stored at the same time as the root, and all are durable before the swap.
         The commit continues if the caller is cancelled. After UnavailableError it has not taken
         effect, unless is_fenced, in which case the next leader finds out.
         """
         self._issue_stamp()
-        return await asyncio.shield(start_shared_task(self._swap_root(transition, stamp)))
+        return await asyncio.shield(start_shared_task(self._swap_root(transition, stamp, records)))
 
     def _issue_stamp(self) -> int:
         self.last_stamp = self.root.sequence + 1
         return self.last_stamp
 
-    async def _swap_root(self, transition: Transition, stamp: int | None) -> Root:
+    async def _swap_root(
+        self, transition: Transition, stamp: int | None, records: Sequence[msgspec.Struct] = ()
+    ) -> Root:
         async with self._lock:
             if self.is_fenced:
                 raise UnavailableError("this coordinator is no longer the leader")
@@ -104,7 +113,10 @@ class RootWriter:
             if root is self.root:
                 return root
             root = replace(root, sequence=self.pointer.sequence + 1)
-            digest = await self._blobs.put_record(root, root.sequence, RECORD_TIMEOUT)
+            digest, *_ = await gather_results(
+                self._blobs.put_record(record, root.sequence, RECORD_TIMEOUT)
+                for record in (root, *records)
+            )
             pointer = RootPointer(root.sequence, digest)
             try:
                 await self.register.swap_pointer(self.pointer, pointer)

@@ -24,7 +24,7 @@ from dualgap.storage.digests import Digest
 READ_TIMEOUT = 60.0
 # One batch is decoded while the next is in transit, so batches are only as large as is needed to
 # keep the servers busy.
-READ_BATCH_BYTES_PER_SERVER = 2 * 2**20
+READ_BATCH_BYTES_PER_SERVER = 2**19
 MAX_READ_BATCH_BYTES = 64 * 2**20
 CONCURRENT_READ_BATCHES = 2
 # The disk cache holds this many times the blocks of the worker's largest job.
