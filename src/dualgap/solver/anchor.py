@@ -73,21 +73,31 @@ def measure_step(
     anchor: Anchor,
     base_weights: Floats,
     solution: Floats,
-) -> tuple[float, float, float]:
-    """Return movement, margin_norm and anchor_distance of ShardReduction."""
-    movement = margin_norm = anchor_distance = 0.0
+) -> tuple[float, float, float, float]:
+    """Return movement, margin_norm, anchor_distance and slack_cost of ShardReduction."""
+    movement = margin_norm = anchor_distance = slack_cost = 0.0
     for position in range(len(solution)):
         is_intercept = has_intercept and position == 0
         rho = compute_column_metric(metric, codes[position], is_intercept).rho
         movement += rho * (solution[position] - anchor.solution[position]) ** 2
         margin_norm += 0.0 if is_intercept else np.sqrt(rho) * abs(solution[position])
         anchor_distance += rho * (base_weights[position] - anchor.center[position]) ** 2
-    return movement, margin_norm, anchor_distance
+        shrinkage = (anchor.center[position] - solution[position]) * solution[position]
+        slack_cost += 0.0 if is_intercept else rho * max(0.0, shrinkage)
+    return movement, margin_norm, anchor_distance, slack_cost
 
 
 @compile_kernel()
-def move_anchor(rule: AnchorRule, has_intercept: bool, anchor: Anchor, solution: Floats) -> Anchor:
-    """Return the next anchor. solution is the result of solve_anchored_problem."""
+def move_anchor(
+    rule: AnchorRule,
+    metric: Metric,
+    next_metric: Metric,
+    codes: Codes,
+    has_intercept: bool,
+    anchor: Anchor,
+    solution: Floats,
+) -> Anchor:
+    """Return the next anchor. solution is the result of solve_anchored_problem for metric."""
     center, streaks = np.empty(len(solution)), np.empty(len(solution), np.uint8)
     for position in range(len(solution)):
         weight = solution[position]
@@ -100,4 +110,11 @@ def move_anchor(rule: AnchorRule, has_intercept: bool, anchor: Anchor, solution:
             momentum = rule.intercept_momentum
         center[position] = weight + momentum * change * keeps_direction
         streaks[position] = streak
+        is_shrinking = (anchor.center[position] - weight) * weight > 0
+        if rule.hold_share and is_shrinking and not (has_intercept and position == 0):
+            column = compute_column_metric(metric, codes[position], False)
+            slack = min(column.l1, column.rho * abs(anchor.center[position] - weight))
+            next_rho = compute_column_metric(next_metric, codes[position], False).rho
+            held = weight + np.copysign(slack / next_rho, weight)
+            center[position] += rule.hold_share * (held - center[position])
     return Anchor(center, solution, streaks)

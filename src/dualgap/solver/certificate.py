@@ -178,6 +178,11 @@ def choose_dual_repair(problem: Problem, summaries: Sequence[ShardSummary]) -> D
     return DualRepair(*(scale * field for field in summaries[0].repair))
 
 
+def needs_feasible_duals(problem: Problem, summaries: Sequence[ShardSummary]) -> bool:
+    """Return whether the bound relies on max|v'_j| <= l1, because l2 is 0 or too small to help."""
+    return problem.l1 > 0 and _choose_dual_scale(problem, summaries)[1] == 0
+
+
 def _choose_dual_scale(problem: Problem, summaries: Sequence[ShardSummary]) -> tuple[float, float]:
     """Return the scale of the second repair step, and an upper bound on g* after it."""
     conjugate = math.fsum(summary.conjugate for summary in summaries)

@@ -13,12 +13,19 @@ from msgspec.structs import replace
 
 from dualgap.errors import NotCertifiedError
 from dualgap.solver.arrays import Floats
-from dualgap.solver.certificate import choose_dual_repair, choose_intercept_repair, estimate_gap
+from dualgap.solver.certificate import (
+    choose_dual_repair,
+    choose_intercept_repair,
+    estimate_gap,
+    needs_feasible_duals,
+)
 from dualgap.solver.evaluation import LOSS_SUM, ROW_RESIDUAL
+from dualgap.solver.intercept_feedback import choose_feedback
 from dualgap.solver.model_function import MAGNITUDE_RANGE
 from dualgap.solver.parameters import (
     AnchorMode,
     AnchorRule,
+    InterceptFeedback,
     Metric,
     ShardReduction,
     ShardStep,
@@ -52,6 +59,7 @@ _MAX_SOLVABLE_ROW_NORM, _UNSOLVABLE_TIMEOUT = 1e6, 300
 _MIN_NONZEROS_PER_ROUND = 1_000_000
 _ROW_COST_IN_NONZEROS = 20
 _MAX_PASS_COUNT = 256
+_HOLD_EXPONENT = 3
 _MULTIPASS_COLUMN_WEIGHT = 1.0
 
 
@@ -69,6 +77,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     friction_factor: float = 1.0
     precision: Precision = Precision()
     safeguard: Safeguard = Safeguard()
+    feedback: InterceptFeedback = InterceptFeedback()
 
 
 def create_controller(problem: Problem, previous: ControllerState | None) -> ControllerState:
@@ -100,6 +109,7 @@ def plan_step(
         curvature_factor=1 - relaxation * _get_acceleration(problem, controller) / pass_count,
         pass_count=pass_count,
         repair=choose_dual_repair(problem, summaries),
+        feedback=controller.feedback,
     )
 
 
@@ -115,7 +125,7 @@ def decide_step(
     is_sweep_complete: bool,
 ) -> tuple[ControllerState, ShardStep]:
     """Return the next state and the step for every shard. Sequences are in shard order."""
-    mode = AnchorMode.EXTRAPOLATE
+    mode, hold_share = AnchorMode.EXTRAPOLATE, 0.0
     if parameters.is_sweep:
         if not is_sweep_complete:
             return controller, ShardStep(metric=None)
@@ -147,11 +157,13 @@ def decide_step(
             mode = AnchorMode.MOVE_TO_BASE if 4 * row_residual <= distance else AnchorMode.HOLD
         else:
             controller = _adapt_rho(problem, controller, reports, dual_movement, primal_movement)
+            hold_share = _choose_hold_share(problem, summaries, reductions)
         controller = replace(controller, step_count=controller.step_count + 1)
-    return controller, ShardStep(
-        metric=_create_metric(problem, controller, reductions),
+    metric = _create_metric(problem, controller, reductions)
+    return replace(controller, feedback=choose_feedback(problem, metric, base_sums)), ShardStep(
+        metric=metric,
         mode=mode,
-        rule=_create_anchor_rule(problem, controller),
+        rule=_create_anchor_rule(problem, controller, hold_share),
         included_share=max(1, sum(report.row_count for report in reports)) / problem.row_count,
         repair=choose_intercept_repair(problem, *reductions[0].intercept_sums),
     )
@@ -287,7 +299,20 @@ def _adapt_rho(
     return replace(controller, rho_scale=ratio * controller.initial_rho_scale)
 
 
-def _create_anchor_rule(problem: Problem, controller: ControllerState) -> AnchorRule:
+def _choose_hold_share(
+    problem: Problem, summaries: Sequence[ShardSummary], reductions: Sequence[ShardReduction]
+) -> float:
+    """Hold all slack once its cost fits into the target gap, and almost none long before."""
+    if not needs_feasible_duals(problem, summaries):
+        return 0.0
+    budget = get_tuning(problem).slack_share * problem.target_gap * problem.weight_sum
+    cost = math.fsum(reduction.slack_cost for reduction in reductions)
+    return (budget / max(budget, cost)) ** _HOLD_EXPONENT
+
+
+def _create_anchor_rule(
+    problem: Problem, controller: ControllerState, hold_share: float
+) -> AnchorRule:
     if problem.method == "cocoa+":
         return AnchorRule()
     tuning = get_tuning(problem)
@@ -301,6 +326,7 @@ def _create_anchor_rule(problem: Problem, controller: ControllerState) -> Anchor
         streak_length=tuning.streak_length,
         growth_momentum=acceleration * tuning.growth_momentum * (problem.l1 > 0),
         intercept_momentum=acceleration * tuning.intercept_momentum,
+        hold_share=hold_share,
     )
 
 

@@ -6,6 +6,8 @@ DUAL_MAGNITUDE       a bound on the magnitudes of the terms of DUAL_SUM
 MARGIN_SENSITIVITY   weight_i * (the margin's term count * the loss's slope)^2
 ROW_RESIDUAL         loss_i + loss_i*(-alpha_i) + alpha_i * margin_i, which is nonnegative
 REPAIRED_RESIDUAL    the same for the repaired duals
+DUAL_ERROR           -loss_i'(margin_i) - alpha_i
+CURVATURE_SUM        loss_i''(margin_i)
 
 The sums of large_columns.py follow, if the job has such columns.
 """
@@ -15,12 +17,19 @@ import numpy as np
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Bytes, Floats, Integers, Matrix
 from dualgap.solver.large_columns import compute_move_sums, count_move_sums
-from dualgap.solver.losses import LOSS_CODES, SQUARED, compute_dual_term, compute_loss
+from dualgap.solver.losses import (
+    LOSS_CODES,
+    SQUARED,
+    compute_derivatives,
+    compute_dual_term,
+    compute_loss,
+)
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
 
 LOSS_SUM, DUAL_SUM, DUAL_MAGNITUDE, MARGIN_SENSITIVITY, ROW_RESIDUAL, REPAIRED_RESIDUAL = range(6)
-SUM_COUNT = 6
+DUAL_ERROR, CURVATURE_SUM = 6, 7
+SUM_COUNT = 8
 _BATCH_SIZE = 64
 
 
@@ -103,6 +112,7 @@ def _compute_block_sums(
                 shift *= np.floor(weight * limit_scale) * dual_scale
                 repaired = scale * dual + shift
                 loss_value = compute_loss(loss, margin, label)
+                derivative, curvature = compute_derivatives(loss, margin, label)
                 dual_term = compute_dual_term(loss, dual, label - center)
                 repaired_term = compute_dual_term(loss, repaired, label - center)
                 magnitude, slope = abs(repaired_term), 1.0
@@ -118,6 +128,8 @@ def _compute_block_sums(
                 terms[MARGIN_SENSITIVITY * _BATCH_SIZE + index] = weight * sensitivity * sensitivity
                 terms[ROW_RESIDUAL * _BATCH_SIZE + index] = weight * residual
                 terms[REPAIRED_RESIDUAL * _BATCH_SIZE + index] = weight * repaired_residual
+                terms[DUAL_ERROR * _BATCH_SIZE + index] = -weight * (derivative + dual)
+                terms[CURVATURE_SUM * _BATCH_SIZE + index] = weight * curvature
             for sum_index in range(SUM_COUNT):
                 total = 0.0
                 for index in range(count):

@@ -18,7 +18,8 @@ from dualgap.solver.arrays import (
     allocate_aligned,
     allocate_sparse_sums,
 )
-from dualgap.solver.evaluation import compute_block_sums, count_sums
+from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums, count_sums
+from dualgap.solver.intercept_feedback import compute_intercept_slope
 from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.local_columns import list_shard_columns
 from dualgap.solver.local_matrix import LocalMatrix
@@ -101,6 +102,7 @@ class LocalProblem:
         self._resumed_order: Integers | None = None
         # The slopes are valid if the last step was committed, and every shard has advanced once.
         self._stepped_checksum: int | None = None
+        self._stepped_sums = np.zeros(SUM_COUNT)
         self._slope_states = [_SlopeState.INVALID] * self._problem.shard_count
 
     def apply_model(self, shard_index: int, payload: Buffer) -> None:
@@ -251,6 +253,11 @@ class LocalProblem:
             for state in self._slope_states
         )
         self._stepped_checksum = None
+        if has_slopes and self._local.matrix.intercept_index >= 0:
+            record = self._records[self._local.matrix.intercept_index]
+            record["slope"] = compute_intercept_slope(
+                parameters.feedback, self._stepped_sums, record["slope"], record["gain"]
+            )
         try:
             report, nonzero_count = self._visit_rows(
                 parameters, new_duals, has_slopes, seed, should_stop
@@ -262,12 +269,14 @@ class LocalProblem:
         self._slope_states = [_SlopeState.PENDING] * self._problem.shard_count
         # Rows of all blocks are interleaved, so only a complete pass evaluates any block.
         evaluated_count = len(self.block_ids) * (report.processed_row_count == len(duals))
+        block_sums = self._sum_blocks(parameters, duals, np.arange(evaluated_count))
+        self._stepped_sums = block_sums.sum(axis=0)
         return StepResult(
             duals=new_duals,
             updates=updates,
             report=replace(report, column_movement=column_movement),
             evaluated_block_ids=self.block_ids[:evaluated_count],
-            block_sums=self._sum_blocks(parameters, duals, np.arange(evaluated_count)),
+            block_sums=block_sums,
             processed_nonzero_count=nonzero_count,
         )
 

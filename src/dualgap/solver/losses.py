@@ -36,6 +36,18 @@ def compute_loss(loss: int, margin: float, label: float) -> float:
 
 
 @compile_kernel(forceinline=True)
+def compute_derivatives(loss: int, margin: float, label: float) -> tuple[float, float]:
+    """Return the first and second derivatives of the loss."""
+    if loss == SQUARED:
+        return margin - label, 1.0
+    if loss == HINGE:
+        return -label if label * margin < 1.0 else 0.0, 0.0
+    odds = compute_exp(-abs(margin))
+    smaller = odds / (1.0 + odds)
+    return -label * (smaller if label * margin > 0.0 else 1.0 - smaller), smaller * (1.0 - smaller)
+
+
+@compile_kernel(forceinline=True)
 def compute_dual_term(loss: int, dual: float, label: float) -> float:
     value = dual * label
     if loss == SQUARED:

@@ -46,6 +46,10 @@ class AnchorRule(NamedTuple):
     A feature's momentum rises from base_momentum by streak_momentum over streak_length steps
     without a restart. growth_momentum is added if |w_j| grows and subtracted otherwise: a growing
     weight that leads its anchor has |v_j| > l1, which costs the dual bound far more.
+
+    A weight that shrinks has the slack l1_j - |v_j| = rho_j * |c_j - z_j|, and its anchor keeps
+    hold_share of that. This stops the drift between collinear features, in which those that grow
+    have |v_j| > l1_j.
     """
 
     initial_damping: float = 0.0
@@ -54,6 +58,7 @@ class AnchorRule(NamedTuple):
     streak_length: float = 1.0
     growth_momentum: float = 0.0
     intercept_momentum: float = 0.0
+    hold_share: float = 0.0
 
 
 class DualRepair(NamedTuple):
@@ -66,6 +71,14 @@ class DualRepair(NamedTuple):
     scale: float = 1.0
     positive_shift: float = 0.0
     negative_shift: float = 0.0
+
+
+class InterceptFeedback(NamedTuple):
+    """See intercept_feedback.py. The defaults leave the intercept's slope unchanged."""
+
+    gain: float = 0.0
+    momentum_factor: float = 1.0
+    margin_error: float = 0.0
 
 
 class StepParameters(msgspec.Struct, frozen=True):
@@ -82,6 +95,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     curvature_factor: float = 1.0
     pass_count: int = 1
     repair: DualRepair = DualRepair()
+    feedback: InterceptFeedback = InterceptFeedback()
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
@@ -113,7 +127,7 @@ class ShardReduction(msgspec.Struct, frozen=True):
     intercept_sums is v and the two class sums of the intercept column; it is 0 on other shards.
     For the weights z before the anchor moves, movement is sum_j rho_j * (change of z_j)^2, and
     margin_norm is sum_j sqrt(rho_j) * |z_j|. anchor_distance is the base's
-    sum_j rho_j * (w_j - c_j)^2.
+    sum_j rho_j * (w_j - c_j)^2. slack_cost is sum_j slack_j * |z_j| (see AnchorRule).
     """
 
     columns: ColumnTotals
@@ -121,6 +135,7 @@ class ShardReduction(msgspec.Struct, frozen=True):
     movement: float = 0.0
     margin_norm: float = 0.0
     anchor_distance: float = 0.0
+    slack_cost: float = 0.0
 
 
 class ShardStep(msgspec.Struct, frozen=True):

@@ -263,7 +263,7 @@ class ModelState(ShardState):
         )
 
     def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:
-        movement, margin_norm, anchor_distance = measure_step(
+        movement, margin_norm, anchor_distance, slack_cost = measure_step(
             self.metric,
             self.codes,
             self.shard_index == 0,
@@ -276,6 +276,7 @@ class ModelState(ShardState):
             movement=movement,
             margin_norm=margin_norm,
             anchor_distance=anchor_distance,
+            slack_cost=slack_cost,
         )
 
     def _compute_solution(self, limbs: Integers) -> Floats:
@@ -294,7 +295,15 @@ class ModelState(ShardState):
         assert step.metric is not None
         has_intercept, anchor = self.shard_index == 0, self.anchor
         if step.mode == AnchorMode.EXTRAPOLATE:
-            anchor = move_anchor(step.rule, has_intercept, anchor, self._compute_solution(limbs))
+            anchor = move_anchor(
+                step.rule,
+                self.metric,
+                step.metric,
+                self.codes,
+                has_intercept,
+                anchor,
+                self._compute_solution(limbs),
+            )
         elif step.mode == AnchorMode.MOVE_TO_BASE:
             anchor = Anchor(self.weights, self.weights, anchor.streaks)
         changes = convert_column_sums(self.problem, (limbs - self.limbs)[SHARED_CHANNEL])

@@ -30,6 +30,10 @@ class Tuning(NamedTuple):
     # After t + 1 steps, a momentum has the share t / (t + delay) of its full value.
     anchor_delay: float
     local_delay: float
+    # See choose_feedback.
+    max_feedback: float
+    feedback_ratio: float
+    feedback_damping: float
     # See StepParameters.
     curvature_factor: float
     # The ratio of dual to primal movement at which rho_scale does not change.
@@ -45,8 +49,9 @@ class Tuning(NamedTuple):
     gain: float
     max_decrease: float
     max_increase: float
-    # The share of the target gap that the L1 margin costs.
+    # The shares of the target gap that the L1 margin and the held slack (see AnchorRule) cost.
     margin_share: float
+    slack_share: float
     # The squared quantum, the gap that it leaves, and the model's grid, relative to the error.
     quantum_share: float
     rounding_share: float
@@ -70,6 +75,9 @@ TUNINGS: dict[Loss, Tuning] = {
         root_friction=0.17,
         anchor_delay=1.0,
         local_delay=1.0,
+        max_feedback=0.2,
+        feedback_ratio=5.0,
+        feedback_damping=1.2,
         curvature_factor=0.58,
         movement_ratio=1.7,
         column_weight=0.15,
@@ -80,26 +88,30 @@ TUNINGS: dict[Loss, Tuning] = {
         max_decrease=0.7,
         max_increase=0.05,
         margin_share=0.4,
+        slack_share=0.4,
         quantum_share=0.03,
         rounding_share=0.005,
         model_resolution=0.03,
     ),
     "squared": Tuning(
-        initial_rho=430.0,
+        initial_rho=150.0,
         warm_rho=0.1,
         rho_exponent=0.4,
         magnitude_exponent=0.6,
         intercept_factor=0.049,
         initial_damping=23.0,
-        base_momentum=0.67,
-        streak_momentum=0.29,
-        streak_length=8.3,
+        base_momentum=0.3,
+        streak_momentum=0.65,
+        streak_length=10.0,
         growth_momentum=0.02,
         intercept_momentum=0.91,
         linear_friction=0.3,
         root_friction=0.3,
         anchor_delay=1.0,
         local_delay=1.0,
+        max_feedback=0.2,
+        feedback_ratio=5.0,
+        feedback_damping=1.2,
         curvature_factor=0.72,
         movement_ratio=0.6,
         column_weight=0.044,
@@ -109,7 +121,8 @@ TUNINGS: dict[Loss, Tuning] = {
         gain=0.14,
         max_decrease=0.46,
         max_increase=0.049,
-        margin_share=0.35,
+        margin_share=0.4,
+        slack_share=0.4,
         quantum_share=0.03,
         rounding_share=0.005,
         model_resolution=0.1,
@@ -130,6 +143,9 @@ TUNINGS: dict[Loss, Tuning] = {
         root_friction=0.3,
         anchor_delay=1.0,
         local_delay=1.0,
+        max_feedback=0.2,
+        feedback_ratio=5.0,
+        feedback_damping=1.2,
         curvature_factor=0.55,
         movement_ratio=4.0,
         column_weight=0.07,
@@ -140,6 +156,7 @@ TUNINGS: dict[Loss, Tuning] = {
         max_decrease=1.0,
         max_increase=0.15,
         margin_share=0.4,
+        slack_share=0.4,
         quantum_share=0.03,
         rounding_share=0.03,
         model_resolution=0.1,
