@@ -14,8 +14,8 @@ from dualgap.solver.arrays import Indices
 
 # In entries. A miss with a nested page walk takes as long as hundreds of hits.
 _LOOKAHEAD = np.uint64(384)
-# A shorter array stays in the cache, where a prefetch only costs instructions.
-_MIN_PREFETCHED_LENGTH = 2**16
+# A smaller array stays in the cache, where a prefetch only costs instructions.
+_MIN_PREFETCHED_BYTES = 2**18
 
 
 def _type_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
@@ -63,5 +63,6 @@ cast_to_float: Callable[[Any], float] = _define_unary(
 def prefetch_upcoming(array: Any, indices: Indices, entry: int) -> None:
     """Prefetch for a loop that accesses array[indices[entry]] at ascending entries."""
     upcoming = np.uint64(entry) + _LOOKAHEAD
-    if len(array) >= _MIN_PREFETCHED_LENGTH and upcoming < np.uint64(len(indices)):
+    is_large = len(array) * array.strides[0] >= _MIN_PREFETCHED_BYTES
+    if is_large and upcoming < np.uint64(len(indices)):
         prefetch_element(array, indices[upcoming])
