@@ -6,22 +6,22 @@ The defaults are one worker's share of the main job: 10M rows, 5e7 features, 48 
     python -m benchmarks.kernel --rows 500000 --features 50000 --shards 1 --workers 8
 
 The worker trains alone on its rows, so its steps are larger than in a cluster, and fewer of them
-round to zero. Shard 0 repeats its work for that worker --workers times. The worker's memory is the
-total of its arrays, which excludes the shards in this process.
+round to zero. Shard 0 repeats its work for that worker --workers times.
 """
 
 import argparse
 import contextlib
 import statistics
 import time
-import tracemalloc
 from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
 
 from dualgap.data.generator import GeneratorSettings, generate_partition
+from dualgap.data.matrices import convert_to_csr, create_rows
 from dualgap.data.objective import resolve_objective
+from dualgap.data.rows import Rows
 from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.solver.codecs import encode_integers
 from dualgap.solver.controller import create_controller, decide_step, plan_step
@@ -58,6 +58,11 @@ class Measurements:
             )
 
 
+def scale_values(rows: Rows, feature_count: int) -> Rows:
+    """Return rows without binary entries."""
+    return create_rows(0.9 * convert_to_csr(rows, feature_count), rows.labels, rows.weights)
+
+
 class KernelBenchmark:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.measurements = Measurements()
@@ -69,17 +74,19 @@ class KernelBenchmark:
             for rows in blocks.values():
                 indices = rows.binary_indices[:: arguments.uniform_stride]
                 indices[:] = generator.integers(0, arguments.features, len(indices))
+        if arguments.valued:
+            blocks = {
+                index: scale_values(rows, arguments.features) for index, rows in blocks.items()
+            }
         summary = merge_summaries(summarize_rows(rows) for rows in blocks.values())
         objective = resolve_objective("logistic", arguments.l1, arguments.l2, True, arguments.rows)
         self.problem = problem = create_problem(
             objective, "anchored", 1e-4, summary, arguments.features, arguments.shards, None
         )
         self.local = LocalProblem(problem)
-        tracemalloc.start()
+        self.first_block = blocks[0]
         with self.measurements.measure_time("worker: load blocks", problem.nonzero_count):
             self.local.change_blocks(blocks, ())
-        self.measurements.add_value("worker: arrays, MB", tracemalloc.get_traced_memory()[0] / 1e6)
-        tracemalloc.stop()
         self.measurements.add_value("touched features, 1e3", self.local.touched_feature_count / 1e3)
         self.features = [
             decode_feature_list(problem, index, buffer)
@@ -169,6 +176,7 @@ def main() -> None:
         metavar="N",
         help="make every Nth binary entry a uniformly random feature; 8 touches two thirds of all",
     )
+    parser.add_argument("--valued", action="store_true", help="leave no entry equal to 1")
     parser.add_argument("--l1")
     parser.add_argument("--l2", default="10/n")
     arguments = parser.parse_args()
@@ -178,6 +186,8 @@ def main() -> None:
         benchmark.run_round()
     with benchmark.measurements.measure_time("worker: remove a block"):
         benchmark.local.change_blocks({}, [0])
+    with benchmark.measurements.measure_time("worker: add a block"):
+        benchmark.local.change_blocks({0: benchmark.first_block}, ())
     benchmark.measurements.print_table()
 
 
