@@ -22,7 +22,8 @@ from dualgap.solver.fixed_point import LIMB_COUNT
 from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.parameters import ShardStep
 from dualgap.solver.problem import Problem
-from dualgap.solver.shard import ModelState, ShardState, ShardStatistics, assemble_weights
+from dualgap.solver.shard import ModelState, ShardState, assemble_weights
+from dualgap.solver.shard_statistics import ShardStatistics
 from dualgap.solver.sweep import (
     CHANNEL_COUNT,
     ColumnSums,
@@ -131,19 +132,24 @@ class Auditor:
         limbs = np.empty((CHANNEL_COUNT, LIMB_COUNT, problem.shard_size), np.int64)
         limbs[:, 0] = self._column_sums.binary[features].T
         limbs[:, 1:] = self._column_sums.valued[features].T
+        retained, nonzero_count = stored.retained, np.count_nonzero(limbs)
+        limbs = retained.select_elements(limbs)
         intercept_sums = self._column_sums.binary[-1, :3] * problem.dual_unit
         expected = ModelState(
             problem,
             shard_index,
             stored.step_index,
             limbs[:1],
-            ShardStatistics(problem, compute_statistics(problem, shard_index, limbs)),
+            ShardStatistics(
+                problem, retained, compute_statistics(problem, shard_index, retained, limbs)
+            ),
             stored.anchor,
             stored.drifts,
             stored.metric,
             choose_intercept_repair(problem, *intercept_sums.tolist()),
         )
         comparisons = {
+            "the set of empty columns": np.count_nonzero(limbs) == nonzero_count,
             "v": np.array_equal(expected.limbs, stored.limbs),
             "statistics": _have_equal_bits(expected.statistics.columns, stored.statistics.columns),
             "weights": _have_equal_bits([expected.weights], [stored.weights]),

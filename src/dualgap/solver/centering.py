@@ -24,6 +24,7 @@ from dualgap.solver.intrinsics import cast_to_float
 from dualgap.solver.model_function import compute_column_metric, compute_weight
 from dualgap.solver.parameters import Metric
 from dualgap.solver.problem import Problem
+from dualgap.solver.retained_positions import RetainedPositions
 
 _INFINITY_BITS = 0x7FF << 52
 
@@ -59,8 +60,10 @@ def restore_intercept(problem: Problem, weights: Floats, centered_intercept: flo
     return math.fsum([centered_intercept, *(-offsets * weights[features])])
 
 
-def compute_offset_norm(problem: Problem, shard_index: int, weights: Floats) -> float:
-    """Return the offsets' part of ShardSummary.margin_norm. weights is indexed by position.
+def compute_offset_norm(
+    problem: Problem, shard_index: int, retained: RetainedPositions, weights: Floats
+) -> float:
+    """Return the offsets' part of ShardSummary.margin_norm.
 
     It covers the rounding of b, or the violation of b' = m.w by the rounded weights.
     """
@@ -68,19 +71,25 @@ def compute_offset_norm(problem: Problem, shard_index: int, weights: Floats) -> 
         return 0.0
     features, offsets = _split_offsets(problem)
     positions, shard_indices = np.divmod(features + 1, problem.shard_count)
-    products = (offsets * weights[positions])[shard_indices == shard_index]
+    is_local = shard_indices == shard_index
+    products = offsets[is_local] * weights[retained.find_elements(positions[is_local])]
     violation = abs(math.fsum([-weights[0], *products])) if problem.is_constrained else 0.0
     return (math.fsum(abs(products)) + violation / EPSILON) * math.sqrt(problem.weight_sum)
 
 
 def add_virtual_row(
-    problem: Problem, metric: Metric, codes: Codes, shared: Floats, center: Floats
+    problem: Problem,
+    retained: RetainedPositions,
+    metric: Metric,
+    codes: Codes,
+    shared: Floats,
+    center: Floats,
 ) -> float:
     """Add the virtual row to v in place, and return a bound on the error that this adds to v_j."""
     if not problem.is_constrained:
         return 0.0
     features, offsets = _split_offsets(problem)
-    positions, values = np.append(0, features + 1), np.append(1.0, -offsets)
+    positions, values = retained.find_elements(np.append(0, features + 1)), np.append(1.0, -offsets)
     dual = _solve_virtual_dual(metric, codes, shared, center, positions, values)
     shared[positions] += dual * values
     return 16 * EPSILON * float(abs(offsets).max() * (abs(dual) + abs(shared[0])))

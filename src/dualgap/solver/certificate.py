@@ -36,6 +36,7 @@ from dualgap.solver.large_columns import bound_dual_cost
 from dualgap.solver.parameters import DualRepair, LargeColumnTerms, ShardSummary
 from dualgap.solver.penalty import compute_conjugate, compute_penalty
 from dualgap.solver.problem import Problem
+from dualgap.solver.retained_positions import RetainedPositions
 from dualgap.solver.sweep import ColumnStatistics
 
 # A bound, in multiples of EPSILON, on the error of one classification row's loss or dual term that
@@ -70,6 +71,7 @@ def choose_intercept_repair(
 def summarize_shard(
     problem: Problem,
     shard_index: int,
+    retained: RetainedPositions,
     repair: DualRepair,
     statistics: ColumnStatistics,
     shared: Floats,
@@ -101,7 +103,7 @@ def summarize_shard(
             statistics,
             shared,
             weights,
-            np.array([*columns, -1]),
+            np.append(retained.find_elements(np.array([*columns], np.int64)), -1),
             np.array([column.factor for column in columns.values()]),
             large_terms,
         )
@@ -114,7 +116,7 @@ def summarize_shard(
         max_magnitude=max_magnitude,
         product=product,
         repaired_product=repaired_product,
-        margin_norm=margin_norm + compute_offset_norm(problem, shard_index, weights),
+        margin_norm=margin_norm + compute_offset_norm(problem, shard_index, retained, weights),
         nonzero_count=nonzero_count,
         large_columns=tuple(map(LargeColumnTerms, features, *large_terms.T.tolist())),
     )

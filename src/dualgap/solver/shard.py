@@ -26,17 +26,13 @@ from dualgap.solver.codecs import (
     decompress_bytes,
     encode_floats,
     encode_integers,
-    view_bytes,
 )
 from dualgap.solver.feature_lists import FeatureList as FeatureList
 from dualgap.solver.feature_lists import decode_feature_list as decode_feature_list
 from dualgap.solver.fixed_point import LIMB_COUNT
 from dualgap.solver.local_momentum import compute_drifts
 from dualgap.solver.model_function import (
-    MAGNITUDE_RANGE,
     compute_model,
-    encode_columns,
-    sum_hessian_ratios,
 )
 from dualgap.solver.model_transfer import (
     NO_BASE,
@@ -46,7 +42,6 @@ from dualgap.solver.model_transfer import (
 )
 from dualgap.solver.parameters import (
     AnchorMode,
-    ColumnTotals,
     DualRepair,
     Metric,
     ShardReduction,
@@ -55,17 +50,18 @@ from dualgap.solver.parameters import (
     StepParameters,
 )
 from dualgap.solver.problem import Problem
-from dualgap.solver.scaling import get_tuning
+from dualgap.solver.retained_positions import RetainedPositions, choose_retained_positions
+from dualgap.solver.shard_statistics import ShardStatistics, decode_statistics
 from dualgap.solver.sweep import (
     CHANNEL_COUNT,
     SHARED_CHANNEL,
-    ColumnStatistics,
     compute_statistics,
     convert_column_sums,
 )
 from dualgap.solver.updates import UpdateSum as UpdateSum
 
-_FORMAT_VERSION = 1
+# Version 1 is the same, but always retains every position.
+_FORMAT_VERSION = 2
 
 
 class _StoredVersion(msgspec.Struct, frozen=True):
@@ -84,40 +80,8 @@ class _StoredState(_StoredVersion, frozen=True):
     drifts: bytes
 
 
-class ShardStatistics:
-    """Column statistics with the values derived from them. All models of a job share one."""
-
-    def __init__(self, problem: Problem, columns: ColumnStatistics) -> None:
-        self.columns = columns
-        self.codes = encode_columns(columns.square_sums, columns.weight_sums)
-        tuning = get_tuning(problem)
-        unit_metric = Metric(
-            curvature=problem.curvature,
-            rho_scale=1.0,
-            rho_exponent=tuning.rho_exponent,
-            magnitude_exponent=tuning.magnitude_exponent,
-            magnitude_range=MAGNITUDE_RANGE,
-        )
-        self._totals = ColumnTotals(
-            int(np.count_nonzero(columns.square_sums)),
-            float(columns.square_sums.sum()),
-            sum_hessian_ratios(unit_metric, self.codes),
-        )
-
-    @cached_property
-    def encoded(self) -> bytes:
-        # Most statistics are small counts, which compress well.
-        return compress_bytes(view_bytes(encode_floats(np.concatenate(self.columns))))
-
-    def create_reduction(self, shard_index: int, first_shared: float) -> ShardReduction:
-        """first_shared is the new v at position 0."""
-        columns = self.columns
-        sums = first_shared, float(columns.positive_sums[0]), float(columns.negative_sums[0])
-        return ShardReduction(self._totals, sums if shard_index == 0 else (0.0, 0.0, 0.0))
-
-
 class ShardState(ABC):
-    """An immutable state. limbs has shape (channel, limb, position).
+    """An immutable state. Its arrays hold the retained positions, limbs as (channel, limb, index).
 
     Workers derive the weights from points, metric and codes.
     """
@@ -129,7 +93,15 @@ class ShardState(ABC):
     points: Floats
     weights: Floats
 
-    def __init__(self, problem: Problem, shard_index: int, step_index: int, limbs: Integers):
+    def __init__(
+        self,
+        problem: Problem,
+        shard_index: int,
+        step_index: int,
+        retained: RetainedPositions,
+        limbs: Integers,
+    ) -> None:
+        self.retained = retained
         self.problem = problem
         self.shard_index = shard_index
         self.step_index = step_index
@@ -139,24 +111,30 @@ class ShardState(ABC):
 
     def get_weights(self) -> Floats:
         """Return the weight at each position. The caller must not modify the array."""
-        return self.weights
+        return self.retained.expand_elements(self.weights)
 
     def encode_model(self, features: FeatureList, previous: "ShardState | None") -> bytes:
         """Encode the model for a worker that last applied previous with the same features."""
         if previous is not None and previous.summary.is_model != self.summary.is_model:
             previous = None  # The worker has no column codes yet.
         if previous is self:
-            differences = np.zeros(len(self.points), np.int64)
+            differences = np.zeros(self.problem.shard_size, np.int64)
         elif (cached := self._differences.get(previous or self)) is not None:
             differences = cached
         else:
             base_points = np.zeros(len(self.points)) if previous is None else previous.points
-            differences = self._differences[previous or self] = compute_differences(
-                self.metric, self.codes, self.shard_index == 0, self.points, base_points
+            differences = self._differences[previous or self] = self.retained.expand_elements(
+                compute_differences(
+                    self.metric, self.codes, self.shard_index == 0, self.points, base_points
+                )
             )
         base_index = NO_BASE if previous is None else previous.step_index
         header = ModelHeader(base_index, self.step_index, self.metric)
-        return encode_model_payload(header, features, differences, self.drifts, self.codes)
+        return encode_model_payload(header, features, differences, *self._expanded_drifts_and_codes)
+
+    @cached_property
+    def _expanded_drifts_and_codes(self) -> tuple[Integers, Codes]:
+        return self.retained.expand_elements(self.drifts), self.retained.expand_elements(self.codes)
 
     def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:
         first_limbs = self.limbs[SHARED_CHANNEL, :, :1] + total.limbs[SHARED_CHANNEL, :, :1]
@@ -196,21 +174,28 @@ class SweepState(ShardState):
     def __init__(
         self, problem: Problem, shard_index: int, step_index: int, limbs: Integers, weights: Floats
     ) -> None:
-        super().__init__(problem, shard_index, step_index, limbs)
+        super().__init__(
+            problem, shard_index, step_index, RetainedPositions(problem.shard_size), limbs
+        )
         self.summary = ShardSummary(is_model=False)
         self.metric = Metric()
         self.codes = np.zeros(problem.shard_size, np.uint32)
         self.drifts = np.zeros(problem.shard_size, np.int64)
         self.points = self.weights = weights
+        # The reduction and the step need the same statistics. Values start with the change_count.
+        self._next_statistics = WeakKeyDictionary[UpdateSum, tuple[int, ShardStatistics]]()
 
     def apply_step(self, total: UpdateSum, step: ShardStep) -> ShardState:
         identity = self.problem, self.shard_index, self.step_index + 1
         if step.metric is None:
             return SweepState(*identity, self.limbs + total.limbs, self.weights)
-        limbs, statistics = self.limbs[:1] + total.limbs[:1], self._get_next_statistics(total)
+        statistics = self._get_next_statistics(total)
+        select_elements = statistics.retained.select_elements
+        limbs = select_elements(self.limbs[:1]) + select_elements(total.limbs[:1])
+        weights = select_elements(self.weights)
         shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
         anchor, withheld = create_anchor(
-            step.rule, step.metric, statistics.codes, self.shard_index == 0, shared, self.weights
+            step.rule, step.metric, statistics.codes, self.shard_index == 0, shared, weights
         )
         drifts = compute_drifts(step.metric, statistics.codes, self.shard_index == 0, withheld, 1.0)
         return ModelState(*identity, limbs, statistics, anchor, drifts, step.metric, step.repair)
@@ -219,10 +204,18 @@ class SweepState(ShardState):
         return [self._encode_state(None, [self.weights])]
 
     def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics:
-        return ShardStatistics(
-            self.problem,
-            compute_statistics(self.problem, self.shard_index, self.limbs + total.limbs),
-        )
+        cached = self._next_statistics.get(total)
+        if cached is None or cached[0] != total.change_count:
+            cached = total.change_count, self._compute_statistics(total)
+            self._next_statistics[total] = cached
+        return cached[1]
+
+    def _compute_statistics(self, total: UpdateSum) -> ShardStatistics:
+        is_nonempty = self.limbs.any((0, 1)) | total.limbs.any((0, 1)) | (self.weights != 0)
+        retained = choose_retained_positions(self.problem, self.shard_index, is_nonempty)
+        limbs = retained.select_elements(self.limbs) + retained.select_elements(total.limbs)
+        columns = compute_statistics(self.problem, self.shard_index, retained, limbs)
+        return ShardStatistics(self.problem, retained, columns)
 
 
 class ModelState(ShardState):
@@ -241,20 +234,23 @@ class ModelState(ShardState):
         repair: DualRepair,
         stored_summary: ShardSummary | None = None,
     ) -> None:
-        super().__init__(problem, shard_index, step_index, limbs)
+        super().__init__(problem, shard_index, step_index, statistics.retained, limbs)
         self.statistics = statistics
         self.anchor = anchor
         self.drifts = drifts
         self.metric = metric
         self.codes = statistics.codes
         shared = convert_column_sums(problem, limbs[SHARED_CHANNEL])
-        virtual_row_error = add_virtual_row(problem, metric, self.codes, shared, anchor.center)
+        virtual_row_error = add_virtual_row(
+            problem, self.retained, metric, self.codes, shared, anchor.center
+        )
         self.points, self.weights = compute_model(
             metric, self.codes, shard_index == 0, shared, anchor.center
         )
         self.summary = stored_summary or summarize_shard(
             problem,
             shard_index,
+            self.retained,
             repair,
             statistics.columns,
             shared,
@@ -269,7 +265,7 @@ class ModelState(ShardState):
             self.shard_index == 0,
             self.anchor,
             self.weights,
-            self._compute_solution(self.limbs + total.limbs),
+            self._compute_solution(self.limbs + self.retained.select_elements(total.limbs)),
         )
         return msgspec.structs.replace(
             super().reduce_updates(parameters, total),
@@ -282,13 +278,13 @@ class ModelState(ShardState):
     def _compute_solution(self, limbs: Integers) -> Floats:
         shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
         center = self.anchor.solution if self.metric.is_initial else self.anchor.center
-        add_virtual_row(self.problem, self.metric, self.codes, shared, center)
+        add_virtual_row(self.problem, self.retained, self.metric, self.codes, shared, center)
         return solve_anchored_problem(
             self.metric, self.codes, self.shard_index == 0, shared, center
         )
 
     def apply_step(self, total: UpdateSum, step: ShardStep) -> ShardState:
-        return self.create_successor(self.limbs + total.limbs, step)
+        return self.create_successor(self.limbs + self.retained.select_elements(total.limbs), step)
 
     def create_successor(self, limbs: Integers, step: ShardStep) -> "ModelState":
         """Return the state after step, given its v."""
@@ -325,7 +321,7 @@ class ModelState(ShardState):
     def encode_parts(self) -> list[bytes]:
         center, solution, streaks = self.anchor
         state = self._encode_state(self.metric, [center, solution], compress_bytes(streaks))
-        return [state, self.statistics.encoded]
+        return [state, *self.statistics.encoded_parts]
 
     def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics:
         return self.statistics
@@ -339,7 +335,7 @@ def create_shard_state(
     if problem.previous_dual_unit is None:
         previous = None
     if previous is not None:
-        weights[: len(previous.weights)] = previous.weights
+        weights[: previous.problem.shard_size] = previous.get_weights()
     if shard_index == 0 and (previous is None or not problem.has_intercept_column):
         weights[0] = problem.constant_margin
     limbs = np.zeros((CHANNEL_COUNT, LIMB_COUNT, problem.shard_size), np.int64)
@@ -348,20 +344,18 @@ def create_shard_state(
 
 def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffer]) -> ShardState:
     format_version = msgspec.msgpack.decode(parts[0], type=_StoredVersion).format_version
-    if format_version != _FORMAT_VERSION:
+    if format_version not in (1, _FORMAT_VERSION):
         raise FormatVersionError(
             f"shard {shard_index} has format version {format_version}; expected {_FORMAT_VERSION}"
         )
     stored = msgspec.msgpack.decode(parts[0], type=_StoredState)
-    size = problem.shard_size
+    statistics = None if stored.metric is None else decode_statistics(problem, parts[1:])
+    size = statistics.retained.element_count if statistics else problem.shard_size
     limbs = np.stack([decode_integers(limb).reshape(size) for limb in stored.limbs])
     vectors = [decode_floats(vector).reshape(size) for vector in stored.vectors]
     common = problem, shard_index, stored.step_index, limbs.reshape(-1, LIMB_COUNT, size)
-    if stored.metric is None:
+    if stored.metric is None or statistics is None:
         return SweepState(*common, vectors[0])
-    statistics = ShardStatistics(
-        problem, ColumnStatistics(*decode_floats(decompress_bytes(parts[1]).data).reshape(-1, size))
-    )
     anchor = Anchor(vectors[0], vectors[1], decompress_bytes(stored.streaks).reshape(size).copy())
     drifts = decode_integers(stored.drifts).reshape(size)
     return ModelState(

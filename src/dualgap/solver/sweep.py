@@ -35,6 +35,7 @@ from dualgap.solver.fixed_point import (
 from dualgap.solver.intrinsics import prefetch_upcoming
 from dualgap.solver.losses import LOSS_CODES, compute_dual_limits, compute_matching_dual
 from dualgap.solver.problem import Problem
+from dualgap.solver.retained_positions import RetainedPositions
 from dualgap.solver.vectors import Vector, add_to_row, convert_lanes, create_vector
 
 SHARED_CHANNEL, POSITIVE_CHANNEL, NEGATIVE_CHANNEL, SQUARE_CHANNEL = range(4)
@@ -211,12 +212,15 @@ def convert_column_sums(problem: Problem, limbs: Integers) -> Floats:
     return combine_limbs(limbs, problem.product_scales) * problem.dual_unit
 
 
-def compute_statistics(problem: Problem, shard_index: int, limbs: Integers) -> ColumnStatistics:
-    """limbs has shape (CHANNEL_COUNT, LIMB_COUNT, shard_size)."""
+def compute_statistics(
+    problem: Problem, shard_index: int, retained: RetainedPositions, limbs: Integers
+) -> ColumnStatistics:
+    """limbs has shape (CHANNEL_COUNT, LIMB_COUNT, retained.element_count)."""
     binary_sums = limbs[POSITIVE_CHANNEL, BINARY_LIMB] + limbs[NEGATIVE_CHANNEL, BINARY_LIMB]
     square_sums = combine_valued_limbs(limbs[SQUARE_CHANNEL], problem.square_scales)
-    for position, column in problem.locate_large_columns(shard_index).items():
-        square_sums[position] /= column.factor**2
+    columns = problem.locate_large_columns(shard_index)
+    indices = retained.find_elements(np.array([*columns], np.int64))
+    square_sums[indices] /= [column.factor**2 for column in columns.values()]
     square_sums += binary_sums
     return ColumnStatistics(
         convert_column_sums(problem, limbs[POSITIVE_CHANNEL]),

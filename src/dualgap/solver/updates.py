@@ -33,12 +33,14 @@ class UpdateSum:
 
     def __init__(self, problem: Problem, shard_index: int, parameters: StepParameters) -> None:
         self._shard_index = shard_index
+        self.change_count = 0
         channel_count = CHANNEL_COUNT if parameters.is_sweep else 1
         self.limbs = np.zeros((channel_count, LIMB_COUNT, problem.shard_size), np.int64)
 
     def add_update(self, features: FeatureList, payload: Buffer, sign: int) -> None:
         """Add sign * update. A payload that does not match features leaves the sum unchanged."""
         content = view_bytes(payload)
+        self.change_count += 1
         if not _add_sections(content, features.words, sign, self.limbs):
             _add_sections(content, features.words, -sign, self.limbs)
             raise InvalidInputError(
