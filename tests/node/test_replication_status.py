@@ -9,6 +9,8 @@ from dualgap.data.specification import FeatureSpecification
 from dualgap.protocol import api
 from dualgap.storage.blob_client import BlobClient
 from tests.simulation.datasets import encode_partition
+from tests.simulation.metadata import METADATA_ADDRESS
+from tests.simulation.network import LOST
 from tests.simulation.runner import POLL_SECONDS, Simulation
 from tests.simulation.scenario import Scenario
 
@@ -70,6 +72,25 @@ def test_zero_count_implies_that_a_lost_mark_holder_was_replaced():
         await simulation.client.send_change(api.DeleteDataset("window"))
 
     simulation.run_scenario(destroy_servers)
+
+
+def test_deposed_leader_does_not_confirm_its_last_scan():
+    """It does not know of a drain that the next leader has committed."""
+    simulation, _ = create_idle_simulation()
+    cluster, client = simulation.cluster, simulation.client
+
+    async def drain_through_next_leader():
+        await wait_for_repair(simulation)
+        (leader,) = cluster.list_leaders()
+        link = leader.address, METADATA_ADDRESS
+        cluster.bus.rules.append(lambda *message: LOST if message[:2] == link else 0.0)
+        client.addresses.remove(leader.address)
+        await client.send_change(api.DrainNode("server-0"))
+        status = await client.call_coordinator(api.GetStatus(), leader.address)
+        assert (status.leader, status.under_replicated_blob_count) == (leader.node_id, None)
+        cluster.bus.rules.clear()
+
+    simulation.run_scenario(drain_through_next_leader)
 
 
 def test_open_import_survives_the_replacement_of_every_server():

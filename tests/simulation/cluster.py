@@ -76,6 +76,11 @@ class Machine:
         self.loop = cluster.scheduler.create_loop(self.node_id, clock_offset, clock_rate)
         self.loop.start_task(self._run_node(self.loop)).add_done_callback(self._report_exit)
 
+    def restart_with_store(self, metadata):
+        self.begin_outage(loses_power=False)
+        self.metadata = metadata
+        self.end_outage()
+
     async def _run_node(self, loop):
         cluster, router = self._cluster, Router()
         network = MemoryNetwork(cluster.bus, loop, self.address, router)

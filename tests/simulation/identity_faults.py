@@ -6,6 +6,7 @@ Each function applies one fault, waits for seconds, and then removes it.
 import asyncio
 import math
 
+from dualgap.node.cluster_binding import CLUSTER_FILE
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import DrainNode
 from tests.simulation.cluster import Machine
@@ -41,6 +42,8 @@ async def run_cluster_copy(cluster, prefix, stopped_servers, seconds):
     copies = []
     for machine in cluster.list_machines("coordinator")[:1] + cluster.list_machines("server"):
         copies.append(copy_machine(cluster, machine, prefix, metadata))
+        if machine.role == "server" and cluster.scenario.replica_count > 1:
+            copies[-1].disks[1].delete_file(CLUSTER_FILE)  # The server would refuse to start.
         if machine in stopped_servers:
             machine.begin_outage(loses_power=False)
             copies[-1].address = machine.address
@@ -62,9 +65,7 @@ async def use_foreign_store(cluster, prefix, servers, seconds):
         await retry_unavailable(lambda: network.call(others[0].address, change, 1.0), math.inf)
     for store, duration in (metadata, seconds), (cluster.metadata, 0.0):
         for machine in servers:
-            machine.begin_outage(loses_power=False)
-            machine.metadata = store
-            machine.end_outage()
+            machine.restart_with_store(store)
         await asyncio.sleep(duration)
     for machine in others:
         machine.begin_outage(loses_power=False)

@@ -1,11 +1,13 @@
 import asyncio
 import contextlib
 import sqlite3
+from base64 import b64encode
 
 import pytest
 
 from dualgap.cli.main import main
 from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.storage.etcd_gateway import EtcdGateway
 from dualgap.storage.metadata_factory import open_metadata_store
 from tests.storage.etcd_cluster import EtcdCluster, retry_operation
 
@@ -90,3 +92,18 @@ def test_locked_sqlite_database_refuses_writes_and_serves_reads(tmp_path):
 def test_invalid_endpoints_are_refused(endpoints):
     with pytest.raises(InvalidInputError, match="--metadata-endpoints"):
         open_metadata_store(endpoints, None)
+
+
+def test_member_of_another_etcd_cluster_is_ignored(monkeypatch):
+    async def call_member(gateway, endpoint, method, body, timeout):
+        is_foreign = endpoint == "http://foreign"
+        items = [{"key": b64encode(b"dualgap/foreign" if is_foreign else b"dualgap/own")}]
+        return {"header": {"cluster_id": "1" if is_foreign else "2"}, "kvs": items}
+
+    async def run_test():
+        store = open_metadata_store(["http://foreign", "http://first", "http://second"], None)
+        assert int(await store.read_store_id(), 16) == 2
+        assert await store.list_values("") == {"own": b""}
+
+    monkeypatch.setattr(EtcdGateway, "call_member", call_member)
+    asyncio.run(run_test())

@@ -85,8 +85,9 @@ class GarbageCollector:
         report, states = self.report, self._get_server_states()
         if report is not None and report.under_replicated_count == 0:
             try:
-                await self._probes.submit_item(None)
-            except UnavailableError:
+                async with asyncio.timeout(PROBE_TIMEOUT):
+                    await self._probes.submit_item(None)
+            except (UnavailableError, TimeoutError):
                 return None
         return report if states == self._get_server_states() else None
 
@@ -96,10 +97,14 @@ class GarbageCollector:
             if await network.call(server.address, GetIdentity(), PROBE_TIMEOUT) != server:
                 raise UnavailableError(f"server {server.node_id} has restarted")
 
+        async def confirm_leadership() -> None:
+            await writer.confirm_root(await self._term.reader.read_root())
+
+        writer = self._term.writer
         server_set, identities = self._get_server_states()
         live_ids = {server.node_id for server in server_set.servers if server.is_live}
         probes = (probe_server(server) for server in identities if server.node_id in live_ids)
-        await gather_results([self._term.writer.register.require_all_holders(), *probes])
+        await gather_results([confirm_leadership(), writer.register.require_all_holders(), *probes])
 
     def _get_server_states(self) -> ServerStates:
         servers = self._term.membership.list_members("server")

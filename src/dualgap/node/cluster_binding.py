@@ -5,7 +5,8 @@ Every request carries its caller's *cluster tag*, STORE_ID-CLUSTER_ID.
 - The cluster id is committed with the first root, and names the history that a server's blobs
   belong to. A node omits it until it has learned it, and a server stores it on its disk.
 - The store id names the metadata store that the node uses now. It distinguishes a cluster from its
-  copy, which has the same cluster id and, at first, the original's addresses.
+  copy, which has the same cluster id and, at first, the original's addresses. A server on etcd
+  stores it too, and accepts no other etcd cluster. A SQLite file may move.
 """
 
 import logging
@@ -29,6 +30,7 @@ UNBOUND_TAG = "unbound"
 
 class _ClusterRecord(msgspec.Struct, frozen=True):
     cluster_id: str
+    store_id: str
 
 
 class ClusterBinding:
@@ -38,7 +40,8 @@ class ClusterBinding:
         self.cluster_id = ""
         self._context = context
         self._disk = disk
-        self._store_id: str | None = None
+        self._has_marks = context.metadata.replica_count > 1
+        self._store_id = ""
         self._is_save_pending = False
         self._saves = Batcher[None, None](lambda _: self._save_cluster_id())
         self._store_reads = Batcher[None, str](lambda _: self._read_stored_id())
@@ -47,10 +50,15 @@ class ClusterBinding:
 
     async def bind_store(self) -> None:
         """Learn the store id, after which the node admits callers. Raises like verify_store."""
+        store_id = await self._context.metadata.read_store_id()
+        record = None
         if self._disk is not None:
             record = await run_blocking(read_record_file, self._disk, CLUSTER_FILE, _ClusterRecord)
-            self.cluster_id = record.cluster_id if record else ""
-        store_id = await self._context.metadata.read_store_id()
+        if record is not None:
+            self.cluster_id = record.cluster_id
+            # The server's mark would fork its cluster into the other store, if that is empty.
+            if self._has_marks and record.store_id != store_id:
+                raise self._create_store_error()
         await self.verify_store()
         self._store_id = store_id
         self._update_tag()
@@ -73,7 +81,7 @@ class ClusterBinding:
     async def admit_caller(self, cluster_tag: str) -> None:
         """Raise UnavailableError unless the caller belongs to this cluster, or names no cluster."""
         node_id, network = self._context.node_id, self._context.network
-        if self._store_id is None:
+        if not self._store_id:
             raise UnavailableError(f"node {node_id} has not reached the metadata store yet")
         if cluster_tag == network.cluster_tag and self.cluster_id and not self._is_save_pending:
             return
@@ -109,8 +117,7 @@ class ClusterBinding:
         if not self.cluster_id:
             return True
         stored_id = await self._store_reads.submit_item(None)
-        has_marks = self._context.metadata.replica_count > 1
-        return stored_id == self.cluster_id if stored_id else has_marks
+        return stored_id == self.cluster_id if stored_id else self._has_marks
 
     async def _read_stored_id(self) -> str:
         return (await read_root_record(self._context.metadata)).cluster_id
@@ -118,7 +125,7 @@ class ClusterBinding:
     async def _save_cluster_id(self) -> None:
         """After a failure the next request tries again: a full server must still delete blobs."""
         if self._disk is not None and self._is_save_pending:
-            record = _ClusterRecord(self.cluster_id)
+            record = _ClusterRecord(self.cluster_id, self._store_id)
             try:
                 await run_blocking(write_record_file, self._disk, CLUSTER_FILE, record)
                 self._is_save_pending = False
