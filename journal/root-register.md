@@ -22,6 +22,26 @@ ones, which makes the marked records one chain. A change of holders needs majori
 
 600 seeds of the register's random fault test passed (2 leaders, 2 readers, rollbacks, old disks, late swaps, drains).
 
+## Removing the clock, and split votes
+
+Both limits above are gone. With 300 s added to the stale-disk test, the 15 s rule returned sequence 1 after
+sequence 2 had been acknowledged.
+
+A restarted holder, one lagging peer and etcd look the same whether the silent peer has a newer mark or not, so no
+rule can be both automatic and safe. Considered and not built: trusting etcd at once (no clock, but weaker), letting
+a running leader vouch (a later leader's commit may have been rolled back), and reading all three etcd members (the
+supervisor discards the longer log). The holder now waits until `dualgap node declare-lost`. The declaration is kept
+in memory until the next vote: a key in etcd could be revived by a rollback after the server has returned.
+
+The cost: a holder that restarts while another is down and not yet replaced stops the cluster until that one returns
+or an operator acts. Before, it resumed after 15 s.
+
+When all holders have answered with different records of one revision, none can be marked, and the leader proposes
+the stored one again in the next revision. Returning to the common parent was rejected: a holder that loses its disk
+can meanwhile complete the stored record's majority. Writing the test showed two more blocked states, each with a
+single rollback: two forks and a lost holder, and a rolled-back change of holders that has a majority of the old
+group. Ballots as in Paxos would also order forks when a voter has lost its disk; etcd still breaks that tie.
+
 ## etcd 3.4.23
 
 Checked in its source: `isTxnReadonly` inspects both branches, so a delete in an unreachable branch sends a read

@@ -36,8 +36,7 @@ runs whole nodes, and 100,000 seeds have to fit in about half an hour.
 | 6 | 2 of the same 2,000 | A rollback lost the leader's registration but not its lease. Restarted nodes never found it, and repair stopped | Registrations are renewed every 10 s |
 | 7 | 1 of 75,000 seeds (58034 at `2148a52`) | Message loss delayed a first round by 10 s, which set the deadline to 30 s. The next lost reply of a shard stalled the job for 245 s | A round counts as at most two deadlines: that seed ends after 61 s instead of 258 s |
 
-What remains of them: the root remembers about 400 responses, so an older copy of a request still applies (2).
-A server that is both unregistered and unreachable for 30 s can still fail a job (5). The fix of bug 3 still missed
+What remains of them: a server that is both unregistered and unreachable for 30 s can still fail a job (5). The fix of bug 3 still missed
 two deadlines in about half of the seeds; `Attempt.is_worker_isolated` then brought 70 of 70 seeds to at most 1.9.
 
 ## Long runs

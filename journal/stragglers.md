@@ -37,6 +37,20 @@ size, and each rebuild helped it by discarding local momentum. No small test had
   simulator, 3 of 10 workers cut off from the servers alone were replaced after up to 3.4 deadlines;
   now after 0.7 to 1.99 (30 seeds). The margin is thin, because they can be found one after another.
 
+## Workers that reach only the leader
+
+The 1.99 above was luck. A worker that had pushed just before the fault looked healthy, received the blocks of the
+first evicted one, and was evicted half a deadline later, when part of them went to the next. Round deadlines until
+all blocks are loaded, with 30% cut off, in the simulator (minimum, median, maximum):
+
+| Rule | 10 workers, 60 seeds | 20 workers, 21 seeds |
+|---|---|---|
+| One after another | 0.65, 1.29, 2.02 | 0.87, 2.04, 2.90 |
+| All workers call a server when one has waited a quarter of a deadline | 0.65, 0.89, 1.50 | 0.83, 0.95, 1.06 |
+| Also after a failed transfer; a wait counts only once two thirds are ready (chosen) | 0.52, 0.88, 1.07 | 0.65, 0.91, 1.07 |
+
+A probe with every heartbeat was not tried: it would double the messages of a healthy cluster.
+
 ## The second rules on 400 machines
 
 400M rows. Seconds (rounds) of alternating runs; the 400 injectors themselves slow the job from 26 s:

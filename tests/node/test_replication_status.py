@@ -89,6 +89,7 @@ def test_deposed_leader_does_not_confirm_its_last_scan():
         status = await client.call_coordinator(api.GetStatus(), leader.address)
         assert (status.leader, status.under_replicated_blob_count) == (leader.node_id, None)
         cluster.bus.rules.clear()
+        await client.send_change(api.DrainNode("server-0", is_draining=False))
 
     simulation.run_scenario(drain_through_next_leader)
 

@@ -22,6 +22,7 @@ from dualgap.storage.marks import MarkService
 from dualgap.storage.pack_store import PackStore
 from dualgap.storage.placement import ServerSet
 from dualgap.worker.block_set import BlockSet
+from tests.node import test_cluster_binding
 from tests.node import test_replication_status as status_tests
 from tests.simulation.metadata import MetadataClient
 from tests.simulation.runner import Simulation
@@ -248,6 +249,7 @@ MUTATIONS = [
 # Defects that only a specific schedule exposes, and the test that has that schedule.
 SCRIPTED_MUTATIONS = {
     admit_duplicate_node: run_duplicate_of_the_only_server,
+    ignore_store_id: test_cluster_binding.test_holder_does_not_fork_its_cluster_into_an_empty_store,
     count_one_server_twice: test_blobs.test_server_with_two_addresses_is_one_replica,
     skip_silent_mark_holder: partial(
         test_root_register.test_holder_with_a_stale_disk_reads_both_peers_first, False, False

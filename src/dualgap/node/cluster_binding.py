@@ -30,7 +30,7 @@ UNBOUND_TAG = "unbound"
 
 class _ClusterRecord(msgspec.Struct, frozen=True):
     cluster_id: str
-    store_id: str
+    store_id: str = ""
 
 
 class ClusterBinding:
