@@ -17,7 +17,7 @@ BLOB_WRITE = b"PutBlob"
 BLOB_LISTING = b"ListBlobs"
 MARK_UPDATE = b"RaiseMark"
 DATASET_DELETION = b"DeleteDataset"
-DOWNLOAD = b"/weights HTTP"
+DOWNLOAD = rb"/weights\S* HTTP"
 ROOT_SWAP = rb'"request_put": ?\{"key": ?"' + re.escape(base64.b64encode(b"dualgap/root"))
 ROUND_MESSAGES = b"|".join(
     [ANNOUNCEMENT, MODEL_PULL, UPDATE_SLICE, SHARD_SUM, SHARD_STEP, BLOB_WRITE, MARK_UPDATE]
