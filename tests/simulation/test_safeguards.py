@@ -3,6 +3,7 @@
 import dataclasses
 import itertools
 from functools import partial
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -186,6 +187,16 @@ def forget_cluster_id(monkeypatch):
     monkeypatch.setattr(cluster_binding, "read_record_file", lambda *_: None)
 
 
+def forget_store_id(monkeypatch):
+    original = cluster_binding.read_record_file
+
+    def read_record_file(*arguments):
+        record = original(*arguments)
+        return record and replace(record, store_id=mock.ANY)
+
+    monkeypatch.setattr(cluster_binding, "read_record_file", read_record_file)
+
+
 def admit_duplicate_node(monkeypatch):
     for module in leader_link, leader:
         monkeypatch.setattr(module, "require_stopped_process", skip_check)
@@ -249,7 +260,9 @@ MUTATIONS = [
 # Defects that only a specific schedule exposes, and the test that has that schedule.
 SCRIPTED_MUTATIONS = {
     admit_duplicate_node: run_duplicate_of_the_only_server,
-    ignore_store_id: test_cluster_binding.test_holder_does_not_fork_its_cluster_into_an_empty_store,
+    forget_store_id: (
+        test_cluster_binding.test_holder_does_not_fork_its_cluster_into_an_empty_store
+    ),
     count_one_server_twice: test_blobs.test_server_with_two_addresses_is_one_replica,
     skip_silent_mark_holder: partial(
         test_root_register.test_holder_with_a_stale_disk_reads_both_peers_first, False, False

@@ -139,5 +139,5 @@ class ClusterBinding:
         return ConflictError(
             f"node {self._context.node_id} belongs to the cluster with "
             f"cluster_id={self.cluster_id}, but the metadata store is empty or belongs to another "
-            "cluster: correct --metadata-endpoints, or start the node with an empty data directory"
+            "cluster: correct --metadata-endpoints, or see Recovery in docs/storage.md"
         )
