@@ -41,7 +41,7 @@ parsed each time it is offered, and its blobs become garbage.
 | asyncio keeps only weak references to tasks | Reading each `create_task` | Every task has an owner. The uvloop source was not read |
 | msgspec 0.19 suffices | Tests at the minimum versions | **False.** A decoded `memoryview` has the whole message's length, so every blob was acknowledged and then unreadable. Now 0.20 |
 | aiohttp 3.10 suffices | The same | **False.** With 3.10.0 downloads got 403. Now 3.11 |
-| SciPy 1.13 and scikit-learn 1.6 suffice | The same | One error message needs SciPy 1.14. 11 tests fail with scikit-learn 1.6 and pass with 1.8, which the `dev` extra now requires |
+| SciPy 1.13 and scikit-learn 1.6 suffice | The same | One error message needs SciPy 1.14. 11 tests fail with scikit-learn 1.6 and pass with 1.8, which the `sklearn` extra now requires |
 
 Seven of those 11 use scikit-learn's `l1_ratio` as a reference. The other four are its checks of
 sample weights, whose failure under 1.6 was not diagnosed. With every minimum version as now stated

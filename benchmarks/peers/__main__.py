@@ -60,16 +60,20 @@ class Comparison:
                 run_peer(effort)
 
     def measure_dualgap(self, file_format: str) -> None:
-        """Time the whole command, which also starts and stops a cluster."""
+        """Time the command, which also starts a cluster, until it has written the model file.
+
+        A peer's time ends at the same point. exit_seconds includes removing the cluster.
+        """
         arguments = self._arguments
         command = [*shlex.split(arguments.dualgap), "train", arguments.data / file_format, "--json"]
         command += ["--workers", CORE_COUNT, "--features", arguments.features]
         command += ["--l2", f"{L2_SUM}/n", "--index-base", int(file_format == "libsvm")]
         with tempfile.TemporaryDirectory() as directory:
             command += ["--output", model_path := Path(directory, "model.npz")]
-            start_time = time.perf_counter()
+            start_time = time.time()
             result = json.loads(subprocess.check_output(list(map(str, command))))
-            total_seconds = time.perf_counter() - start_time
+            exit_seconds = time.time() - start_time
+            total_seconds = model_path.stat().st_ctime - start_time  # The time of its rename.
             with np.load(model_path) as model:
                 weights = add_intercept(model["weights"], model["intercept"])
         error = self._objective.evaluate_weights(weights)[0] - self._optimum
@@ -80,6 +84,7 @@ class Comparison:
             file_format=file_format,
             error=error,
             total_seconds=total_seconds,
+            exit_seconds=exit_seconds,
             **{name: result[name] for name in ("gap", "rounds", "train_seconds", "import_seconds")},
         )
 

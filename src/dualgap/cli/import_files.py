@@ -34,7 +34,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     if not arguments.on_workers:
-        fork_server.start_process()  # Before any thread starts, so that it can be forked.
+        # It can be forked only before any thread starts.
+        fork_server.start_process(arguments.files[0])
     with create_client(arguments) as client:
         start_time = time.monotonic()
         result = client.import_files(

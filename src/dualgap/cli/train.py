@@ -162,7 +162,7 @@ def _submit_job(
     files, read_options = arguments.files, get_read_options(arguments)
     sampling_rate, retry_timeout = arguments.negative_sampling_rate, arguments.retry_timeout
     if files:
-        fork_server.start_process()  # Before any thread starts, so that it can be forked.
+        fork_server.start_process(files[0])  # It can be forked only before any thread starts.
     if not is_temporary:
         with create_client(arguments) as client:
             client.submit_job(options, files, read_options, negative_sampling_rate=sampling_rate)

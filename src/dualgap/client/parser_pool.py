@@ -13,6 +13,7 @@ import socket
 import threading
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from pathlib import Path
 from typing import cast
 
 from dualgap.client.parser_messages import HEADER, ChangeDirectory
@@ -33,18 +34,24 @@ class ForkServer:
         self._control: socket.socket | None = None
         self._process: ChildProcess | None = None
 
-    def start_process(self) -> socket.socket:
-        """Return the control socket, without waiting until the server has loaded its code."""
+    def start_process(self, sample_path: Path | None = None) -> socket.socket:
+        """Return the control socket, without waiting until the server has loaded its code.
+
+        A new server also loads the reader for the format of sample_path.
+        """
         with self._lock:
             if self._control and self._process and _is_closed_by_peer(self._control):
                 self._process.wait()
                 self._control.close()
                 self._control = None
             if self._control is None:
+                arguments = [] if sample_path is None else [str(sample_path)]
                 control, remote = socket.socketpair()
                 with remote, open(os.devnull, "wb") as null_file:
                     streams = remote.fileno(), null_file.fileno(), None
-                    self._process = start_module("dualgap.client.parser_process", [], streams)
+                    self._process = start_module(
+                        "dualgap.client.parser_process", arguments, streams
+                    )
                 self._control = control
                 atexit.register(control.close)
             return self._control

@@ -1,5 +1,6 @@
-"""The fork server of the parser processes: `python -m dualgap.client.parser_process`.
+"""The fork server of the parser processes: `python -m dualgap.client.parser_process [PATH]`.
 
+The children inherit the reader for the format of PATH.
 Standard input is a socket. For each descriptor that arrives on it, a child serves the requests of
 parser_messages.py on that descriptor. Every process exits when the client closes its socket.
 """
@@ -10,6 +11,8 @@ import os
 import signal
 import socket
 import sys
+import warnings
+from pathlib import Path
 
 from dualgap.cluster.process_setup import (
     configure_allocator,
@@ -21,9 +24,14 @@ from dualgap.cluster.process_setup import (
 def run_fork_server() -> None:
     with freeze_new_objects():
         from dualgap.client.parser_service import ParserService, load_kernels
+        from dualgap.data.readers import import_reader
 
         load_kernels()
+        for path in sys.argv[1:]:
+            import_reader(Path(path))
         parser = ParserService()
+    # Importing pyarrow starts a thread of its allocator, which handles forks.
+    warnings.filterwarnings("ignore", "This process .* is multi-threaded", DeprecationWarning)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
     control = socket.socket(fileno=sys.stdin.fileno())
     while descriptors := socket.recv_fds(control, 1, 1)[1]:

@@ -1,6 +1,5 @@
 """Runs a module of this package as a child process in a new session."""
 
-import fcntl
 import gc
 import os
 import runpy
@@ -29,7 +28,7 @@ def allow_forking() -> None:
     Only the command line may call this. A library cannot know what else a fork would copy.
     """
     global _is_forking_allowed
-    _is_forking_allowed = sys.platform == "linux"
+    _is_forking_allowed = sys.platform == "linux" and all((sys.stdin, sys.stdout, sys.stderr))
 
 
 def start_module(
@@ -61,14 +60,9 @@ def start_module(
 def _run_forked_module(name: str, arguments: Sequence[str], streams: StandardStreams) -> NoReturn:
     try:
         os.setsid()
-        # A source can itself be a standard descriptor if the caller was started without one.
-        sources = {
-            target: fcntl.fcntl(source, fcntl.F_DUPFD, STREAM_COUNT)
-            for target, source in enumerate(streams)
-            if source is not None
-        }
-        for target, source in sources.items():
-            os.dup2(source, target)
+        for target, source in enumerate(streams):
+            if source is not None:
+                os.dup2(source, target)
         os.closerange(STREAM_COUNT, os.sysconf("SC_OPEN_MAX"))
         sys.stdin, sys.stdout = os.fdopen(0), os.fdopen(1, "w")
         sys.argv = [name, *arguments]

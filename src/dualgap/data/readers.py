@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from dualgap.data.formats.detection import create_source
+from dualgap.data.formats.detection import load_source_factory
 from dualgap.data.formats.source import ReadRequest, Source
 from dualgap.data.parallel import run_in_order
 from dualgap.data.rows import Rows
@@ -58,6 +58,13 @@ def describe_source(path: Path, options: ReadOptions) -> SourceProperties:
     return SourceProperties(source.specification, row_count, feature_count)
 
 
+def import_reader(path: Path) -> None:
+    """Import the reader that the first file in path probably needs. Reading reports any error."""
+    with contextlib.suppress(InvalidInputError), _translate_errors(path):
+        if file := next(_walk_files(path), None):
+            load_source_factory(ReadRequest(file, ReadOptions(), None, True, None))
+
+
 def read_rows(path: Path, options: ReadOptions, thread_count: int = 1) -> Iterator[Rows]:
     """Yield the file's rows in order, as non-empty batches that thread_count threads parse."""
     yield from read_source(open_source(path, options), thread_count)
@@ -73,7 +80,7 @@ def open_source(
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
     with _translate_errors(path):
         request = ReadRequest(Path(path), options, model_specification, needs_labels, class_labels)
-        source = create_source(request)
+        source = load_source_factory(request)(request)
     if model_specification is not None:
         require_same_specification(
             source.specification, model_specification, str(path), "the model"

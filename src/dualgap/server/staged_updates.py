@@ -9,8 +9,10 @@ from dualgap.solver.parameters import ShardReduction, StepParameters
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard import FeatureList, ShardState, UpdateSum
 
-# Smaller batches cost more in thread switches than summing them early saves.
+# Small updates are summed in batches of this size, to save thread switches.
 EARLY_SUM_BYTES = 2**18
+# An update of this size takes longer to sum than a thread switch, so it does not wait for a batch.
+LARGE_UPDATE_BYTES = 2**13
 
 
 class StagedUpdates:
@@ -30,7 +32,8 @@ class StagedUpdates:
         if self.reduction is not None:
             return False
         self._updates.setdefault(worker_id, (features, payload))
-        self._unsummed_byte_count += len(payload)
+        is_large = len(payload) >= LARGE_UPDATE_BYTES
+        self._unsummed_byte_count += EARLY_SUM_BYTES if is_large else len(payload)
         if self._unsummed_byte_count >= EARLY_SUM_BYTES and self._early_sum is None:
             self._early_sum = start_shared_task(self._sum_early())
         return True

@@ -1,6 +1,7 @@
 """Chooses the Source class for a file."""
 
 import re
+from collections.abc import Callable
 
 from dualgap.data.formats.source import ReadRequest, Source
 from dualgap.data.formats.text import read_sample
@@ -21,25 +22,25 @@ SAMPLE_LINE_COUNT = 20
 LIBSVM_LINE_START = re.compile(rb"([-+.,\deE]+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)")
 
 
-def create_source(request: ReadRequest) -> Source:
+def load_source_factory(request: ReadRequest) -> Callable[[ReadRequest], Source]:
     # Only the module that is needed is imported, because pyarrow is slow to import.
     match request.options.file_format or _detect_format(request):
         case "libsvm":
             from dualgap.data.formats.libsvm import LibsvmSource
 
-            return LibsvmSource(request)
+            return LibsvmSource
         case "npz":
             from dualgap.data.formats.npz import NpzSource
 
-            return NpzSource(request)
+            return NpzSource
         case "csv":
             from dualgap.data.formats.delimited import DelimitedSource
 
-            return DelimitedSource(request)
+            return DelimitedSource
         case "parquet":
             from dualgap.data.formats.parquet import open_parquet_source
 
-            return open_parquet_source(request)
+            return open_parquet_source
 
 
 def _detect_format(request: ReadRequest) -> FileFormat:

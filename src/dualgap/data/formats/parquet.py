@@ -193,7 +193,8 @@ def _is_list(column_type: Any) -> bool:
 
 
 def _get_list_lengths(lists: Any) -> Any:
-    return pc.list_value_length(lists).fill_null(0).to_numpy()
+    lengths = pc.list_value_length(lists)
+    return (lengths.fill_null(0) if lengths.null_count else lengths).to_numpy()
 
 
 def _get_kind(column_type: Any) -> ColumnKind:
