@@ -33,6 +33,7 @@ The others were measured only in their own phase, on the shared machine:
 | zstd with `min_match=7` and a small hash table (a9a grows by 5%, click data by 0.1%) | 5.0 ns per nonzero | 3.0 |
 | LIBSVM `index:1` converted as one word, without reference counts | 11.6-15.5 ns per entry | 7.2-8.0 |
 | Count lines in a kernel, for the row estimate | 4.2 ns per entry | 0.5 |
+| Open a CSV file twice instead of four times, and test for real numbers only in columns with `.`, `,` or `-` | 21 ms per opening | 13 ms |
 | Import pyarrow once, before parsers are forked | files described at 0.91-1.12 s | 0.79-1.07 s |
 | glibc thresholds in the command's process | 25,000 page faults | 2,000 |
 | No disk cache in a temporary cluster; delete packs in threads while nodes exit | stop 0.29-0.31 s | 0.12-0.15 s |

@@ -167,12 +167,16 @@ def _infer_kinds(records: Sequence[Record], column_count: int) -> list[ColumnKin
     return [_infer_kind(cells) for cells in zip(*rows or [[""] * column_count], strict=True)]
 
 
-def _infer_kind(column: Iterable[str]) -> ColumnKind:
+def _infer_kind(column: Sequence[str]) -> ColumnKind:
     """Decide by majority, so that one malformed number is an error instead of a change of kind."""
     number_count = other_count = 0
     has_fraction = False
+    text = "".join(column)
+    may_be_real = any(mark in text for mark in ".,-")  # Spares most columns a slow pattern.
     for cell, count in Counter(column).items():
-        is_real = len(cell) <= MAX_NUMBER_LENGTH and bool(REAL_NUMBER.fullmatch(cell))
+        is_real = (
+            may_be_real and len(cell) <= MAX_NUMBER_LENGTH and bool(REAL_NUMBER.fullmatch(cell))
+        )
         has_fraction |= is_real
         if is_real or NUMBER.fullmatch(cell):
             number_count += count
