@@ -8,7 +8,7 @@ import math
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.intrinsics import cast_to_bits, cast_to_float
+from dualgap.solver.intrinsics import cast_to_bits, cast_to_float, fuse_multiply_add
 
 # log(2) in two parts. The first has trailing zero bits, so its product with an exponent is exact.
 _LOG2_HIGH, _LOG2_LOW = 6.93147180369123816490e-01, 1.90821492927058770002e-10
@@ -26,7 +26,7 @@ def compute_exp(value: float) -> float:
     remainder = (value - exponent * _LOG2_HIGH) - exponent * _LOG2_LOW
     total: float = _EXP_COEFFICIENTS[0]
     for index in range(1, len(_EXP_COEFFICIENTS)):
-        total = total * remainder + _EXP_COEFFICIENTS[index]
+        total = fuse_multiply_add(total, remainder, _EXP_COEFFICIENTS[index])
     return total * cast_to_float((np.int32(exponent) + 1023) << 52)
 
 
@@ -39,5 +39,5 @@ def compute_log(value: float) -> float:
     ratio = (mantissa - 1.0) / (mantissa + 1.0)
     total: float = _LOG_COEFFICIENTS[0]
     for index in range(1, len(_LOG_COEFFICIENTS)):
-        total = total * (ratio * ratio) + _LOG_COEFFICIENTS[index]
+        total = fuse_multiply_add(total, ratio * ratio, _LOG_COEFFICIENTS[index])
     return float(np.int32(exponent)) * _LOG2 + total * ratio

@@ -26,6 +26,7 @@ from dualgap.solver.losses import (
 )
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
+from dualgap.solver.vectors import sum_elements
 
 LOSS_SUM, DUAL_SUM, DUAL_MAGNITUDE, MARGIN_SENSITIVITY, ROW_RESIDUAL, REPAIRED_RESIDUAL = range(6)
 DUAL_ERROR, CURVATURE_SUM = 6, 7
@@ -90,7 +91,7 @@ def _compute_block_sums(
     stops: Integers,
 ) -> Floats:
     block_sums = np.zeros((len(starts), SUM_COUNT))
-    # Computing a batch of terms vectorizes. Adding them in row order keeps the sums reproducible.
+    # Computing a batch of terms vectorizes. A fixed order of additions keeps the sums reproducible.
     terms = np.empty(SUM_COUNT * _BATCH_SIZE)
     binary_offsets, valued_offsets = matrix.binary_offsets, matrix.valued_offsets
     scale, positive_shift, negative_shift = repair
@@ -131,8 +132,5 @@ def _compute_block_sums(
                 terms[DUAL_ERROR * _BATCH_SIZE + index] = -weight * (derivative + dual)
                 terms[CURVATURE_SUM * _BATCH_SIZE + index] = weight * curvature
             for sum_index in range(SUM_COUNT):
-                total = 0.0
-                for index in range(count):
-                    total += terms[sum_index * _BATCH_SIZE + index]
-                block_sums[block, sum_index] += total
+                block_sums[block, sum_index] += sum_elements(terms, sum_index * _BATCH_SIZE, count)
     return block_sums

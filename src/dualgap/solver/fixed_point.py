@@ -74,10 +74,10 @@ def combine_valued_limbs(limbs: Integers, scales: ProductScales) -> Floats:
 # An explicit fastmath=False keeps a fastmath caller from passing on its own setting.
 @compile_kernel(fastmath=False, forceinline=True)
 def split_products(
-    coefficient: int | Vector, values: Vector, scales: ProductScales
+    coefficients: Vector, values: Vector, scales: ProductScales
 ) -> tuple[Vector, Vector]:
-    """Return the high and the low limbs of coefficient * values. scales may differ by lane."""
-    products = values * scales.value_scale * coefficient
+    """Return the high and the low limbs of coefficients * values. scales may differ by lane."""
+    products = values * scales.value_scale * coefficients
     high = round_lanes(products)
     low = round_lanes((products - high) * scales.fraction_scale)
     return convert_lanes(high, np.int64), convert_lanes(low, np.int64)

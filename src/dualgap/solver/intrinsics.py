@@ -43,6 +43,13 @@ def _define_unary(signature: Any, build: Callable[[Any, Any], Any]) -> Any:
     return intrinsic(type_operation)
 
 
+def _type_multiply_add(typing_context: Any, left: Any, right: Any, addend: Any) -> Any:
+    signature = types.float64(types.float64, types.float64, types.float64)
+    return signature, lambda context, builder, _, arguments: builder.fma(*arguments)
+
+
+# left * right + addend with one rounding, also on a CPU that has no instruction for it.
+fuse_multiply_add: Callable[[float, float, float], float] = intrinsic(_type_multiply_add)
 # prefetch_element(array, index) never faults, so index may be out of bounds.
 prefetch_element: Callable[[Any, Any], None] = intrinsic(_type_prefetch)
 count_set_bits: Callable[[Any], int] = _define_unary(

@@ -33,6 +33,7 @@ from dualgap.solver.row_operations import (
     update_binary_entries,
     update_valued_entries,
 )
+from dualgap.solver.vectors import sum_elements
 
 # Prefetch distances in rows. Each stage reads what the stage before it has fetched.
 _ROW_DISTANCE, _ENTRY_DISTANCE, _RECORD_DISTANCE = 64, 28, 12
@@ -42,7 +43,7 @@ _ONE = np.uint64(1)
 # not feed the next step is therefore done in vectorized loops before and after a batch of rows.
 # A batch is one array with these fields at constant offsets, which proves that they do not alias.
 # _DUAL and _STEP are per unit of row weight; _ALPHA_STEP is the rounded step of alpha.
-_BATCH_SIZE, _FIELD_COUNT = 64, 11
+_BATCH_SIZE, _FIELD_COUNT = 64, 12
 (
     _LABEL,
     _WEIGHT,
@@ -55,6 +56,7 @@ _BATCH_SIZE, _FIELD_COUNT = 64, 11
     _STEP,
     _ALPHA_STEP,
     _RESIDUAL,
+    _MOVEMENT,
 ) = range(0, _FIELD_COUNT * _BATCH_SIZE, _BATCH_SIZE)
 
 
@@ -105,11 +107,9 @@ def run_pass(
         nonzero_count += _solve_batch(
             settings, rows, size, progress, batch, matrix, duals, records, valued_sums, base_margins
         )
-        rounding_residual += _sum_rounding_residuals(settings.loss, size, batch)
-        for index in range(size):
-            movement += (
-                batch[_CURVATURE + index] * batch[_ALPHA_STEP + index] ** 2 / batch[_WEIGHT + index]
-            )
+        _measure_steps(settings.loss, size, batch)
+        rounding_residual += sum_elements(batch, _RESIDUAL, size)
+        movement += sum_elements(batch, _MOVEMENT, size)
     return row_count, nonzero_count, rounding_residual, movement / settings.curvature_factor
 
 
@@ -178,6 +178,7 @@ def _solve_batch(
         upcoming_row = rows[index + _RECORD_DISTANCE]
         prefetch_records(binary_offsets, matrix.binary_indices, upcoming_row, records)
         prefetch_records(valued_offsets, matrix.valued_indices, upcoming_row, records)
+        prefetch_records(valued_offsets, matrix.valued_indices, upcoming_row, valued_sums)
         if count == 0:
             continue
 
@@ -214,10 +215,11 @@ def _take_step(settings: PassSettings, sums: RowSums, index: int, batch: Floats)
 
 
 @compile_kernel()
-def _sum_rounding_residuals(loss: int, size: int, batch: Floats) -> float:
+def _measure_steps(loss: int, size: int, batch: Floats) -> None:
     for index in range(size):
         weight, curvature = batch[_WEIGHT + index], batch[_CURVATURE + index]
         step = batch[_ALPHA_STEP + index] / weight
+        batch[_MOVEMENT + index] = curvature * step * batch[_ALPHA_STEP + index]
         batch[_RESIDUAL + index] = weight * estimate_rounding_residual(
             loss,
             batch[_DUAL + index] + step,
@@ -226,10 +228,6 @@ def _sum_rounding_residuals(loss: int, size: int, batch: Floats) -> float:
             curvature,
             step - batch[_STEP + index],
         )
-    total = 0.0
-    for index in range(size):
-        total += batch[_RESIDUAL + index]
-    return total
 
 
 @compile_kernel(inline="always")

@@ -1,10 +1,11 @@
 """The penalty g(w) = l1 * |w|_1 + (l2 / 2) * |w|^2 and its conjugate, for one feature."""
 
 from dualgap.kernels import compile_kernel
+from dualgap.solver.vectors import Vector
 
 
 @compile_kernel(forceinline=True)
-def apply_soft_threshold(value: float, threshold: float) -> float:
+def apply_soft_threshold(value: float | Vector, threshold: float | Vector) -> float:
     return value - min(threshold, max(-threshold, value))
 
 

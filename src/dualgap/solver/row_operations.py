@@ -17,6 +17,7 @@ from dualgap.solver.vectors import (
     LANE_COUNT,
     Vector,
     convert_lanes,
+    create_vector,
     create_zeros,
     fill_lanes,
     gather_field,
@@ -155,19 +156,13 @@ def update_valued_entries(
     records: Records,
     valued_sums: Integers,
 ) -> None:
-    start, stop = _get_entry_range(matrix.valued_offsets, row)
-    for entry in range(start, stop, LANE_COUNT):
-        values = load_lanes(matrix.values, entry, stop - entry)
-        old_high, old_low = split_products(old_dual, values, scales)
-        new_high, new_low = split_products(new_dual, values, scales)
-        high, low, steps = new_high - old_high, new_low - old_low, values * offset_step
-        for lane in range(LANE_COUNT):
-            if entry + lane == stop:
-                break
-            index = matrix.valued_indices[np.uint64(entry + lane)]
-            records[index].offset += np.float32(records[index].gain * steps[lane])
-            valued_sums[index, 0] += high[lane]
-            valued_sums[index, 1] += low[lane]
+    duals = create_vector((float(old_dual), float(new_dual)))
+    for entry in range(matrix.valued_offsets[row], matrix.valued_offsets[row + _ONE]):
+        index, value = matrix.valued_indices[entry], matrix.values[entry]
+        records[index].offset += np.float32(records[index].gain * (offset_step * value))
+        high, low = split_products(duals, create_vector((value, value)), scales)
+        valued_sums[index, 0] += high[1] - high[0]
+        valued_sums[index, 1] += low[1] - low[0]
 
 
 @_compile_inline
@@ -180,7 +175,9 @@ def prefetch_entries(matrix: Matrix, row: np.uint64) -> None:
 
 
 @_compile_inline
-def prefetch_records(offsets: Words, indices: Indices, row: np.uint64, records: Records) -> None:
+def prefetch_records(
+    offsets: Words, indices: Indices, row: np.uint64, records: Records | Integers
+) -> None:
     entry, stop = offsets[row], offsets[row + _ONE]
     while entry < stop:
         for lane in range(_FOUR):

@@ -14,6 +14,9 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
+from dualgap.kernels import compile_kernel
+from dualgap.solver.arrays import Floats
+
 LANE_COUNT = 8
 Vector: TypeAlias = Any
 _define_intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic(
@@ -166,25 +169,23 @@ def gather_field(typing_context: Any, indices: Any, start: Any, records: Any, fi
             index = builder.load(builder.gep(first_index, [cgutils.intp_t(lane)]))
             address = builder.gep(content, [builder.zext(index, cgutils.intp_t)])
             parts.append(builder.load(address, align=1))
-        # Each stage joins pairs of parts, and keeps the half of every record that has the field.
-        is_first = True
-        while len(parts) > 1:
-            kept_size = dtype.bitwidth // 32 if len(parts) == 2 else size if is_first else size // 2
-            is_first = False
+        # Each stage joins pairs of parts, and keeps kept_size words of every record.
+        for kept_size in (size, size // 2, dtype.bitwidth // 32):
             words = range(2 * parts[0].type.count)
             kept = [word for word in words if word % size // kept_size == offset // kept_size]
             pairs = zip(parts[::2], parts[1::2], strict=True)
             parts = [_shuffle_lanes(builder, *pair, kept) for pair in pairs]
             size, offset = kept_size, offset % kept_size
-        return builder.bitcast(parts[0], context.get_value_type(signature.return_type))
+        (result,) = parts
+        return builder.bitcast(result, context.get_value_type(signature.return_type))
 
     return _VectorType(dtype)(indices, types.int64, records, field), generate_code
 
 
 @_define_intrinsic
 def convert_lanes(typing_context: Any, vector: Any, dtype: Any) -> Any:
-    """Convert floats to np.int64, or to floats of the other width."""
-    instructions = {types.int64: "fptosi", types.float64: "fpext", types.float32: "fptrunc"}
+    """Convert floats to np.int64, or float32 to np.float64."""
+    instructions = {types.int64: "fptosi", types.float64: "fpext"}
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         convert = getattr(builder, instructions[dtype.dtype])
@@ -267,3 +268,12 @@ _register_operator(max, _define_selection(">"))
 overload(operator.neg, jit_options={"forceinline": True})(
     lambda vector: (lambda vector: vector * -1) if isinstance(vector, _VectorType) else None
 )
+
+
+@compile_kernel(forceinline=True, _nrt=False)
+def sum_elements(array: Floats, start: int, count: int) -> float:
+    """Return the sum of array[start : start + count], with the same bits on every CPU."""
+    sums = create_zeros(types.float64, LANE_COUNT)
+    for index in range(0, count, LANE_COUNT):
+        sums = sums + load_lanes(array, start + index, count - index)
+    return float(sum_lanes(sums))
