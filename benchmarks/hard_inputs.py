@@ -129,7 +129,9 @@ def create_case_simulation(case: Case) -> tuple[Simulation, Rows]:
         weights = 10 ** np.random.default_rng(case.seed).uniform(-2, 2, rows.row_count)
         rows = dataclasses.replace(rows, weights=weights)
     objective = create_objective(rows, case.loss, case.penalty, case.fit_intercept)
-    return create_simulation(rows, objective, case.worker_count, is_mixed=False), rows
+    return create_simulation(
+        rows, objective, case.worker_count, is_mixed=False, shard_count=1
+    ), rows
 
 
 def count_rounds(case: Case, max_round_count: int = DEFAULT_MAX_ROUND_COUNT) -> float:

@@ -67,7 +67,7 @@ def test_separable_rows_give_finite_weights(train_model, tmp_path, scale):
     matrix = create_problem()[0] * scale
     labels = (matrix @ np.arange(20.0) > 0) * 1.0
     write_libsvm(tmp_path / "rows", matrix, labels)
-    model = train_model("rows")
+    model = train_model("rows --max-rounds 300")
     assert np.isfinite(model.weights).all()
     assert_optimal_for(model, matrix, labels)
 

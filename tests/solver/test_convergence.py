@@ -1,77 +1,29 @@
 """Every objective certifies on hard inputs, with absent workers, and in the fallback."""
 
-import dataclasses
-import functools
-
 import numpy as np
 import pytest
-from scipy import sparse
 
 from benchmarks import round_table
-from benchmarks.simulation import Simulation, generate_partitions
-from dualgap.data.generator import GeneratorSettings
+from benchmarks.hard_inputs import (
+    HARD_INPUTS,
+    PENALTIES,
+    Case,
+    count_rounds,
+    create_objective,
+    generate_clicks,
+    transform_rows,
+)
+from benchmarks.simulation import Simulation
 from dualgap.data.matrices import convert_to_csr, create_rows
-from dualgap.data.objective import LOSSES, Objective
-from dualgap.data.rows import Rows, concatenate_rows
+from dualgap.data.objective import LOSSES
+from dualgap.data.rows import Rows
 from dualgap.errors import NotCertifiedError
 from dualgap.solver import controller, safeguard
 from dualgap.solver.audit import verify_step
 from dualgap.solver.parameters import AnchorMode
+from dualgap.solver.shard import decode_shard_state
 from dualgap.solver.tuning import TUNINGS
 from tests.solver.problems import compute_objective, create_simulation, generate_rows
-
-# In sum-loss units for rows of weight 1.
-PENALTIES = {"l2": (0.0, 1.0), "both": (1.0, 1.0), "l1": (2.0, 0.0)}
-
-
-def generate_clicks(row_count: int, feature_count: int, **options) -> Rows:
-    options = {"positive_rate": 0.2, "signal": 3.0} | options
-    settings = GeneratorSettings(row_count, feature_count, 8, **options)
-    return concatenate_rows(generate_partitions(settings))
-
-
-def transform_rows(transform_matrix, row_count: int = 400) -> Rows:
-    rows = generate_rows("logistic", row_count=row_count, is_weighted=False)
-    matrix = transform_matrix(convert_to_csr(rows, 30).toarray())
-    return create_rows(sparse.csr_array(matrix), rows.labels)
-
-
-def sort_by_label(rows: Rows) -> Rows:
-    order = np.argsort(rows.labels, kind="stable")
-    return create_rows(convert_to_csr(rows, 30)[order], rows.labels[order], rows.weights[order])
-
-
-def spread_weights(rows: Rows) -> Rows:
-    weights = 10 ** np.random.default_rng(0).uniform(-2, 2, rows.row_count)
-    return dataclasses.replace(rows, weights=weights)
-
-
-# Workers own consecutive rows, so the click rows are unmixed time-ordered partitions.
-HARD_INPUTS = {
-    "200 time-ordered rows per worker": lambda: generate_clicks(800, 60),
-    "far more features than rows": lambda: generate_clicks(200, 5_000),
-    "0.2% positives": lambda: generate_clicks(4000, 60, positive_rate=0.002),
-    "unit-norm rows": lambda: transform_rows(
-        lambda matrix: matrix / np.linalg.norm(matrix, axis=1, keepdims=True).clip(1e-9)
-    ),
-    "one class per worker": lambda: sort_by_label(generate_rows("logistic")),
-    "duplicate and constant columns": lambda: transform_rows(
-        lambda matrix: np.c_[matrix, matrix[:, ::3], np.full((len(matrix), 2), [1.0, 7.0])]
-    ),
-    "uncentered columns": lambda: transform_rows(lambda matrix: matrix[:, -3:] + 100),
-    "unscaled columns": lambda: transform_rows(lambda matrix: matrix * np.logspace(-3, 3, 30)),
-    "weights from 0.01 to 100": lambda: spread_weights(generate_rows("logistic")),
-}
-
-
-@functools.cache
-def load_hard_input(name: str) -> Rows:
-    return HARD_INPUTS[name]()
-
-
-def create_objective(rows: Rows, loss: str, penalty: str, fit_intercept: bool = True) -> Objective:
-    l1, l2 = PENALTIES[penalty]
-    return Objective(loss, l1 / rows.row_count, l2 / rows.row_count, fit_intercept)
 
 
 def assert_certified(simulation: Simulation, rows: Rows, max_round_count: int) -> int:
@@ -90,20 +42,26 @@ def single_pass(monkeypatch):
     monkeypatch.setattr(controller, "_MAX_PASS_COUNT", 1)
 
 
-def list_hard_cases() -> list[tuple[str, str, str, bool]]:
-    """Pair every input with every loss, every penalty and both intercept settings."""
+def list_hard_cases() -> list[Case]:
+    """Pair every input with every loss, every penalty and both values of each other setting."""
     return [
-        (name, loss, list(PENALTIES)[(index + offset) % 3], (index + offset) % 2 == 0)
+        Case(
+            name,
+            loss,
+            penalty=list(PENALTIES)[(index + offset + is_single_pass) % 3],
+            fit_intercept=(index + offset) % 2 == is_single_pass,
+            is_weighted=(index // 2 + offset) % 2 == 1,
+            is_single_pass=is_single_pass,
+        )
         for index, name in enumerate(HARD_INPUTS)
         for offset, loss in enumerate(LOSSES)
+        for is_single_pass in (False, True)
     ]
 
 
-@pytest.mark.parametrize(("name", "loss", "penalty", "fit_intercept"), list_hard_cases())
-def test_hard_input_certifies(name, loss, penalty, fit_intercept):
-    rows = load_hard_input(name)
-    objective = create_objective(rows, loss, penalty, fit_intercept)
-    assert_certified(create_simulation(rows, objective, 4, is_mixed=False), rows, 5000)
+@pytest.mark.parametrize("case", list_hard_cases(), ids=lambda case: "-".join(map(str, case)))
+def test_hard_input_certifies(case):
+    assert count_rounds(case, 5000) <= 5000
 
 
 @pytest.mark.parametrize("scale", [1, 10, 1000])
@@ -164,12 +122,24 @@ def test_fallback_alone_certifies_and_passes_the_audit(monkeypatch, loss, penalt
     assert AnchorMode.HOLD in modes or loss == "squared"
 
 
+@pytest.mark.usefixtures("single_pass")
+def test_damped_steps_replay_from_stored_states():
+    rows = generate_rows("hinge")
+    simulation = create_simulation(rows, create_objective(rows, "hinge", "l1"), target_gap=1e-7)
+    for record in simulation.run_rounds(160):
+        if not record.parameters.is_sweep:
+            base = decode_shard_state(simulation.problem, 0, record.base[0].encode_parts())
+            assert verify_step(base, simulation.shards[0], record.step)
+    assert record.step.rule.damping > 0 and len(base.anchor.average) > 0
+    assert simulation.audit_state().mismatches == []
+
+
 def test_stall_reduces_acceleration_then_starts_the_fallback_until_the_gap_improves():
     state = safeguard.Safeguard()
     for step in range(100):
         state = safeguard.observe_progress(state, 0.95**step, 1.0, 1.0)
     assert state.acceleration == 1 and not state.is_fallback
-    for _ in range(1200):
+    for _ in range(4400):
         state = safeguard.observe_progress(state, 0.95**100, 1.0, 1.0)
     assert state.acceleration < 0.01 and state.is_fallback
     assert not safeguard.observe_progress(state, 0.95**104, 1.0, 1.0).is_fallback
@@ -196,9 +166,9 @@ def test_main_job_takes_few_rounds_and_a_warm_start_far_fewer():
 
 
 def test_unsolvable_column_is_reported_instead_of_running_to_the_round_limit(single_pass):
-    rows = transform_rows(lambda matrix: np.c_[matrix, 1e20 * np.cos(np.arange(len(matrix)))])
+    rows = transform_rows(0, lambda matrix: np.c_[matrix, 1e20 * np.cos(np.arange(len(matrix)))])
     simulation = create_simulation(rows, create_objective(rows, "logistic", "l2"))
-    with pytest.raises(NotCertifiedError, match=r"row norm 7\.1e\+19.*timestamps"):
+    with pytest.raises(NotCertifiedError, match=r"row norm 7\.1e\+19.*rescale"):
         list(simulation.run_rounds(2000))
 
 

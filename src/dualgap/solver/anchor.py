@@ -20,11 +20,13 @@ class Anchor(NamedTuple):
     """center is c of the model function, and solution the last step's weights without momentum.
 
     streaks counts the consecutive steps in which a feature's momentum did not overshoot.
+    average is the running average of the solutions. It is empty unless the last step was damped.
     """
 
     center: Floats
     solution: Floats
     streaks: Bytes
+    average: Floats
 
 
 @compile_kernel()
@@ -50,7 +52,7 @@ def create_anchor(
         weight = apply_soft_threshold(shifted, column.l1) / (column.strength + damping)
         withheld[position] = damping * (weight - start)
         center[position] = start - (withheld[position] / column.rho if damping else 0.0)
-    return Anchor(center, weights, np.zeros(len(weights), np.uint8)), withheld
+    return Anchor(center, weights, np.zeros(len(weights), np.uint8), np.empty(0)), withheld
 
 
 @compile_kernel()
@@ -117,4 +119,15 @@ def move_anchor(
             next_rho = compute_column_metric(next_metric, codes[position], False).rho
             held = weight + np.copysign(slack / next_rho, weight)
             center[position] += rule.hold_share * (held - center[position])
-    return Anchor(center, solution, streaks)
+    return Anchor(center, solution, streaks, _damp_center(rule.damping, anchor, solution, center))
+
+
+@compile_kernel()
+def _damp_center(damping: float, anchor: Anchor, solution: Floats, center: Floats) -> Floats:
+    """Move center in place, and return the next average."""
+    previous = anchor.average if len(anchor.average) else anchor.solution
+    average = np.empty(len(solution) if damping else 0)
+    for position in range(len(average)):
+        average[position] = previous[position] + damping * (solution[position] - previous[position])
+        center[position] += damping * (average[position] - solution[position])
+    return average

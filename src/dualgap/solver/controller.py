@@ -42,25 +42,18 @@ from dualgap.solver.precision import (
     refine_precision,
 )
 from dualgap.solver.problem import Problem
+from dualgap.solver.rho import compute_residual_imbalance, compute_rho_change, sum_dual_movements
 from dualgap.solver.safeguard import Safeguard, observe_progress
 from dualgap.solver.scaling import get_tuning
 
-# The gain of the rho controller halves in this many steps, so that a delayed response cannot
-# sustain an oscillation.
-_GAIN_HALF_LIFE = 50
-_MIN_GAIN_FACTOR = 0.1
-_MIN_RESIDUAL_LOG_RATIO, _MAX_RESIDUAL_LOG_RATIO = -3.0, 8.0
-# Beyond this imbalance, rho is far too small, and it rises faster than max_increase.
-_RECOVERY_IMBALANCE, _MAX_RECOVERY = 3.0, 2.0
 _MAX_RHO_RANGE = 1e12
 _MIN_CURVATURE_SHARE = 0.02
-_MAX_SOLVABLE_ROW_NORM, _UNSOLVABLE_TIMEOUT = 1e6, 300
+_MAX_SOLVABLE_ROW_NORM, _UNSOLVABLE_TIMEOUT = 1e15, 300
 # A job with fewer nonzeros repeats its pass, because a round's fixed cost exceeds that of a pass.
 _MIN_NONZEROS_PER_ROUND = 1_000_000
 _ROW_COST_IN_NONZEROS = 20
 _MAX_PASS_COUNT = 256
 _HOLD_EXPONENT = 3
-_MULTIPASS_COLUMN_WEIGHT = 1.0
 
 
 class ControllerState(msgspec.Struct, frozen=True):
@@ -132,7 +125,9 @@ def decide_step(
         controller = _start_solving(problem, controller, reductions)
     else:
         _require_finite_values(summaries, base_sums)
-        dual_movement = _sum_dual_movements(problem, parameters, reports)
+        dual_movement = sum_dual_movements(
+            problem, controller.safeguard, parameters.pass_count, reports
+        )
         primal_movement = math.fsum(reduction.movement for reduction in reductions)
         row_residual = math.inf
         if evaluated_row_count:
@@ -160,7 +155,10 @@ def decide_step(
             hold_share = _choose_hold_share(problem, summaries, reductions)
         controller = replace(controller, step_count=controller.step_count + 1)
     metric = _create_metric(problem, controller, reductions)
-    return replace(controller, feedback=choose_feedback(problem, metric, base_sums)), ShardStep(
+    feedback = InterceptFeedback()
+    if controller.safeguard.acceleration == 1 and not controller.safeguard.damping:
+        feedback = choose_feedback(problem, metric, base_sums)
+    return replace(controller, feedback=feedback), ShardStep(
         metric=metric,
         mode=mode,
         rule=_create_anchor_rule(problem, controller, hold_share),
@@ -179,14 +177,13 @@ def _require_finite_values(summaries: Sequence[ShardSummary], base_sums: Floats)
 
 
 def _require_progress(controller: ControllerState) -> None:
-    """Stop early if huge values, such as timestamps, need more precision than v can reach."""
+    """Stop early if huge values leave the fixed-point sums too coarse for the other columns."""
     stalled_step_count = controller.safeguard.step_count - controller.safeguard.gap_step
     row_norm = math.sqrt(controller.precision.row_norm)
     if row_norm > _MAX_SOLVABLE_ROW_NORM and stalled_step_count > _UNSOLVABLE_TIMEOUT:
         raise NotCertifiedError(
             f"the gap has not improved in {stalled_step_count} rounds, and the feature values are "
-            f"very large (root mean square row norm {row_norm:.1e}); center and rescale columns "
-            "such as timestamps, or remove them"
+            f"very large (root mean square row norm {row_norm:.1e}); rescale the largest columns"
         )
 
 
@@ -223,21 +220,6 @@ def _start_solving(
     )
 
 
-def _sum_dual_movements(
-    problem: Problem, parameters: StepParameters, reports: Sequence[WorkerReport]
-) -> float:
-    tuning = get_tuning(problem)
-    weight = tuning.column_weight
-    if parameters.pass_count > 1:
-        # The rows' movement covers only the last pass.
-        weight = _MULTIPASS_COLUMN_WEIGHT * tuning.movement_ratio
-    # Rounding suppresses steps. Without its term, a coarse quantum would drive rho to 0.
-    return sum(
-        report.row_movement + weight * report.column_movement + report.rounding_residual
-        for report in reports
-    )
-
-
 def _observe_gap(
     problem: Problem,
     controller: ControllerState,
@@ -247,19 +229,24 @@ def _observe_gap(
     rounding_residual: float,
 ) -> ControllerState:
     """Record the estimates for the base. All arguments are in mean-loss units."""
-    tuning = get_tuning(problem)
     min_gap = 1e-16 * problem.constant_loss
     gap, row_residual = max(gap, min_gap), max(row_residual, min_gap)
-    log_ratio = math.log(row_residual) - math.log(max(gap - row_residual, min_gap))
-    log_ratio = min(_MAX_RESIDUAL_LOG_RATIO, max(_MIN_RESIDUAL_LOG_RATIO, log_ratio))
-    is_finishing = log_ratio < 0 and row_residual < tuning.finish_share * problem.target_gap
+    # A far too large rho leaves almost no row residual. Any other fall of rho is no progress.
+    rho_scale = controller.rho_scale if row_residual < movement else math.inf
     return replace(
         controller,
-        residual_imbalance=tuning.residual_weight * log_ratio - tuning.finish_bias * is_finishing,
-        precision=refine_precision(
-            problem, controller.precision, gap, row_residual + movement, rounding_residual
+        residual_imbalance=compute_residual_imbalance(
+            problem, controller.safeguard, row_residual, max(gap - row_residual, min_gap)
         ),
-        safeguard=observe_progress(controller.safeguard, gap, movement, controller.rho_scale),
+        precision=refine_precision(
+            problem,
+            controller.precision,
+            gap,
+            row_residual + movement,
+            rounding_residual,
+            movement if controller.safeguard.damping else math.inf,
+        ),
+        safeguard=observe_progress(controller.safeguard, gap, movement, rho_scale),
     )
 
 
@@ -280,18 +267,14 @@ def _adapt_rho(
     dual_movement: float,
     primal_movement: float,
 ) -> ControllerState:
-    """Balance the movements: a larger rho lengthens the dual steps and shortens the primal ones."""
-    tuning = get_tuning(problem)
-    min_movement = 1e-30 * problem.constant_loss * problem.weight_sum
-    imbalance = (
-        math.log(dual_movement + min_movement)
-        - math.log(tuning.movement_ratio * primal_movement + min_movement)
-        + controller.residual_imbalance
+    change = compute_rho_change(
+        problem,
+        controller.safeguard,
+        controller.step_count,
+        dual_movement,
+        primal_movement,
+        controller.residual_imbalance,
     )
-    change = min(tuning.max_increase, max(-tuning.max_decrease, tuning.gain * imbalance))
-    change += tuning.gain * min(_MAX_RECOVERY, max(0.0, imbalance - _RECOVERY_IMBALANCE))
-    change *= max(_MIN_GAIN_FACTOR, 1 / (1 + controller.step_count / _GAIN_HALF_LIFE))
-    change *= controller.safeguard.acceleration
     # Rows that missed this step converge only slowly once rho is small, so wait for them.
     change *= (sum(report.processed_row_count for report in reports) / problem.row_count) ** 4
     ratio = controller.rho_scale * math.exp(change) / controller.initial_rho_scale
@@ -327,6 +310,7 @@ def _create_anchor_rule(
         growth_momentum=acceleration * tuning.growth_momentum * (problem.l1 > 0),
         intercept_momentum=acceleration * tuning.intercept_momentum,
         hold_share=hold_share,
+        damping=controller.safeguard.damping,
     )
 
 
@@ -354,7 +338,7 @@ def _create_metric(
         rho_exponent=tuning.rho_exponent,
         magnitude_exponent=tuning.magnitude_exponent,
         magnitude_range=MAGNITUDE_RANGE,
-        intercept_factor=tuning.intercept_factor,
+        intercept_factor=1.0 if controller.safeguard.damping else tuning.intercept_factor,
         min_intercept_rho=0.0,
         primal_resolution=primal_resolution,
         dual_resolution=dual_resolution,

@@ -50,6 +50,9 @@ class AnchorRule(NamedTuple):
     A weight that shrinks has the slack l1_j - |v_j| = rho_j * |c_j - z_j|, and its anchor keeps
     hold_share of that. This stops the drift between collinear features, in which those that grow
     have |v_j| > l1_j.
+
+    Slow problems, above all linear programs, rotate around their solution. A running average of
+    the weights moves by the share damping in each step, and attracts the anchor by that share.
     """
 
     initial_damping: float = 0.0
@@ -59,6 +62,7 @@ class AnchorRule(NamedTuple):
     growth_momentum: float = 0.0
     intercept_momentum: float = 0.0
     hold_share: float = 0.0
+    damping: float = 0.0
 
 
 class DualRepair(NamedTuple):

@@ -10,6 +10,7 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.scaling import get_tuning
 
 _STARTING_DUAL_BITS = 10
+_MAX_MOVEMENT_SHARE = 0.1
 # Rounded weights violate the constraint of centering.py by their errors times the offsets.
 _CONSTRAINED_RESOLUTION = 2.0**-46
 # Below this share of the target gap, the error falls by a bounded factor per step, so that one
@@ -38,14 +39,22 @@ def create_precision(problem: Problem, square_sum: float) -> Precision:
 
 
 def refine_precision(
-    problem: Problem, precision: Precision, gap: float, error: float, rounding_residual: float
+    problem: Problem,
+    precision: Precision,
+    gap: float,
+    error: float,
+    rounding_residual: float,
+    movement: float,
 ) -> Precision:
-    """Refine the grids with the error, and whenever rounding accounts for too much of it."""
+    """Refine the grids with the error, and whenever rounding accounts for too much of it.
+
+    Rounding is also limited to a share of movement, which for hinge loss is far below the error.
+    """
     gap = min(gap, precision.gap)
     min_error = min(_MIN_ERROR_SHARE * problem.target_gap, _MIN_ERROR_DECAY * precision.error)
     error = min(gap, max(min(error, precision.error), min_error))
     quantum = precision.quantum
-    max_residual = get_tuning(problem).rounding_share * error
+    max_residual = min(get_tuning(problem).rounding_share * error, _MAX_MOVEMENT_SHARE * movement)
     if rounding_residual > max_residual:
         quantum *= max(1 / 16, min(0.5, math.sqrt(max_residual / rounding_residual)))
     return _limit_quantum(problem, Precision(gap, error, quantum, precision.row_norm))

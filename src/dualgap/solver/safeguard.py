@@ -1,8 +1,9 @@
 """Stall detection, which makes the accelerated method converge.
 
-Momentum and the adaptation of rho can sustain an oscillation, so a short stall reduces both. A
-long stall starts the fallback, the proximal point method, which provably drives the gap to 0 and
-runs until the gap has improved. The best gap therefore falls by _MIN_PROGRESS infinitely often.
+Momentum and the adaptation of rho can sustain an oscillation, so a short stall reduces both, and
+a slow job is damped. A long stall starts the fallback, the proximal point method, which provably
+drives the gap to 0 and runs until the gap has improved. The best gap therefore falls by
+_MIN_PROGRESS infinitely often.
 """
 
 import math
@@ -15,7 +16,10 @@ _MIN_RHO_PROGRESS = 0.5
 _ACCELERATION_FACTOR = 0.7
 # A timeout is a constant number of steps plus a share of the steps so far.
 _ACCELERATION_TIMEOUT, _ACCELERATION_TIMEOUT_SHARE = 8, 0.1
-_FALLBACK_TIMEOUT, _FALLBACK_TIMEOUT_SHARE = 500, 0.5
+_FALLBACK_TIMEOUT, _FALLBACK_TIMEOUT_SHARE = 1000, 0.75
+# Damping starts after this many steps, depending on whether the job has stalled.
+_STALLED_DAMPING_STEP, _DAMPING_STEP = 60, 150
+_DAMPING_SCALE = 10.0
 
 
 class Safeguard(msgspec.Struct, frozen=True):
@@ -34,6 +38,12 @@ class Safeguard(msgspec.Struct, frozen=True):
     movement: float = math.inf
     progress_step: int = 0
     rho_scale: float = math.inf
+
+    @property
+    def damping(self) -> float:
+        """See AnchorRule. Falling as 1 / t, it reaches ever slower rotations."""
+        start = _STALLED_DAMPING_STEP if self.acceleration < 1 else _DAMPING_STEP
+        return _DAMPING_SCALE / self.step_count if self.step_count > start else 0.0
 
     @property
     def is_fallback(self) -> bool:

@@ -301,7 +301,7 @@ class ModelState(ShardState):
                 self._compute_solution(limbs),
             )
         elif step.mode == AnchorMode.MOVE_TO_BASE:
-            anchor = Anchor(self.weights, self.weights, anchor.streaks)
+            anchor = Anchor(self.weights, self.weights, anchor.streaks, np.empty(0))
         changes = convert_column_sums(self.problem, (limbs - self.limbs)[SHARED_CHANNEL])
         drifts = compute_drifts(
             step.metric, self.codes, has_intercept, changes, step.included_share
@@ -319,8 +319,9 @@ class ModelState(ShardState):
         )
 
     def encode_parts(self) -> list[bytes]:
-        center, solution, streaks = self.anchor
-        state = self._encode_state(self.metric, [center, solution], compress_bytes(streaks))
+        center, solution, streaks, average = self.anchor
+        vectors = [center, solution, average] if len(average) else [center, solution]
+        state = self._encode_state(self.metric, vectors, compress_bytes(streaks))
         return [state, *self.statistics.encoded_parts]
 
     def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics:
@@ -356,7 +357,9 @@ def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffe
     common = problem, shard_index, stored.step_index, limbs.reshape(-1, LIMB_COUNT, size)
     if stored.metric is None or statistics is None:
         return SweepState(*common, vectors[0])
-    anchor = Anchor(vectors[0], vectors[1], decompress_bytes(stored.streaks).reshape(size).copy())
+    streaks = decompress_bytes(stored.streaks).reshape(size).copy()
+    average = vectors[2] if len(vectors) > 2 else np.empty(0)
+    anchor = Anchor(vectors[0], vectors[1], streaks, average)
     drifts = decode_integers(stored.drifts).reshape(size)
     return ModelState(
         *common, statistics, anchor, drifts, stored.metric, stored.summary.repair, stored.summary

@@ -1,0 +1,92 @@
+"""Steers rho_scale. A larger rho lengthens the dual steps and shortens the primal ones.
+
+An imbalance is a logarithm that is positive when rho should rise.
+"""
+
+import math
+from collections.abc import Sequence
+
+from dualgap.solver.parameters import WorkerReport
+from dualgap.solver.problem import Problem
+from dualgap.solver.safeguard import Safeguard
+from dualgap.solver.scaling import get_tuning
+from dualgap.solver.tuning import Tuning
+
+# The gain halves in this many steps, so that a delayed response cannot sustain an oscillation.
+_GAIN_HALF_LIFE = 50
+_MIN_RESIDUAL_LOG_RATIO, _MAX_RESIDUAL_LOG_RATIO = -3.0, 8.0
+# Beyond this imbalance, rho is far too small, and it rises faster than max_increase.
+_RECOVERY_IMBALANCE, _MAX_RECOVERY = 3.0, 2.0
+# A damped job has the same constants for every loss. Its gain is a share of the damping, because a
+# rho that follows the rotation of the iterates amplifies it.
+_DAMPED_TUNING = {
+    "movement_ratio": 1.5,
+    "column_weight": 0.07,
+    "residual_weight": 0.35,
+    "finish_share": 0.3,
+    "finish_bias": 2.0,
+}
+_DAMPED_GAIN_SHARE, _MAX_DAMPED_IMBALANCE = 0.3, 3.0
+_DAMPED_MULTIPASS_COLUMN_WEIGHT = 0.5
+# In a rotation the movements are balanced at any rho, so a dominant row residual counts more.
+_DOMINANT_LOG_RATIO, _DOMINANT_WEIGHT = 1.5, 2.0
+
+
+def sum_dual_movements(
+    problem: Problem, safeguard: Safeguard, pass_count: int, reports: Sequence[WorkerReport]
+) -> float:
+    tuning = _get_tuning(problem, safeguard)
+    weight = tuning.column_weight
+    if pass_count > 1:
+        # The rows' movement covers only the last pass.
+        weight = _DAMPED_MULTIPASS_COLUMN_WEIGHT if safeguard.damping else tuning.movement_ratio
+    # Rounding suppresses steps. Without its term, a coarse quantum would drive rho to 0.
+    return sum(
+        report.row_movement + weight * report.column_movement + report.rounding_residual
+        for report in reports
+    )
+
+
+def compute_residual_imbalance(
+    problem: Problem, safeguard: Safeguard, row_residual: float, feature_residual: float
+) -> float:
+    """Both residuals are positive, in mean-loss units."""
+    tuning = _get_tuning(problem, safeguard)
+    if safeguard.damping:
+        # A job keeps its best dual bound, so a larger feature residual costs nothing.
+        feature_residual = min(feature_residual, safeguard.gap)
+    log_ratio = math.log(row_residual) - math.log(feature_residual)
+    log_ratio = min(_MAX_RESIDUAL_LOG_RATIO, max(_MIN_RESIDUAL_LOG_RATIO, log_ratio))
+    is_finishing = log_ratio < 0 and row_residual < tuning.finish_share * problem.target_gap
+    if safeguard.damping:
+        log_ratio += _DOMINANT_WEIGHT * max(0.0, log_ratio - _DOMINANT_LOG_RATIO)
+    return tuning.residual_weight * log_ratio - tuning.finish_bias * is_finishing
+
+
+def compute_rho_change(
+    problem: Problem,
+    safeguard: Safeguard,
+    step_count: int,
+    dual_movement: float,
+    primal_movement: float,
+    residual_imbalance: float,
+) -> float:
+    """Return the change of log(rho_scale)."""
+    tuning = _get_tuning(problem, safeguard)
+    min_movement = 1e-30 * problem.constant_loss * problem.weight_sum
+    imbalance = (
+        math.log(dual_movement + min_movement)
+        - math.log(tuning.movement_ratio * primal_movement + min_movement)
+        + residual_imbalance
+    )
+    if safeguard.damping:
+        imbalance = min(_MAX_DAMPED_IMBALANCE, max(-_MAX_DAMPED_IMBALANCE, imbalance))
+        return _DAMPED_GAIN_SHARE * safeguard.damping * imbalance
+    change = min(tuning.max_increase, max(-tuning.max_decrease, tuning.gain * imbalance))
+    change += tuning.gain * min(_MAX_RECOVERY, max(0.0, imbalance - _RECOVERY_IMBALANCE))
+    return change * safeguard.acceleration / (1 + step_count / _GAIN_HALF_LIFE)
+
+
+def _get_tuning(problem: Problem, safeguard: Safeguard) -> Tuning:
+    tuning = get_tuning(problem)
+    return tuning._replace(**_DAMPED_TUNING) if safeguard.damping else tuning
