@@ -111,7 +111,7 @@ class KernelBenchmark:
             self._add_byte_count("solve: model", self.payloads)
         with measurements.measure_time(f"{kind}, worker: whole step", problem.nonzero_count):
             result = local.run_step(
-                parameters, self.duals, None, self.shards[0].step_index, lambda: False
+                parameters, self.duals, None, self.shards[0].step_index, lambda _: False
             )
         self._add_byte_count(f"{kind}: update", result.updates)
         with measurements.measure_time(f"{kind}, worker: encode duals"):

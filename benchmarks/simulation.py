@@ -186,7 +186,7 @@ class Simulation:
                 selected = self.pending_block_ids.intersection(worker.local.block_ids)
             seed = self.round_count * 100_003 + worker.index
             return worker.local.run_step(
-                parameters, worker.duals, selected, seed, lambda: worker.index in slow
+                parameters, worker.duals, selected, seed, lambda _: worker.index in slow
             )
 
         def sum_updates(shard_index: int) -> UpdateSum:

@@ -1,6 +1,6 @@
 import pytest
 
-from dualgap.protocol.pacing import MAX_IMBALANCED_ROUNDS, Pacing
+from dualgap.protocol.pacing import MAX_IMBALANCED_ROUNDS, Pacing, PassBudget
 
 LOADS = dict.fromkeys("abcde", 1000)
 
@@ -41,7 +41,7 @@ def test_budget_ignores_a_straggler_and_grows_with_the_load():
 
 def test_speed_falls_after_three_slow_rounds_and_recovers_after_one():
     pacing = Pacing(0.0)
-    assert [record_round(pacing, a=10.0) for _ in range(4)] == [False, False, True, False]
+    assert [record_round(pacing, a=10.0) for _ in range(4)] == [[], [], ["a"], []]
     assert pacing.speeds == {"a": pytest.approx(0.2, rel=0.02)}
     assert record_round(pacing)
     assert pacing.speeds == {"a": 1.0}
@@ -56,3 +56,26 @@ def test_large_imbalance_moves_blocks_at_once_and_small_imbalance_eventually():
     assert count_rounds_until_rebalance(4.0) == 1
     assert 10 < count_rounds_until_rebalance(0.01) <= MAX_IMBALANCED_ROUNDS + 1
     assert not Pacing(0.0).record_imbalance(0.0)
+
+
+@pytest.mark.parametrize(("slow_count", "expected_count"), [(1, 1), (2, 2), (3, 0)])
+def test_one_slow_sweep_removes_at_most_a_tenth_of_the_workers(slow_count, expected_count):
+    pacing, loads = Pacing(0.0), {str(index): 1000 for index in range(20)}
+    seconds = {worker_id: 5.0 if int(worker_id) < slow_count else 1.0 for worker_id in loads}
+    changed_ids = pacing.update_speeds(seconds | {"19": 2.0}, loads, is_sweep=True)
+    assert len(changed_ids) == slow_count
+    assert len(pacing.select_stragglers(changed_ids, len(loads))) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("pass_seconds", "stall_seconds", "expected_progress"),
+    [(0.7, 0.0, 1.0), (0.7, 0.25, 1.0), (1.2, 0.0, 0.84), (3.5, 0.0, 0.04)],
+)
+def test_only_a_very_slow_pass_stops_before_its_budget(
+    pass_seconds, stall_seconds, expected_progress
+):
+    budget = PassBudget(1.0)
+    for percent in range(1, 101):
+        if budget.is_exhausted(stall_seconds + pass_seconds * percent / 100, percent / 100):
+            break
+    assert percent / 100 == expected_progress

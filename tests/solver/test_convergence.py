@@ -94,7 +94,7 @@ def test_excluded_update_leaves_no_momentum():
         worker = simulation.workers[0]
         worker.pull_model(simulation.shards)
         if is_attempted:
-            worker.local.run_step(record.parameters, worker.duals, None, 0, lambda: False)
+            worker.local.run_step(record.parameters, worker.duals, None, 0, lambda _: False)
         simulation.run_round(absent=[0])
         simulation.run_round()
         duals.append(worker.duals)

@@ -57,7 +57,7 @@ def test_repeated_attempt_gives_the_same_result(simulation):
     parameters, worker = prepare_step(simulation), simulation.workers[0]
     original = worker.duals.copy()
     first, second = (
-        worker.local.run_step(parameters, worker.duals, None, 7, lambda: False) for _ in range(2)
+        worker.local.run_step(parameters, worker.duals, None, 7, lambda _: False) for _ in range(2)
     )
     assert np.array_equal(worker.duals, original)
     assert np.array_equal(first.duals, second.duals)
@@ -87,7 +87,7 @@ def test_block_sums_do_not_depend_on_the_owner_or_on_its_model_history(simulatio
 
 def test_undone_and_malformed_updates_leave_the_sum_unchanged(simulation):
     parameters, worker = prepare_step(simulation), simulation.workers[0]
-    update = worker.local.run_step(parameters, worker.duals, None, 0, lambda: False).updates[0]
+    update = worker.local.run_step(parameters, worker.duals, None, 0, lambda _: False).updates[0]
     total = UpdateSum(simulation.problem, 0, parameters)
     total.add_update(worker.features[0], update, 1)
     assert total.limbs.any()
@@ -112,7 +112,7 @@ def test_worker_rejects_a_stale_incomplete_or_forgotten_model(simulation):
     with pytest.raises(InvalidInputError, match="difference from step"):
         worker.local.apply_model(0, payload)
     with pytest.raises(InvalidInputError, match="applied models"):
-        worker.local.run_step(record.parameters, worker.duals, None, 0, lambda: False)
+        worker.local.run_step(record.parameters, worker.duals, None, 0, lambda _: False)
     worker.local.change_blocks({}, ())
     with pytest.raises(InvalidInputError, match="applied models"):
         worker.local.evaluate_blocks(record.parameters, worker.duals, [])
@@ -224,6 +224,17 @@ def test_stopped_pass_resumes_with_other_rows():
     assert changed[0].any() and changed[1].any()
     assert not (changed[0] & changed[1]).any()
     assert simulation.audit_state().mismatches == []
+
+
+def test_stopped_passes_do_not_raise_the_objective(monkeypatch):
+    monkeypatch.setattr("dualgap.solver.local_problem._NONZEROS_PER_POLL", 20_000)
+    objectives = []
+    for slow in ([], [0]):
+        simulation = create_click_simulation(10)
+        run_rounds(simulation, 6)
+        simulation.run_round(slow=slow)
+        objectives.append(simulation.run_round().bounds.primal)
+    assert objectives[1] < objectives[0] + 3e-4
 
 
 def test_click_job_meets_the_traffic_targets():

@@ -114,10 +114,10 @@ class JobRunner:
             manifest = await self._aggregate_updates(attempt, parameters, selected, stamp, timer)
             await self._commit_round(attempt, manifest, bounds, stamp, timer)
         self._pacing.record_round(sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"])
-        has_changed = measurements.update_pacing(
+        changed_ids = measurements.update_pacing(
             self._pacing, attempt, self._nonzero_counts, is_sweep
         )
-        self.workers.record_commit(manifest, has_changed)
+        self.workers.record_commit(manifest, changed_ids)
         self._evaluation = Evaluation(
             self.job.head, self._problem, manifest.summaries, self._row_counts
         )

@@ -13,7 +13,7 @@ from dualgap.errors import DualgapError, NotCertifiedError
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Block, Manifest, Plan, select_groups
 from dualgap.protocol.messages import LoadBlocks, ProbeServer
-from dualgap.protocol.pacing import Pacing
+from dualgap.protocol.pacing import Pacing, compute_load_timeout_factor
 from dualgap.protocol.scheduler import BlockScheduler
 
 logger = logging.getLogger(__name__)
@@ -41,8 +41,9 @@ class CallBatch:
         self.finished_count += 1
         return self.finished_count == math.ceil(2 * self.size / 3)
 
-    def set_expiry(self, time: float, min_seconds: float) -> None:
-        self.expiry_time = self.start_time + max(min_seconds, 4 * (time - self.start_time))
+    def set_expiry(self, time: float, min_seconds: float, factor: float = 4) -> None:
+        seconds = max(min_seconds, factor * (time - self.start_time))
+        self.expiry_time = min(self.expiry_time, self.start_time + seconds)
 
 
 class WorkerPool:
@@ -80,11 +81,14 @@ class WorkerPool:
         for task in self._calls:
             task.cancel()
 
-    def record_commit(self, manifest: Manifest, have_speeds_changed: bool) -> None:
+    def record_commit(self, manifest: Manifest, changed_ids: Sequence[str]) -> None:
+        """changed_ids are the workers whose speed changed in the committed round."""
         self.manifest, self.last_error = manifest, None
         self._error_counts.clear()
-        if have_speeds_changed:
+        if changed_ids:
             self._imbalance = None
+        for worker_id in self._pacing.select_stragglers(changed_ids, len(self.workers)):
+            self.evict_worker(worker_id, f"relative speed {self._pacing.speeds[worker_id]:.2f}")
         if self.scheduler.count_unowned_blocks() or self.scheduler.has_loads():
             return
         if self._imbalance is None:
@@ -227,11 +231,15 @@ class WorkerPool:
         self.scheduler.confirm_load(worker_id, [block.block_id for block in request.blocks])
         if batch is None:
             return
-        seconds = self._term.membership.time - batch.start_time
+        time, min_seconds = self._term.membership.time, pacing.get_deadline_seconds() / 2
+        seconds = time - batch.start_time
         if batch.record_reply():
             if is_first_load:
                 pacing.load_seconds = max(pacing.load_seconds, seconds)
-            batch.set_expiry(self._term.membership.time, pacing.get_deadline_seconds() / 2)
+            batch.set_expiry(time, min_seconds)
+        elif is_first_load and batch.expiry_time < math.inf:
+            factor = compute_load_timeout_factor(1 - batch.finished_count / batch.size)
+            batch.set_expiry(time, min_seconds, factor)
         if self.scheduler.count_unowned_blocks() == 0:
             logger.info("blocks_loaded workers=%d seconds=%.2f", len(self.workers), seconds)
             self.changes.notify_waiters()

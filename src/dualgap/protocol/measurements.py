@@ -28,8 +28,8 @@ def find_slowest_workers(reports: Mapping[str, Ready]) -> tuple[tuple[str, float
 
 def update_pacing(
     pacing: Pacing, attempt: Attempt, nonzero_counts: Sequence[int], is_sweep: bool
-) -> bool:
-    """Record the pass times of a committed attempt. Returns whether a worker's speed changed."""
+) -> list[str]:
+    """Record the pass times of a committed attempt. Returns the workers whose speed changed."""
     loads, pass_seconds = {}, {}
     for worker_id, ready in attempt.included.items():
         if ready.processed_nonzero_count:
@@ -43,4 +43,4 @@ def update_pacing(
     pacing.rebuild_seconds = max(pacing.rebuild_seconds, statistics.median(load_seconds))
     if not is_sweep:
         pacing.record_passes(pass_seconds, attempt.compute_blocks_per_worker())
-    return pacing.update_speeds(pass_seconds, loads)
+    return pacing.update_speeds(pass_seconds, loads, is_sweep)

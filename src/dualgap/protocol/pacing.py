@@ -2,7 +2,7 @@
 
 import statistics
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 MIN_DEADLINE_SECONDS = 1.0
 # A node is absent after half a deadline, which must span several heartbeats.
@@ -17,6 +17,8 @@ RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 2.0
 BUDGET_QUANTILE = 0.8
 BUDGET_FACTOR = 1.4
+MIN_BUDGET_SHARE = 0.1
+MAX_BUDGET_OVERRUN = 1.3
 # Time differences below this are scheduling noise.
 NOISE_SECONDS = 0.02
 # A worker is slow if its relative speed is below SPEED_TOLERANCE in this many consecutive rounds.
@@ -25,6 +27,37 @@ SPEED_TOLERANCE = 0.75
 MIN_SPEED = 0.02
 REBALANCE_COST_FACTOR = 3
 MAX_IMBALANCED_ROUNDS = 30
+# A slower worker delays a round by more than its share of the pass is worth.
+MIN_USEFUL_SPEED = 1 / 3
+# If more workers are that slow, they keep working with smaller shares.
+MAX_STRAGGLER_FRACTION = 0.1
+
+
+class PassBudget:
+    """Tells a worker when to interrupt its pass.
+
+    A worker whose pass would far exceed the budget stops early, because its encoding and its
+    push are slow too. That prediction omits the longest interval, which may be a single stall.
+    """
+
+    def __init__(self, budget_seconds: float) -> None:
+        self._budget_seconds = budget_seconds
+        self._previous_seconds = 0.0
+        self._max_interval_seconds = 0.0
+
+    def is_exhausted(self, seconds: float, progress: float) -> bool:
+        interval_seconds, self._previous_seconds = seconds - self._previous_seconds, seconds
+        self._max_interval_seconds = max(self._max_interval_seconds, interval_seconds)
+        limit = self._budget_seconds * max(MIN_BUDGET_SHARE, MAX_BUDGET_OVERRUN * progress)
+        return seconds > self._budget_seconds or seconds - self._max_interval_seconds > limit
+
+
+def compute_load_timeout_factor(pending_fraction: float) -> float:
+    """Return how long the last workers may take for a job's first load, relative to the others.
+
+    Starting without them lengthens every pass by pending_fraction, so few deserve a short wait.
+    """
+    return 1.2 + 8 * pending_fraction
 
 
 class Pacing:
@@ -66,7 +99,8 @@ class Pacing:
 
     def get_budget_seconds(self, blocks_per_worker: float) -> float:
         if self._seconds_per_block is None:
-            return self.get_deadline_seconds() / 2
+            # Interrupting the first pass, which has the largest steps, costs about two rounds.
+            return 0.75 * self.get_deadline_seconds()
         return BUDGET_FACTOR * self._seconds_per_block * blocks_per_worker + NOISE_SECONDS
 
     def get_retry_seconds(self) -> float:
@@ -92,31 +126,44 @@ class Pacing:
             self._seconds_per_block = seconds / blocks_per_worker
             self._pass_seconds = seconds
 
-    def update_speeds(self, pass_seconds: Mapping[str, float], loads: Mapping[str, int]) -> bool:
-        """Track the workers that were slow in all recent rounds. Returns whether speeds changed."""
+    def update_speeds(
+        self, pass_seconds: Mapping[str, float], loads: Mapping[str, int], is_sweep: bool = False
+    ) -> list[str]:
+        """Track the workers that were slow in all recent rounds. Returns those whose speed changed.
+
+        One very slow sweep suffices: blocks move at little cost until workers have pulled a model.
+        """
         noise_per_nonzero = NOISE_SECONDS / max(loads.values(), default=1)
         rates = {
             worker_id: 1 / (seconds / loads[worker_id] + noise_per_nonzero)
             for worker_id, seconds in pass_seconds.items()
         }
         typical_rate = statistics.median_high(rates.values()) if rates else 1.0
-        has_changed = False
+        changed_ids = []
         for worker_id, rate in rates.items():
             recent = self._recent_speeds.setdefault(worker_id, deque([1.0], SLOW_ROUND_COUNT))
             recent.append(rate / typical_rate)
             speed = 1.0 if max(recent) > SPEED_TOLERANCE else max(MIN_SPEED, *recent)
+            if is_sweep and recent[-1] < MIN_USEFUL_SPEED:
+                speed = max(MIN_SPEED, recent[-1])
             previous = self.speeds.get(worker_id, 1.0)
             if min(speed, previous) <= SPEED_TOLERANCE * max(speed, previous):
-                self.speeds[worker_id], has_changed = speed, True
-        return has_changed
+                self.speeds[worker_id] = speed
+                changed_ids.append(worker_id)
+        return changed_ids
+
+    def select_stragglers(self, changed_ids: Sequence[str], worker_count: int) -> list[str]:
+        """Return the workers that lose all their blocks, which spares them a slow rebuild."""
+        slow_ids = [item for item in changed_ids if self.speeds[item] < MIN_USEFUL_SPEED]
+        return slow_ids if len(slow_ids) <= MAX_STRAGGLER_FRACTION * worker_count else []
 
     def record_imbalance(self, imbalance: float) -> bool:
         """Return whether rebalancing is due, after a round whose pass was longer by that fraction.
 
-        Every worker that gives or receives a block rebuilds its subproblem, and the round waits for
-        the slowest. Blocks therefore move only once the imbalance has cost as much as that will.
+        Every worker that gives or receives a block rebuilds its subproblem, pulls the whole model
+        and loses its momentum. Blocks therefore move only once the imbalance has cost as much.
         """
-        cost_seconds = REBALANCE_COST_FACTOR * self.rebuild_seconds
+        cost_seconds = REBALANCE_COST_FACTOR * max(self.rebuild_seconds, self._pass_seconds / 2)
         lost_seconds = max(imbalance * self._pass_seconds, cost_seconds / MAX_IMBALANCED_ROUNDS)
         self._lost_seconds = self._lost_seconds + lost_seconds if imbalance else 0.0
         return imbalance > 0 and self._lost_seconds >= cost_seconds

@@ -36,6 +36,8 @@ from dualgap.solver.sweep import (
 from dualgap.solver.updates import encode_sweep_update, extract_section
 
 _NONZEROS_PER_POLL = 1_000_000
+# The share of the rows that an interrupted pass still visits.
+_STOPPING_SHARE = 0.04
 # Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
 # of a block are correlated, and the local model would follow one block at a time.
 _MAX_RUN_LENGTH = 64
@@ -144,11 +146,12 @@ class LocalProblem:
         duals: Integers,
         selected: Collection[int] | None,
         seed: int,
-        should_stop: Callable[[], bool],
+        should_stop: Callable[[float], bool],
     ) -> StepResult:
         """Run a sweep over the selected blocks, or one pass of the solver.
 
         Neither duals nor the applied model changes, so an aborted attempt can be repeated.
+        should_stop receives the completed fraction of the pass.
         """
         self._validate_step(parameters, duals)
         if parameters.is_sweep:
@@ -244,7 +247,7 @@ class LocalProblem:
         parameters: StepParameters,
         duals: Integers,
         seed: int,
-        should_stop: Callable[[], bool],
+        should_stop: Callable[[float], bool],
     ) -> StepResult:
         new_duals = duals.astype(np.int64)
         is_committed = self._stepped_checksum == _compute_checksum(new_duals)
@@ -286,7 +289,7 @@ class LocalProblem:
         duals: Integers,
         has_slopes: bool,
         seed: int,
-        should_stop: Callable[[], bool],
+        should_stop: Callable[[float], bool],
     ) -> tuple[WorkerReport, int]:
         """Return the report and the number of distinct nonzeros visited."""
         rows, generator = self._local.rows, np.random.default_rng(seed % 2**64)
@@ -298,13 +301,19 @@ class LocalProblem:
         row_progress = has_slopes / max(1, rows.row_count)
         totals = np.zeros(4)
         for start in range(0, len(order), runs_per_poll):
-            if start and should_stop():
-                self._resumed_order = np.roll(order, -start)
-                break
-            runs = order[start : start + runs_per_poll]
+            is_stopping = start > 0 and should_stop(start / len(order))
+            progress, stop = float(totals[0]) * row_progress, start + runs_per_poll
+            if is_stopping:
+                # The workers' slopes cancel only if each is added completely. A remainder would
+                # move the model of the frequent features far from the solution.
+                stop = min(len(order), start + 1 + int(_STOPPING_SHARE * len(order)))
+                row_progress *= (len(order) - start) / (stop - start)
             totals += self._run_pass(
-                parameters, runs, duals, True, float(totals[0]) * row_progress, row_progress
+                parameters, order[start:stop], duals, True, progress, row_progress
             )
+            if is_stopping:
+                self._resumed_order = np.roll(order, -stop)
+                break
         # Only jobs far smaller than _NONZEROS_PER_POLL have several passes.
         for _ in range(1, parameters.pass_count):
             generator.shuffle(order)

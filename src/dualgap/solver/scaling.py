@@ -1,7 +1,8 @@
 """Makes the controller's constants more conservative as the row count grows.
 
-Workers hold different partitions, and with many rows those differences exceed the sampling noise.
-They are resolved only while rho is large, and full local momentum amplifies them
+Differences between the workers' partitions are resolved at the rate rho_j / H_j, which falls as the
+square root of the row count. Import compensates with more blocks per worker, but their number is
+limited. Beyond that size, rho stays larger and the local momentum has more friction
 (journal/scale.md).
 """
 
@@ -10,7 +11,7 @@ import math
 from dualgap.solver.problem import Problem
 from dualgap.solver.tuning import TUNINGS, Tuning
 
-_SMALL_ROW_COUNT, _LARGE_ROW_COUNT = 4e7, 4e8
+_SMALL_ROW_COUNT, _LARGE_ROW_COUNT = 4e8, 4e9
 
 
 def get_tuning(problem: Problem) -> Tuning:

@@ -43,7 +43,7 @@ def load_kernels() -> None:
     for _ in ("sweep", "solve"):
         summaries = [shard.summary]
         parameters = plan_step(problem, controller, summaries, 1)
-        result = local.run_step(parameters, duals, None, 0, lambda: False)
+        result = local.run_step(parameters, duals, None, 0, lambda _: False)
         total = UpdateSum(problem, 0, parameters)
         total.add_update(features, result.updates[0], 1)
         reductions = [shard.reduce_updates(parameters, total)]

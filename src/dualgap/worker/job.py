@@ -14,6 +14,7 @@ from dualgap.node.phase_timer import PhaseTimer
 from dualgap.protocol.heartbeats import AttemptId
 from dualgap.protocol.manifest import DualGroup
 from dualgap.protocol.messages import LoadBlocks, Ready, RunAttempt, TransferFailure
+from dualgap.protocol.pacing import PassBudget
 from dualgap.solver.local_problem import StepResult
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
@@ -142,9 +143,11 @@ class WorkerJob:
         )
 
     def _run_step(self, request: RunAttempt, duals: Duals, timer: PhaseTimer) -> StepResult:
-        def should_stop() -> bool:
+        budget = PassBudget(request.budget_seconds)
+
+        def should_stop(progress: float) -> bool:
             is_superseded = self._attempt_id != request.attempt_id
-            return is_superseded or timer.get_elapsed_seconds() > request.budget_seconds
+            return is_superseded or budget.is_exhausted(timer.get_elapsed_seconds(), progress)
 
         # The seed depends on no node or job id, so equal assignments give equal models.
         seed = xxhash.xxh32_intdigest(f"{request.round}/{request.groups[0].block_ids[0]}".encode())
