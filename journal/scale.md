@@ -49,3 +49,27 @@ blocks. The one run ended at its 80 s timeout in round 35 with a gap of 4.7e-2, 
 - The gap fell far more slowly than on 400 workers and then grew. Poor mixing is the likely cause, but
   this is unconfirmed. The next step is to import for 1,000 workers, and to make the damping depend
   on blocks per worker relative to the partition count instead of on the row count.
+
+### The cause: the scheduler
+
+An old worker kept its cached blocks in id order until its share was full. The 400 old workers therefore
+held the first 40% of the partitions, and the 600 new ones the rest. A small model reproduces the
+failure: 8M rows, 8 workers joined by 12, 49 blocks each, and `rho_exponent` 0.38, which gives the
+frequent features the `rho / H` of 4e8 rows. Its gap fell to 1.3e-2 and then grew to 1. With an even
+assignment it certified in 11 or 12 rounds. Workers now keep a low-discrepancy sample of their blocks.
+The guess that 49 blocks were too few was wrong.
+
+With the solver of that time, 100 workers and 8M rows took 13 rounds with 32 blocks each and 30 with 16.
+With 8 the gap stayed at 1e-2. In round 24, `root_friction` 3 gave 3e-4 instead, no anchor momentum
+7e-4, and the damped constants 1.8e-4. The intercept's rho and the over-relaxation made no difference.
+
+## Block count
+
+Blocks per worker now grow as the square root of the row count, from 64 at 4e7 rows. On 4e8 rows with
+100 workers (202 blocks each, seed 41) and the intercept feedback, the plain constants took 10 rounds
+and the damped ones 15. The damping therefore starts at 4e8 rows. It is complete at 4e9, where only the
+damped constants have run.
+
+160,000 blocks on 400 local workers and 6 cores took 77 s to load. The timeout of 8 s counted bytes
+but not blocks, so workers were evicted in turn. It now allows 50 ms per block. All workers also read
+the servers in the same order, and now start at different ones. Neither change was measured alone.

@@ -64,3 +64,29 @@ A probe with every heartbeat was not tried: it would double the messages of a he
 At this size the pass is a fifth of a round, so waiting costs no more than the product's policy. With
 rotating stragglers the fixed budget won, because it never moves blocks. In the product's run, workers
 evicted in the sweep were readmitted in rounds 11 to 13, and those three rounds took 13 s.
+
+## Third rules, after the faster kernels
+
+100 workers on 25 four-core machines, 100M rows. An undisturbed job now took 9 s instead of 26, so
+the same delays weighed three times as much. Seconds (rounds):
+
+| Rules | None | 1% 5x slower | Another 5% in each round |
+|---|---|---|---|
+| Second rules, damped constants | 9.0 (13) | 14.1 (13) | 18.0 (15) |
+| Evict late loaders; stop at half the budget below a quarter of a pass; plain constants | 9.0, 9.3, 9.0 (12) | 8.5 (11), 9.7 (12) | 16.6 (13), 16.1 (14) |
+| Complete slopes; stop if predicted over 2 budgets; costlier rebalancing; evict after the sweep | 8.0 to 9.1 (11, 12) | 8.9, 8.6 (11) | 13.5, 14.3, 14.0 (12) |
+
+- A slow worker cost 1.0 s in the first load, 0.55 s in the sweep, 0.75 s in the first pass and 1.45 s
+  when it rebuilt after giving blocks away. A fifth of a worker is not worth that, so it now loses all
+  its blocks.
+- An interrupted pass added only part of its slope. The slopes then did not cancel, and the model of
+  the frequent features jumped. In simulation (16M rows, 40 workers, 2 of them interrupted in each
+  round) that took 20 rounds against 12. Adding the remainder over the next few rows gave 14, and 12
+  if the first pass is never interrupted.
+- `rebuild_seconds` had become 15 ms once the first build moved into the load, so readmitted workers
+  were given blocks at once. A move now costs at least 1.5 passes.
+- The slowest worker of a round was a throttled one on a fast processor, predicted at just under 2
+  budgets. With the limit at 1.3, rounds 10 to 13 took 0.53 to 0.70 s instead of 0.70 to 0.79 s. The
+  totals of those runs were lost.
+- What remains with rotating stragglers: the first load, the first pass and the final evaluation each
+  wait for a slow worker. Closing a round without them was not tried.
