@@ -134,6 +134,19 @@ def test_damped_steps_replay_from_stored_states():
     assert simulation.audit_state().mismatches == []
 
 
+@pytest.mark.parametrize(("processed_share", "is_reduced"), [(1.0, True), (0.7, False)])
+def test_early_growth_reduces_acceleration_unless_rows_were_absent(processed_share, is_reduced):
+    state = safeguard.Safeguard()
+    for step in range(8):
+        state = safeguard.observe_progress(state, 0.4**step, 0.4**step, 1.0)
+    assert not state.is_plateau
+    for gap in (0.01, 0.02, 0.03):
+        state = safeguard.observe_progress(state, gap, gap, 1.0)
+        state = safeguard.detect_instability(state, gap, gap)
+        state = safeguard.observe_processed_rows(state, processed_share)
+    assert (state.acceleration < 1) == state.is_plateau == is_reduced
+
+
 def test_stall_reduces_acceleration_then_starts_the_fallback_until_the_gap_improves():
     state = safeguard.Safeguard()
     for step in range(100):

@@ -42,8 +42,19 @@ from dualgap.solver.precision import (
     refine_precision,
 )
 from dualgap.solver.problem import Problem
-from dualgap.solver.rho import compute_residual_imbalance, compute_rho_change, sum_dual_movements
-from dualgap.solver.safeguard import Safeguard, observe_progress
+from dualgap.solver.rho import (
+    STALLED_RHO_CHANGE,
+    compute_residual_imbalance,
+    compute_rho_change,
+    is_row_residual_stalled,
+    sum_dual_movements,
+)
+from dualgap.solver.safeguard import (
+    Safeguard,
+    detect_instability,
+    observe_processed_rows,
+    observe_progress,
+)
 from dualgap.solver.scaling import get_tuning
 
 _MAX_RHO_RANGE = 1e12
@@ -59,7 +70,7 @@ _HOLD_EXPONENT = 3
 class ControllerState(msgspec.Struct, frozen=True):
     """step_count counts solve steps. The rho scales are set when the sweep completes.
 
-    residual_imbalance is the part of the rho controller's input that needs evaluated blocks.
+    residual_imbalance and is_residual_stalled are the inputs of rho.py that need evaluated blocks.
     friction_factor estimates by how much H_j overstates the curvature of nearly separable rows.
     """
 
@@ -67,6 +78,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     rho_scale: float = 0.0
     initial_rho_scale: float = 0.0
     residual_imbalance: float = 0.0
+    is_residual_stalled: bool = False
     friction_factor: float = 1.0
     precision: Precision = Precision()
     safeguard: Safeguard = Safeguard()
@@ -233,8 +245,15 @@ def _observe_gap(
     gap, row_residual = max(gap, min_gap), max(row_residual, min_gap)
     # A far too large rho leaves almost no row residual. Any other fall of rho is no progress.
     rho_scale = controller.rho_scale if row_residual < movement else math.inf
+    safeguard = observe_progress(controller.safeguard, gap, movement, rho_scale)
+    # The row residual of hinge loss is linear in the error, so it is always large and slow.
+    is_smooth = problem.objective.loss != "hinge"
+    if is_smooth and row_residual > problem.target_gap:
+        safeguard = detect_instability(safeguard, gap, movement)
     return replace(
         controller,
+        is_residual_stalled=is_smooth
+        and is_row_residual_stalled(problem, safeguard, gap, row_residual, movement),
         residual_imbalance=compute_residual_imbalance(
             problem, controller.safeguard, row_residual, max(gap - row_residual, min_gap)
         ),
@@ -246,7 +265,7 @@ def _observe_gap(
             rounding_residual,
             movement if controller.safeguard.damping else math.inf,
         ),
-        safeguard=observe_progress(controller.safeguard, gap, movement, rho_scale),
+        safeguard=safeguard,
     )
 
 
@@ -275,11 +294,18 @@ def _adapt_rho(
         primal_movement,
         controller.residual_imbalance,
     )
+    if controller.is_residual_stalled:
+        change = STALLED_RHO_CHANGE
     # Rows that missed this step converge only slowly once rho is small, so wait for them.
-    change *= (sum(report.processed_row_count for report in reports) / problem.row_count) ** 4
+    share = sum(report.processed_row_count for report in reports) / problem.row_count
+    change *= share**4
     ratio = controller.rho_scale * math.exp(change) / controller.initial_rho_scale
     ratio = min(_MAX_RHO_RANGE, max(1 / _MAX_RHO_RANGE, ratio))
-    return replace(controller, rho_scale=ratio * controller.initial_rho_scale)
+    return replace(
+        controller,
+        rho_scale=ratio * controller.initial_rho_scale,
+        safeguard=observe_processed_rows(controller.safeguard, share),
+    )
 
 
 def _choose_hold_share(

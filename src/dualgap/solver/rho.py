@@ -17,6 +17,9 @@ _GAIN_HALF_LIFE = 50
 _MIN_RESIDUAL_LOG_RATIO, _MAX_RESIDUAL_LOG_RATIO = -3.0, 8.0
 # Beyond this imbalance, rho is far too small, and it rises faster than max_increase.
 _RECOVERY_IMBALANCE, _MAX_RECOVERY = 3.0, 2.0
+# The change of log(rho_scale) while is_row_residual_stalled, and that function's limits.
+STALLED_RHO_CHANGE = 0.5
+_STALLED_MOVEMENT_RATIO, _MAX_STALLED_LOSS_SHARE = 5.0, 0.05
 # A damped job has the same constants for every loss. Its gain is a share of the damping, because a
 # rho that follows the rotation of the iterates amplifies it.
 _DAMPED_TUNING = {
@@ -85,6 +88,22 @@ def compute_rho_change(
     change = min(tuning.max_increase, max(-tuning.max_decrease, tuning.gain * imbalance))
     change += tuning.gain * min(_MAX_RECOVERY, max(0.0, imbalance - _RECOVERY_IMBALANCE))
     return change * safeguard.acceleration / (1 + step_count / _GAIN_HALF_LIFE)
+
+
+def is_row_residual_stalled(
+    problem: Problem, safeguard: Safeguard, gap: float, row_residual: float, movement: float
+) -> bool:
+    """A small rho freezes the workers' disagreement, which then hardly shows in the movements.
+
+    Large errors are excluded: they rotate, and raising rho at their peak would amplify them.
+    """
+    min_residual = max(problem.target_gap, gap / 2, _STALLED_MOVEMENT_RATIO * movement)
+    max_residual = _MAX_STALLED_LOSS_SHARE * problem.constant_loss
+    return (
+        safeguard.is_plateau
+        and not safeguard.damping
+        and min_residual < row_residual < max_residual
+    )
 
 
 def _get_tuning(problem: Problem, safeguard: Safeguard) -> Tuning:

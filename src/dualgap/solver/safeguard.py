@@ -20,6 +20,11 @@ _FALLBACK_TIMEOUT, _FALLBACK_TIMEOUT_SHARE = 1000, 0.75
 # Damping starts after this many steps, depending on whether the job has stalled.
 _STALLED_DAMPING_STEP, _DAMPING_STEP = 60, 150
 _DAMPING_SCALE = 10.0
+# Poorly mixed workers make a smooth job unstable within its first steps. Absent rows cause similar
+# jumps, so this timeout applies only after _MIN_COMPLETE_STEP_COUNT steps with nearly all rows.
+_INSTABILITY_TIMEOUT, _MAX_INSTABILITY_STEP = 2, 30
+_MIN_COMPLETE_STEP_COUNT, _MIN_COMPLETE_SHARE = 6, 0.9
+_PLATEAU_TIMEOUT = 3
 
 
 class Safeguard(msgspec.Struct, frozen=True):
@@ -28,7 +33,8 @@ class Safeguard(msgspec.Struct, frozen=True):
     gap, movement and rho_scale are the values at their last progress. A new minimum of rho_scale
     counts, because the gap is flat and the movement grows while rho is far too large. gap_step is
     the step of the gap's last progress, and progress_step that of any value's. Only steps with an
-    estimate are counted.
+    estimate are counted. halved_gap and halved_step record when the gap last halved, and
+    incomplete_step when a step last missed many rows.
     """
 
     acceleration: float = 1.0
@@ -38,6 +44,13 @@ class Safeguard(msgspec.Struct, frozen=True):
     movement: float = math.inf
     progress_step: int = 0
     rho_scale: float = math.inf
+    halved_gap: float = math.inf
+    halved_step: int = 0
+    incomplete_step: int = 0
+
+    @property
+    def is_plateau(self) -> bool:
+        return self.step_count - max(self.halved_step, self.incomplete_step) >= _PLATEAU_TIMEOUT
 
     @property
     def damping(self) -> float:
@@ -56,11 +69,38 @@ def observe_progress(state: Safeguard, gap: float, movement: float, rho_scale: f
     state = replace(state, step_count=step)
     if gap < _MIN_PROGRESS * state.gap:
         state = replace(state, gap=gap, gap_step=step, progress_step=step)
+    if gap < state.halved_gap / 2:
+        state = replace(state, halved_gap=gap, halved_step=step)
     if movement < _MIN_PROGRESS * state.movement:
         state = replace(state, movement=movement, progress_step=step)
     if rho_scale < _MIN_RHO_PROGRESS * state.rho_scale:
         state = replace(state, rho_scale=rho_scale, progress_step=step)
     if step - state.progress_step > _ACCELERATION_TIMEOUT + _ACCELERATION_TIMEOUT_SHARE * step:
-        acceleration = _ACCELERATION_FACTOR * state.acceleration
-        state = replace(state, acceleration=acceleration, movement=movement, progress_step=step)
+        state = _reduce_acceleration(state, movement)
     return state
+
+
+def observe_processed_rows(state: Safeguard, share: float) -> Safeguard:
+    return (
+        state if share >= _MIN_COMPLETE_SHARE else replace(state, incomplete_step=state.step_count)
+    )
+
+
+def detect_instability(state: Safeguard, gap: float, movement: float) -> Safeguard:
+    """Reduce the acceleration once if the values grow early. Follows observe_progress."""
+    is_unstable = (
+        state.acceleration == 1
+        and state.incomplete_step + _MIN_COMPLETE_STEP_COUNT
+        < state.step_count
+        <= _MAX_INSTABILITY_STEP
+        and state.step_count - state.progress_step >= _INSTABILITY_TIMEOUT
+        and (gap > state.gap or movement > state.movement)
+    )
+    return _reduce_acceleration(state, movement) if is_unstable else state
+
+
+def _reduce_acceleration(state: Safeguard, movement: float) -> Safeguard:
+    acceleration = _ACCELERATION_FACTOR * state.acceleration
+    return replace(
+        state, acceleration=acceleration, movement=movement, progress_step=state.step_count
+    )
