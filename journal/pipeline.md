@@ -68,6 +68,9 @@ Starting the next pass before the commit would hide 7 ms of it. It changes what 
 - The first fork started a reaper thread, so the second child was silently executed instead of forked.
 - Releasing writes in bursts every 40 ms, for fewer wake-ups and fsyncs, saved 0.3 CPU seconds of 10
   and no wall time. Smaller LIBSVM chunks and memory-mapped Parquet files gained nothing.
+- A round waits 15 to 55 ms for its slowest worker, which looked like competition with the servers and
+  the leader. Training (idle, six runs, `c9a5bfc`) took 2.07 s as is, 2.13 s with pinned workers, 2.09 s
+  with workers at nice 5, and 2.07 s with three spare cores.
 
 ## Bytes per job
 
@@ -109,3 +112,8 @@ remove it. 400 workers on 32 cores, idle, three runs, with the import directly a
 | No TLS | 2.4 (2.2-2.7) | 5.4 (5.0-6.1) |
 | TLS, connecting on first use | 3.1 (3.1-3.2) | 10.3 (9.7-10.4) |
 | TLS, connecting ahead | 3.9 (3.8-4.5) | 6.8 (6.6-7.9) |
+
+## Oldest dependencies
+
+The data, kernel, CLI, estimator and import tests (626) pass with Numba 0.61.0, NumPy 2.0.2, pyarrow 18.0.0
+and scikit-learn 1.8.0. The `sklearn` extra now requires 1.8; 1.7 was not tried.
