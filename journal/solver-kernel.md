@@ -1,5 +1,7 @@
 # The local pass: layout, prefetching and per-row work
 
+This is the first attempt. worker-compute.md replaces its numbering, its sweep and its rebuild.
+
 Times are CPU time on one core of a shared 32-core AMD EPYC virtual machine (3.0 GHz measured), at
 load averages of 8 to 140. **No run had a quiet machine, and identical code varied by up to 2x.**
 Only the table of variants was measured alternately; other comparisons are consecutive single runs.

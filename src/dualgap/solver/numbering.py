@@ -14,6 +14,8 @@ from dualgap.solver.arrays import Indices
 from dualgap.solver.intrinsics import prefetch_upcoming
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+# A table with a slot per feature is five times as fast as a hash table, so it may be larger.
+_MAX_SLOTS_PER_RECORD = 32
 
 
 class FeatureNumbering:
@@ -37,9 +39,9 @@ class FeatureNumbering:
         """Replace each feature index by its record index."""
         max_count = min(self._feature_count, self.record_count + len(indices))
         self._features = extend_array(self._features, self.record_count, max_count)
-        # The table has a slot per feature, or is a hash table if that is smaller.
         if len(self._table) < min(self._feature_count, 2 * max_count):
-            self._table = np.zeros(min(self._feature_count, 4 * max_count), np.uint32)
+            is_hashed = self._feature_count > _MAX_SLOTS_PER_RECORD * max_count
+            self._table = np.zeros(4 * max_count if is_hashed else self._feature_count, np.uint32)
             self._assign_records(self.get_features().copy(), 0)
         self._assign_records(indices, self.record_count)
 

@@ -114,8 +114,7 @@ class BlockSet:
             )
         )
         parts = [entries[block_id].values for block_id in self.local_problem.block_ids]
-        values = await run_computation(sum(map(len, parts)), lambda: np.concatenate(parts))
-        return StartingDuals(values, states)
+        return StartingDuals(await _concatenate_duals(parts), states)
 
     def stage_duals(self, groups: Sequence[DualGroup], staged: DualGroup, duals: Duals) -> None:
         """Keep the two states that the next attempt can name: that of groups, and staged."""
@@ -174,3 +173,11 @@ class BlockSet:
                 sum(reference.nonzero_count for reference in references),
             )
             await run_blocking(self._first_matrix.change_blocks, rows, ())
+
+
+async def _concatenate_duals(parts: Sequence[Duals]) -> Duals:
+    """Unless blocks have moved, parts are the consecutive views of one staged array."""
+    row_count, whole = sum(map(len, parts)), parts[0].base
+    if whole is not None and len(whole) == row_count and all(part.base is whole for part in parts):
+        return whole
+    return await run_computation(row_count, lambda: np.concatenate(parts))
