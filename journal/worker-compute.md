@@ -55,7 +55,11 @@ The whole step in ns per nonzero, three alternating runs of `python -m benchmark
 alone, and 184 to 168 with 8 processes at once. There neither prefetching, 16-bit indices, half as
 many records nor huge pages changed the median by more than 5%. Without the scatter it took 89 and
 129 ns, and without the step as well 63 and 94. So 8 processes were 1.5 times slower for a reason
-other than memory; probably its virtual cores are hardware threads.
+other than memory; probably its virtual cores are hardware threads. A later instance of that
+machine reported a Zen 3 at 2.45 GHz. On it, the median worker's whole step in the 4M job fell from
+125 ms (98-127) at `deb810b` to 95 ms (87-106) at `dc575a0`, over five alternating runs, and training
+from 2.66 s (2.33-2.74) to 2.25 s (2.04-2.30). Those commits also differ in other changes, one of
+which, `d2461e6`, takes this job from 10 rounds to 11.
 
 | Not adopted | Result |
 |---|---|
