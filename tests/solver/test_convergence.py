@@ -126,7 +126,7 @@ def test_fallback_alone_certifies_and_passes_the_audit(monkeypatch, loss, penalt
 def test_damped_steps_replay_from_stored_states():
     rows = generate_rows("hinge")
     simulation = create_simulation(rows, create_objective(rows, "hinge", "l1"), target_gap=1e-7)
-    for record in simulation.run_rounds(160):
+    for record in simulation.run_rounds(260):
         if not record.parameters.is_sweep:
             base = decode_shard_state(simulation.problem, 0, record.base[0].encode_parts())
             assert verify_step(base, simulation.shards[0], record.step)

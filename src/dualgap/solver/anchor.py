@@ -90,6 +90,17 @@ def measure_step(
 
 
 @compile_kernel()
+def measure_shared_movement(
+    metric: Metric, codes: Codes, has_intercept: bool, changes: Floats
+) -> float:
+    movement = 0.0
+    for position in range(len(changes)):
+        column = compute_column_metric(metric, codes[position], has_intercept and position == 0)
+        movement += changes[position] ** 2 / column.strength
+    return movement
+
+
+@compile_kernel()
 def move_anchor(
     rule: AnchorRule,
     metric: Metric,

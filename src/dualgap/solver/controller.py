@@ -51,6 +51,7 @@ from dualgap.solver.rho import (
 )
 from dualgap.solver.safeguard import (
     Safeguard,
+    adapt_safety_factor,
     detect_instability,
     observe_processed_rows,
     observe_progress,
@@ -71,6 +72,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     """step_count counts solve steps. The rho scales are set when the sweep completes.
 
     residual_imbalance and is_residual_stalled are the inputs of rho.py that need evaluated blocks.
+    safety_factor is that of StepParameters for the anchored method.
     friction_factor estimates by how much H_j overstates the curvature of nearly separable rows.
     """
 
@@ -79,6 +81,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     initial_rho_scale: float = 0.0
     residual_imbalance: float = 0.0
     is_residual_stalled: bool = False
+    safety_factor: float = 1.0
     friction_factor: float = 1.0
     precision: Precision = Precision()
     safeguard: Safeguard = Safeguard()
@@ -103,13 +106,15 @@ def plan_step(
             reads_model=problem.previous_dual_unit is not None,
             quantum=choose_sweep_quantum(problem),
         )
-    safety_factor = float(max(worker_count, 1)) if problem.method == "cocoa+" else 1.0
+    safety_factor = (
+        float(max(worker_count, 1)) if problem.method == "cocoa+" else controller.safety_factor
+    )
     relaxation = 1 - get_tuning(problem).curvature_factor
     pass_count = _count_passes(problem)
     return StepParameters(
         is_sweep=False,
         reads_model=True,
-        quantum=convert_quantum(problem, controller.precision.quantum / safety_factor),
+        quantum=convert_quantum(problem, controller.precision.quantum / max(1.0, safety_factor)),
         safety_factor=safety_factor,
         curvature_factor=1 - relaxation * _get_acceleration(problem, controller) / pass_count,
         pass_count=pass_count,
@@ -137,9 +142,7 @@ def decide_step(
         controller = _start_solving(problem, controller, reductions)
     else:
         _require_finite_values(summaries, base_sums)
-        dual_movement = sum_dual_movements(
-            problem, controller.safeguard, parameters.pass_count, reports
-        )
+        dual_movement = sum_dual_movements(problem, controller.safeguard, parameters, reports)
         primal_movement = math.fsum(reduction.movement for reduction in reductions)
         row_residual = math.inf
         if evaluated_row_count:
@@ -165,7 +168,13 @@ def decide_step(
         else:
             controller = _adapt_rho(problem, controller, reports, dual_movement, primal_movement)
             hold_share = _choose_hold_share(problem, summaries, reductions)
-        controller = replace(controller, step_count=controller.step_count + 1)
+        controller = replace(
+            controller,
+            step_count=controller.step_count + 1,
+            safety_factor=adapt_safety_factor(
+                controller.safeguard, controller.safety_factor, reports, reductions
+            ),
+        )
     metric = _create_metric(problem, controller, reductions)
     feedback = InterceptFeedback()
     if controller.safeguard.acceleration == 1 and not controller.safeguard.damping:
@@ -174,7 +183,8 @@ def decide_step(
         metric=metric,
         mode=mode,
         rule=_create_anchor_rule(problem, controller, hold_share),
-        included_share=max(1, sum(report.row_count for report in reports)) / problem.row_count,
+        included_share=max(1, sum(report.row_count for report in reports))
+        / (problem.row_count * controller.safety_factor),
         repair=choose_intercept_repair(problem, *reductions[0].intercept_sums),
     )
 

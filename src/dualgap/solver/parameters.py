@@ -132,6 +132,7 @@ class ShardReduction(msgspec.Struct, frozen=True):
     For the weights z before the anchor moves, movement is sum_j rho_j * (change of z_j)^2, and
     margin_norm is sum_j sqrt(rho_j) * |z_j|. anchor_distance is the base's
     sum_j rho_j * (w_j - c_j)^2. slack_cost is sum_j slack_j * |z_j| (see AnchorRule).
+    shared_movement is sum_j (change of v_j)^2 / (l2 + rho_j) in a damped job, and otherwise 0.
     """
 
     columns: ColumnTotals
@@ -140,12 +141,14 @@ class ShardReduction(msgspec.Struct, frozen=True):
     margin_norm: float = 0.0
     anchor_distance: float = 0.0
     slack_cost: float = 0.0
+    shared_movement: float = 0.0
 
 
 class ShardStep(msgspec.Struct, frozen=True):
     """How every shard moves its anchor. metric is None while the sweep is incomplete.
 
-    included_share is the share of all rows that the included workers own.
+    included_share is the share of all rows that the included workers own, divided by the next
+    safety factor of the anchored method, which also scales the workers' own changes.
     """
 
     metric: Metric | None

@@ -6,7 +6,7 @@ An imbalance is a logarithm that is positive when rho should rise.
 import math
 from collections.abc import Sequence
 
-from dualgap.solver.parameters import WorkerReport
+from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
 from dualgap.solver.safeguard import Safeguard
 from dualgap.solver.scaling import get_tuning
@@ -36,13 +36,17 @@ _DOMINANT_LOG_RATIO, _DOMINANT_WEIGHT = 1.5, 2.0
 
 
 def sum_dual_movements(
-    problem: Problem, safeguard: Safeguard, pass_count: int, reports: Sequence[WorkerReport]
+    problem: Problem,
+    safeguard: Safeguard,
+    parameters: StepParameters,
+    reports: Sequence[WorkerReport],
 ) -> float:
     tuning = _get_tuning(problem, safeguard)
     weight = tuning.column_weight
-    if pass_count > 1:
+    if parameters.pass_count > 1:
         # The rows' movement covers only the last pass.
         weight = _DAMPED_MULTIPASS_COLUMN_WEIGHT if safeguard.damping else tuning.movement_ratio
+    weight /= parameters.safety_factor  # The columns' movement contains its square.
     # Rounding suppresses steps. Without its term, a coarse quantum would drive rho to 0.
     return sum(
         report.row_movement + weight * report.column_movement + report.rounding_residual

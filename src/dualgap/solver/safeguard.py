@@ -7,9 +7,12 @@ _MIN_PROGRESS infinitely often.
 """
 
 import math
+from collections.abc import Sequence
 
 import msgspec
 from msgspec.structs import replace
+
+from dualgap.solver.parameters import ShardReduction, WorkerReport
 
 _MIN_PROGRESS = 0.9
 _MIN_RHO_PROGRESS = 0.5
@@ -17,14 +20,15 @@ _ACCELERATION_FACTOR = 0.7
 # A timeout is a constant number of steps plus a share of the steps so far.
 _ACCELERATION_TIMEOUT, _ACCELERATION_TIMEOUT_SHARE = 8, 0.1
 _FALLBACK_TIMEOUT, _FALLBACK_TIMEOUT_SHARE = 1000, 0.75
-# Damping starts after this many steps, depending on whether the job has stalled.
-_STALLED_DAMPING_STEP, _DAMPING_STEP = 60, 150
+# Damping starts after this many steps, if the job has stalled never, once or more often.
+_DAMPING_STEPS = 250, 100, 60
 _DAMPING_SCALE = 10.0
 # Poorly mixed workers make a smooth job unstable within its first steps. Absent rows cause similar
 # jumps, so this timeout applies only after _MIN_COMPLETE_STEP_COUNT steps with nearly all rows.
 _INSTABILITY_TIMEOUT, _MAX_INSTABILITY_STEP = 2, 30
 _MIN_COMPLETE_STEP_COUNT, _MIN_COMPLETE_SHARE = 6, 0.9
 _PLATEAU_TIMEOUT = 3
+_SAFETY_MARGIN, _SAFETY_DECAY = 2.0, 0.98
 
 
 class Safeguard(msgspec.Struct, frozen=True):
@@ -55,7 +59,7 @@ class Safeguard(msgspec.Struct, frozen=True):
     @property
     def damping(self) -> float:
         """See AnchorRule. Falling as 1 / t, it reaches ever slower rotations."""
-        start = _STALLED_DAMPING_STEP if self.acceleration < 1 else _DAMPING_STEP
+        start = _DAMPING_STEPS[(self.acceleration < 1) + (self.acceleration < _ACCELERATION_FACTOR)]
         return _DAMPING_SCALE / self.step_count if self.step_count > start else 0.0
 
     @property
@@ -97,6 +101,25 @@ def detect_instability(state: Safeguard, gap: float, movement: float) -> Safegua
         and (gap > state.gap or movement > state.movement)
     )
     return _reduce_acceleration(state, movement) if is_unstable else state
+
+
+def adapt_safety_factor(
+    state: Safeguard,
+    factor: float,
+    reports: Sequence[WorkerReport],
+    reductions: Sequence[ShardReduction],
+) -> float:
+    """Return the next safety_factor, a multiple of the one that this step would have needed.
+
+    sigma assumes parallel updates. When few rows still move, the updates are nearly orthogonal.
+    """
+    if not state.damping or state.is_fallback:
+        return 1.0
+    bound = sum(report.column_movement for report in reports) / factor**2
+    if not bound > 0:
+        return factor
+    required = math.fsum(reduction.shared_movement for reduction in reductions) / bound
+    return min(1.0, max(_SAFETY_MARGIN * required, _SAFETY_DECAY * factor, 1 / len(reports)))
 
 
 def _reduce_acceleration(state: Safeguard, movement: float) -> Safeguard:

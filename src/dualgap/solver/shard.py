@@ -12,6 +12,7 @@ from dualgap.errors import FormatVersionError
 from dualgap.solver.anchor import (
     Anchor,
     create_anchor,
+    measure_shared_movement,
     measure_step,
     move_anchor,
     solve_anchored_problem,
@@ -273,7 +274,15 @@ class ModelState(ShardState):
             margin_norm=margin_norm,
             anchor_distance=anchor_distance,
             slack_cost=slack_cost,
+            shared_movement=self._measure_shared_movement(total),
         )
+
+    def _measure_shared_movement(self, total: UpdateSum) -> float:
+        if not len(self.anchor.average):
+            return 0.0
+        limbs = self.retained.select_elements(total.limbs)
+        changes = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
+        return measure_shared_movement(self.metric, self.codes, self.shard_index == 0, changes)
 
     def _compute_solution(self, limbs: Integers) -> Floats:
         shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
