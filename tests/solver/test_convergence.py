@@ -110,16 +110,18 @@ def test_fallback_alone_certifies_and_passes_the_audit(monkeypatch, loss, penalt
         safeguard.Safeguard, "is_fallback", property(lambda state: state.step_count > 6)
     )
     rows = generate_rows(loss)
-    simulation = create_simulation(rows, create_objective(rows, loss, penalty), target_gap=1e-3)
+    # With 3 workers, one pass solves each anchored problem of the squared loss, and none is held.
+    worker_count = 24 if loss == "squared" else 3
+    objective = create_objective(rows, loss, penalty)
+    simulation = create_simulation(rows, objective, worker_count, target_gap=1e-3)
     modes = set()
     for record in simulation.run_rounds(5000):
         modes.add(record.step.mode)
         if not record.parameters.is_sweep:
             assert verify_step(record.base[0], simulation.shards[0], record.step)
     assert record.gap <= 1e-3
-    assert AnchorMode.MOVE_TO_BASE in modes
-    # With squared loss, one pass already solves each anchored problem accurately enough.
-    assert AnchorMode.HOLD in modes or loss == "squared"
+    assert modes == set(AnchorMode)
+    assert simulation.audit_state().mismatches == []
 
 
 @pytest.mark.usefixtures("single_pass")
@@ -178,10 +180,15 @@ def test_main_job_takes_few_rounds_and_a_warm_start_far_fewer():
     assert round_table.count_rounds(warm) <= 0.7 * cold.round_count
 
 
-def test_unsolvable_column_is_reported_instead_of_running_to_the_round_limit(single_pass):
+def test_column_of_magnitude_1e20_certifies(single_pass):
     rows = transform_rows(0, lambda matrix: np.c_[matrix, 1e20 * np.cos(np.arange(len(matrix)))])
+    assert_certified(create_simulation(rows, create_objective(rows, "logistic", "l2")), rows, 300)
+
+
+def test_unsolvable_column_is_reported_instead_of_running_to_the_round_limit(single_pass):
+    rows = transform_rows(0, lambda matrix: np.c_[matrix, 1e28 * np.cos(np.arange(len(matrix)))])
     simulation = create_simulation(rows, create_objective(rows, "logistic", "l2"))
-    with pytest.raises(NotCertifiedError, match=r"row norm 7\.1e\+19.*rescale"):
+    with pytest.raises(NotCertifiedError, match=r"row norm 7\.1e\+27.*rescale"):
         list(simulation.run_rounds(2000))
 
 

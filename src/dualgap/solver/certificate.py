@@ -226,7 +226,8 @@ def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Fl
     relative_error = EPSILON * (problem.row_count + problem.feature_count + 64)
     row_error = 0.0 if problem.class_labels is None else _ROW_ERROR * EPSILON * problem.weight_sum
     margin_error = EPSILON * math.fsum(summary.margin_norm for summary in summaries)
-    max_margin_error = margin_error * (problem.feature_count + 2)
+    # A product with a weight of 0 adds no rounding error to a margin.
+    max_margin_error = margin_error * (sum(summary.nonzero_count for summary in summaries) + 2)
     loss_error = margin_error * math.sqrt(sums[MARGIN_SENSITIVITY]) + max_margin_error**2
     primal = (sums[LOSS_SUM] + penalty + loss_error) * (1 + relative_error) + row_error
     dual_error = relative_error * (sums[DUAL_MAGNITUDE] + conjugate) + row_error

@@ -35,6 +35,7 @@ from dualgap.solver.parameters import (
 )
 from dualgap.solver.precision import (
     Precision,
+    choose_min_resolution,
     choose_resolutions,
     choose_sweep_quantum,
     convert_quantum,
@@ -378,6 +379,7 @@ def _create_metric(
         min_intercept_rho=0.0,
         primal_resolution=primal_resolution,
         dual_resolution=dual_resolution,
+        min_resolution=choose_min_resolution(problem),
         local_momentum=_get_acceleration(problem, controller)
         * _compute_ramp(controller, tuning.local_delay),
         linear_friction=tuning.linear_friction * controller.friction_factor,

@@ -89,6 +89,7 @@ def compute_column_metric(metric: Metric, code: int, is_intercept: bool) -> Colu
     )
     # A finer grid could not change a weight, and would overflow the index of a point.
     spacing = max(spacing, threshold * 2.0**-56 * (spacing > 0.0))
+    spacing = max(spacing, metric.min_resolution / math.sqrt(hessian + l2))
     spacing = cast_to_float(cast_to_bits(spacing) & _EXPONENT_MASK)
     return ColumnMetric(hessian, rho, strength, l1, threshold, spacing)
 

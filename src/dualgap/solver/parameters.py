@@ -30,6 +30,7 @@ class Metric(NamedTuple):
     root_friction: float = 0.0
     is_initial: float = 0.0
     magnitude_range: float = 128.0
+    min_resolution: float = 0.0
 
 
 class AnchorMode(enum.IntEnum):

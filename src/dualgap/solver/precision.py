@@ -13,6 +13,8 @@ _STARTING_DUAL_BITS = 10
 _MAX_MOVEMENT_SHARE = 0.1
 # Rounded weights violate the constraint of centering.py by their errors times the offsets.
 _CONSTRAINED_RESOLUTION = 2.0**-46
+# With this grid, a column can contribute 1,024 times a typical margin.
+_MIN_RESOLUTION = 2.0**-50
 # Below this share of the target gap, the error falls by a bounded factor per step, so that one
 # step without movement does not refine the grids for the rest of the job.
 _MIN_ERROR_SHARE, _MIN_ERROR_DECAY = 1e-4, 0.5
@@ -79,6 +81,12 @@ def choose_resolutions(problem: Problem, precision: Precision) -> tuple[float, f
     if problem.is_constrained:
         resolution = _CONSTRAINED_RESOLUTION * math.sqrt(problem.constant_loss * problem.weight_sum)
     return resolution, share * tolerance
+
+
+def choose_min_resolution(problem: Problem) -> float:
+    """Return min_resolution of Metric. A grid has 2^61 points, so a finer one clips weights."""
+    mean_square = 2 * problem.constant_loss + problem.curvature * problem.constant_margin**2
+    return _MIN_RESOLUTION * math.sqrt(mean_square * problem.weight_sum)
 
 
 def _get_mean_weight(problem: Problem) -> float:
