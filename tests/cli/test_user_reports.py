@@ -49,6 +49,16 @@ def test_round_limit_reports_gap_and_target(run_on_cluster, tmp_path, unique_nam
     assert not (tmp_path / "model.npz").exists()
 
 
+def test_unreachable_gap_for_prices_suggests_one_that_certifies(
+    run_on_cluster, train_model, tmp_path, unique_name
+):
+    matrix, labels = create_problem()
+    write_libsvm(tmp_path / "rows", matrix, 1e7 * labels)
+    command = f"train rows --model {unique_name} --loss squared --max-rounds 30"
+    suggested_gap = run_on_cluster(command, exit_status=3).stderr.split("so try gap=")[1].strip()
+    train_model(f"rows --loss squared --gap {suggested_gap}")
+
+
 @pytest.mark.parametrize("options", ["", "--no-intercept"])
 def test_years_prices_and_timestamps_certify(train_model, tmp_path, options):
     rows = generate_table(0, has_timestamps=True)

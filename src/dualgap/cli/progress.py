@@ -10,6 +10,8 @@ from dualgap.protocol.api import JobStatus
 
 # The time left is extrapolated from the convergence rate over this many gaps.
 RATE_WINDOW = 10
+# An estimate above this multiple of the elapsed time only shows that the gap is flat.
+MAX_EXTRAPOLATION_FACTOR = 1000
 STALL_REPORT_POLL_COUNT = 5
 
 
@@ -22,7 +24,8 @@ def estimate_seconds_left(gaps: Sequence[tuple[float, float]], target_gap: float
     (start_seconds, start_gap), (end_seconds, end_gap) = gaps[-RATE_WINDOW:][0], gaps[-1]
     if end_gap >= start_gap:
         return None
-    return (end_seconds - start_seconds) * math.log(end_gap / target_gap, start_gap / end_gap)
+    seconds = (end_seconds - start_seconds) * math.log(end_gap / target_gap, start_gap / end_gap)
+    return seconds if seconds < MAX_EXTRAPOLATION_FACTOR * end_seconds else None
 
 
 class JobProgress:

@@ -11,6 +11,8 @@ from dualgap.errors import InvalidInputError, NotCertifiedError
 from dualgap.protocol.records import Job, JobOptions, Version
 from dualgap.protocol.validation import validate_options
 
+MIN_RELATIVE_GAP, SUGGESTED_RELATIVE_GAP = 1e-6, 1e-4
+
 
 def create_job_options(
     model: str, datasets: str | Sequence[str], job_id: str | None = None, **options: Any
@@ -43,5 +45,18 @@ def get_certified_version(job: Job) -> Version:
         last_gap = f"last gap={version.gap:.6g} at version {version.version}"
     raise NotCertifiedError(
         f"job {job.options.job_id!r} is not certified ({job.state}: {job.reason}); "
-        f"{last_gap}, target gap={job.options.gap:g}"
+        f"{last_gap}, target gap={job.options.gap:g}{_suggest_gap(job)}"
+    )
+
+
+def _suggest_gap(job: Job) -> str:
+    """With labels such as prices, the default gap is below the rounding error of the objective."""
+    version = job.evaluated_version
+    if job.options.loss != "squared" or version is None or not version.dual:
+        return ""
+    if job.options.gap > MIN_RELATIVE_GAP * version.dual:
+        return ""
+    return (
+        f"; the gap is absolute and the objective is {version.dual:.3g}, "
+        f"so try gap={SUGGESTED_RELATIVE_GAP * version.dual:.1g}"
     )
