@@ -52,16 +52,24 @@ def test_load_kernels_runs_a_whole_step():
     load_kernels()
 
 
-def test_repeated_attempt_gives_the_same_result(simulation):
-    simulation.reassign_blocks(len(simulation.workers), seed=0)  # A step consumes local momentum.
+def test_repeated_attempt_loses_only_the_local_momentum(simulation):
     parameters, worker = prepare_step(simulation), simulation.workers[0]
     original = worker.duals.copy()
-    first, second = (
-        worker.local.run_step(parameters, worker.duals, None, 7, lambda _: False) for _ in range(2)
-    )
+
+    def run_attempt():
+        return worker.local.run_step(parameters, worker.duals, None, 7, lambda: False)
+
+    first, *repeats = (run_attempt() for _ in range(3))
+    worker.local.change_blocks({}, ())
+    worker.applied = [None] * len(simulation.shards)
+    worker.pull_model(simulation.shards)
+    expected = run_attempt()
     assert np.array_equal(worker.duals, original)
-    assert np.array_equal(first.duals, second.duals)
-    assert first.updates == second.updates
+    assert not np.array_equal(first.duals, expected.duals)
+    for repeat in repeats:
+        assert np.array_equal(repeat.duals, expected.duals)
+        assert repeat.updates == expected.updates
+        assert np.array_equal(repeat.block_sums, first.block_sums)
     selected = worker.local.block_ids[1::2]
     sums = worker.local.evaluate_blocks(parameters, worker.duals, selected[::-1])
     assert np.array_equal(sums, first.block_sums[1::2])

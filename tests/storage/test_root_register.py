@@ -169,8 +169,10 @@ async def test_cluster_recovers_from_a_power_loss_that_destroys_one_holder():
         cluster.start_server(address)
     cluster.stop_server("s0")
     register = cluster.create_register()
-    with pytest.raises(UnavailableError, match="dualgap node declare-lost s0"):
-        await register.recover_pointer()
+    for _ in range(2):
+        with pytest.raises(UnavailableError, match="dualgap node declare-lost s0"):
+            await register.recover_pointer()
+        await asyncio.sleep(300)
     for node_id, error_type in ("s1", ConflictError), ("s7", NotFoundError):
         with pytest.raises(error_type):
             await register.declare_holder_lost(node_id)
