@@ -83,6 +83,18 @@ def test_gap_is_true_in_every_round(loss, l1, l2, scale, fit_intercept):
     assert result.bounds.dual == pytest.approx(simulation.run_round().bounds.dual, rel=1e-10)
 
 
+def test_microsecond_timestamps_certify_without_an_intercept():
+    original = generate_rows("squared", row_count=2000, feature_count=12)
+    matrix = np.c_[convert_to_csr(original, 12).toarray(), 1.7e15 + 4e8 * np.arange(2000)]
+    rows = create_rows(matrix, original.labels + np.linspace(0, 5, 2000))
+    objective, scales = Objective("squared", 0.0, 1e-3, False), abs(matrix).max(axis=0)
+    design = np.r_[matrix, np.sqrt(2000 * objective.l2) * np.eye(13)] / scales
+    weights = np.linalg.lstsq(design, np.r_[rows.labels, np.zeros(13)])[0] / scales
+    optimum = compute_objective(rows, objective, weights, 0.0)
+    simulation = create_simulation(rows, objective)
+    assert train_and_check_bounds(simulation, rows, optimum, 200).gap <= 1e-4
+
+
 def test_duplicate_large_columns_have_a_true_gap():
     original = generate_rows("logistic", row_count=200, feature_count=12)
     matrix = convert_to_csr(original, 12).toarray()

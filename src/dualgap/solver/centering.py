@@ -85,14 +85,14 @@ def add_virtual_row(
     shared: Floats,
     center: Floats,
 ) -> float:
-    """Add the virtual row to v in place, and return a bound on the error that this adds to v_j."""
+    """Add the virtual row to v in place, and bound the added error of v_j, divided by |m_j|."""
     if not problem.is_constrained:
         return 0.0
     features, offsets = _split_offsets(problem)
     positions, values = retained.find_elements(np.append(0, features + 1)), np.append(1.0, -offsets)
     dual = _solve_virtual_dual(metric, codes, shared, center, positions, values)
     shared[positions] += dual * values
-    return 16 * EPSILON * float(abs(offsets).max() * (abs(dual) + abs(shared[0])))
+    return 16 * EPSILON * float(abs(dual) + abs(shared[0]))
 
 
 def _split_offsets(problem: Problem) -> tuple[Integers, Floats]:

@@ -90,13 +90,17 @@ def summarize_shard(
     norm_error = 16 * EPSILON * problem.dual_unit * problem.limit_scale
     columns = problem.locate_large_columns(shard_index)
     features = [column.feature for column in columns.values()]
+    virtual_errors = {
+        feature: virtual_row_error * abs(offset) for feature, offset in problem.offsets
+    }
+    large_errors = [virtual_errors.pop(feature, 0.0) for feature in features]
     large_terms = np.empty((len(columns), 3))
     penalty, conjugate, max_magnitude, product, repaired_product, margin_norm, nonzero_count = (
         _sum_column_terms(
             problem.l1,
             problem.l2,
             square_error,
-            fixed_error + virtual_row_error,
+            fixed_error + max(virtual_errors.values(), default=0.0),
             norm_error * math.sqrt(problem.weight_sum),
             shard_index == 0,
             repair,
@@ -108,6 +112,7 @@ def summarize_shard(
             large_terms,
         )
     )
+    large_terms[:, 1] += large_errors
     return ShardSummary(
         is_model=True,
         repair=repair,

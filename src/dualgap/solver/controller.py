@@ -61,7 +61,9 @@ from dualgap.solver.scaling import get_tuning
 
 _MAX_RHO_RANGE = 1e12
 _MIN_CURVATURE_SHARE = 0.02
-_MAX_SOLVABLE_ROW_NORM, _UNSOLVABLE_TIMEOUT = 1e15, 300
+# (row norm, steps without progress) beyond which a job with a large gap fails.
+_UNSOLVED_TIMEOUTS = (1e5, 2000), (1e15, 300)
+_UNSOLVED_GAP_SHARE = 0.1
 # A job with fewer nonzeros repeats its pass, because a round's fixed cost exceeds that of a pass.
 _MIN_NONZEROS_PER_ROUND = 1_000_000
 _ROW_COST_IN_NONZEROS = 20
@@ -161,7 +163,7 @@ def decide_step(
                 controller,
                 float(base_sums[LOSS_SUM]) * problem.row_count / evaluated_row_count,
             )
-        _require_progress(controller)
+        _require_progress(problem, controller)
         if controller.safeguard.is_fallback:
             # The row residual is the gap of the anchored problem.
             distance = math.fsum(reduction.anchor_distance for reduction in reductions)
@@ -199,14 +201,18 @@ def _require_finite_values(summaries: Sequence[ShardSummary], base_sums: Floats)
         )
 
 
-def _require_progress(controller: ControllerState) -> None:
-    """Stop early if huge values leave the fixed-point sums too coarse for the other columns."""
+def _require_progress(problem: Problem, controller: ControllerState) -> None:
+    """Stop early if large values leave the job without any useful bound."""
     stalled_step_count = controller.safeguard.step_count - controller.safeguard.gap_step
     row_norm = math.sqrt(controller.precision.row_norm)
-    if row_norm > _MAX_SOLVABLE_ROW_NORM and stalled_step_count > _UNSOLVABLE_TIMEOUT:
+    if controller.safeguard.gap > _UNSOLVED_GAP_SHARE * problem.constant_loss and any(
+        row_norm > max_norm and stalled_step_count > timeout
+        for max_norm, timeout in _UNSOLVED_TIMEOUTS
+    ):
         raise NotCertifiedError(
             f"the gap has not improved in {stalled_step_count} rounds, and the feature values are "
-            f"very large (root mean square row norm {row_norm:.1e}); rescale the largest columns"
+            f"very large (root mean square row norm {row_norm:.1e}); rescale the largest columns, "
+            "and remove sentinel values and nearly equal columns such as two timestamps"
         )
 
 
