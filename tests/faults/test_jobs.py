@@ -83,6 +83,28 @@ def test_job_outlives_its_client_and_clients_fail_over(open_launched_scenario):
         scenario.audit_head()
 
 
+def test_client_repeats_failed_calls_while_one_coordinator_is_silent(open_launched_scenario):
+    """The client calls the silent coordinator last, so the two others have refused it by then."""
+    with open_launched_scenario(worker_count=1) as scenario:
+        cluster = scenario.cluster
+        scenario.certify_model()
+        *restarted, silent = cluster.urls
+        cluster.pause_nodes([silent])
+        cluster.kill_nodes(restarted)
+        command = [*BOUND_TO_PARENT, *DUALGAP_COMMAND, "status"]
+        command += [
+            f"--retry-timeout={PROGRESS_TIMEOUT}",
+            "--cluster",
+            ",".join(cluster.urls.values()),
+        ]
+        with subprocess.Popen(command) as process:
+            cluster.wait_for_connection(process.pid, silent)
+            cluster.start_nodes(restarted)
+        cluster.resume_nodes([silent])
+        assert process.returncode == 0
+        scenario.audit_head()
+
+
 def test_submissions_cancellations_and_certificates_race(open_proxied_scenario):
     """Cancellations fall before, around and after the certificate of the job."""
     generator = random.Random(0)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from dualgap.concurrency import get_loop_time
 from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import (
@@ -108,7 +109,10 @@ class Connection:
     async def _call_coordinators(
         self, request: Request[Reply], wait_seconds: float, hedge_seconds: float
     ) -> Reply:
-        """Return the first answer. Each failure or silence adds a call to the next coordinator."""
+        """Return the first answer. Each failure or silence adds a call to the next coordinator.
+
+        While a coordinator stays silent, those that have failed are called again.
+        """
         # A cluster that needs DeclareServerLost may be unable to read its own id.
         if not (self.network.cluster_tag or isinstance(request, GetClusterTag | DeclareServerLost)):
             cluster_tag = await self._call_coordinators(GetClusterTag(), 0.0, READ_HEDGE_SECONDS)
@@ -117,6 +121,7 @@ class Connection:
         untried = self._addresses[start:] + self._addresses[:start]
         calls: dict[asyncio.Task[Reply], str] = {}
         causes = []
+        deadline = get_loop_time() + wait_seconds + self.retry_timeout
         try:
             while untried or calls:
                 if untried:
@@ -125,9 +130,11 @@ class Connection:
                     calls[asyncio.create_task(call)] = address
                 done, _ = await asyncio.wait(
                     calls,
-                    timeout=wait_seconds + hedge_seconds if untried else None,
+                    timeout=wait_seconds + hedge_seconds,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
+                if not (done or untried) and get_loop_time() < deadline:
+                    untried = [item for item in self._addresses if item not in calls.values()]
                 for task in done:
                     address, error = calls.pop(task), task.exception()
                     if isinstance(error, DiskFullError) or not isinstance(error, UnavailableError):
