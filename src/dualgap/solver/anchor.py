@@ -112,12 +112,19 @@ def move_anchor(
 ) -> Anchor:
     """Return the next anchor. solution is the result of solve_anchored_problem for metric."""
     center, streaks = np.empty(len(solution)), np.empty(len(solution), np.uint8)
+    previous = anchor.average if len(anchor.average) else anchor.solution
+    average = np.empty(len(solution) if rule.damping else 0)
     for position in range(len(solution)):
         weight = solution[position]
         change = weight - anchor.solution[position]
         keeps_direction = (weight - anchor.center[position]) * change > 0
         streak = min(np.int64(anchor.streaks[position]) + 1, _MAX_STREAK) * keeps_direction
-        momentum = rule.base_momentum + rule.streak_momentum * min(1.0, streak / rule.streak_length)
+        friction = 0.0
+        if rule.streak_friction:
+            column = compute_column_metric(metric, codes[position], False)
+            friction = rule.streak_friction * column.rho / column.hessian
+        rise = rule.streak_momentum * min(1.0, streak / rule.streak_length)
+        momentum = rule.base_momentum + rise / (1.0 + friction)
         momentum += rule.growth_momentum if weight * change > 0 else -rule.growth_momentum
         if has_intercept and position == 0:
             momentum = rule.intercept_momentum
@@ -130,15 +137,9 @@ def move_anchor(
             next_rho = compute_column_metric(next_metric, codes[position], False).rho
             held = weight + np.copysign(slack / next_rho, weight)
             center[position] += rule.hold_share * (held - center[position])
-    return Anchor(center, solution, streaks, _damp_center(rule.damping, anchor, solution, center))
-
-
-@compile_kernel()
-def _damp_center(damping: float, anchor: Anchor, solution: Floats, center: Floats) -> Floats:
-    """Move center in place, and return the next average."""
-    previous = anchor.average if len(anchor.average) else anchor.solution
-    average = np.empty(len(solution) if damping else 0)
-    for position in range(len(average)):
-        average[position] = previous[position] + damping * (solution[position] - previous[position])
-        center[position] += damping * (average[position] - solution[position])
-    return average
+        if rule.damping:
+            average[position] = previous[position] + rule.damping * (weight - previous[position])
+            share = rule.rare_attraction * friction / (1.0 + friction)
+            attraction = rule.damping * (share if rule.rare_attraction else 1.0)
+            center[position] += attraction * (average[position] - weight)
+    return Anchor(center, solution, streaks, average)

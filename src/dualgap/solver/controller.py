@@ -57,6 +57,7 @@ from dualgap.solver.safeguard import (
     observe_processed_rows,
     observe_progress,
 )
+from dualgap.solver.safety_factors import choose_scale_offset
 from dualgap.solver.scaling import get_tuning
 
 _MAX_RHO_RANGE = 1e12
@@ -69,6 +70,8 @@ _MIN_NONZEROS_PER_ROUND = 1_000_000
 _ROW_COST_IN_NONZEROS = 20
 _MAX_PASS_COUNT = 256
 _HOLD_EXPONENT = 3
+# Until the safeguard damps all features, a loss with rare_attraction damps the rare ones.
+_RARE_DAMPING_STEP, _RARE_DAMPING_SCALE, _MAX_RARE_DAMPING = 10, 14.0, 0.5
 
 
 class ControllerState(msgspec.Struct, frozen=True):
@@ -178,7 +181,7 @@ def decide_step(
                 controller.safeguard, controller.safety_factor, reports, reductions
             ),
         )
-    metric = _create_metric(problem, controller, reductions)
+    metric = _create_metric(problem, controller, reports, reductions)
     feedback = InterceptFeedback()
     if controller.safeguard.acceleration == 1 and not controller.safeguard.damping:
         feedback = choose_feedback(problem, metric, base_sums)
@@ -345,20 +348,29 @@ def _create_anchor_rule(
     acceleration = _get_acceleration(problem, controller) * _compute_ramp(
         controller, tuning.anchor_delay
     )
+    damping, rare_attraction = controller.safeguard.damping, 0.0
+    if tuning.rare_attraction and not damping and controller.step_count > _RARE_DAMPING_STEP:
+        damping = min(_MAX_RARE_DAMPING, _RARE_DAMPING_SCALE / controller.step_count)
+        rare_attraction = tuning.rare_attraction
     return AnchorRule(
         initial_damping=tuning.initial_damping,
         base_momentum=acceleration * tuning.base_momentum,
         streak_momentum=acceleration * tuning.streak_momentum,
         streak_length=tuning.streak_length,
+        streak_friction=tuning.streak_friction,
         growth_momentum=acceleration * tuning.growth_momentum * (problem.l1 > 0),
         intercept_momentum=acceleration * tuning.intercept_momentum,
         hold_share=hold_share,
-        damping=controller.safeguard.damping,
+        damping=damping,
+        rare_attraction=rare_attraction,
     )
 
 
 def _create_metric(
-    problem: Problem, controller: ControllerState, reductions: Sequence[ShardReduction]
+    problem: Problem,
+    controller: ControllerState,
+    reports: Sequence[WorkerReport],
+    reductions: Sequence[ShardReduction],
 ) -> Metric:
     if problem.method == "cocoa+":
         # |w|_1 <= constant_loss / l1, so this l2 moves the optimum by less than the target gap.
@@ -371,6 +383,11 @@ def _create_metric(
     margin_norm = math.fsum(reduction.margin_norm for reduction in reductions)
     if margin_norm and not controller.safeguard.is_fallback:
         l1_margin = tuning.margin_share * problem.target_gap * problem.weight_sum / margin_norm
+    scale_offset = 0.0
+    if controller.step_count and _count_passes(problem) == 1 and not controller.safeguard.damping:
+        scale_offset = _get_acceleration(problem, controller) * choose_scale_offset(
+            problem, reports
+        )
     primal_resolution, dual_resolution = choose_resolutions(problem, controller.precision)
     return Metric(
         l1=problem.l1,
@@ -391,4 +408,5 @@ def _create_metric(
         linear_friction=tuning.linear_friction * controller.friction_factor,
         root_friction=tuning.root_friction * math.sqrt(controller.friction_factor),
         is_initial=float(controller.step_count == 0),
+        scale_offset=scale_offset,
     )

@@ -277,7 +277,11 @@ class LocalProblem:
         return StepResult(
             duals=new_duals,
             updates=updates,
-            report=replace(report, column_movement=column_movement),
+            report=replace(
+                report,
+                column_movement=column_movement,
+                changed_row_count=int(np.count_nonzero(new_duals != duals)),
+            ),
             evaluated_block_ids=self.block_ids[:evaluated_count],
             block_sums=block_sums,
             processed_nonzero_count=nonzero_count,
@@ -318,8 +322,10 @@ class LocalProblem:
         for _ in range(1, parameters.pass_count):
             generator.shuffle(order)
             totals[:] = self._run_pass(parameters, order, duals, True, float(has_slopes))
-        row_count, nonzero_count, *residuals = totals.tolist()
-        return WorkerReport(rows.row_count, int(row_count), *residuals), int(nonzero_count)
+        row_count, nonzero_count, rounding_residual, row_movement = totals.tolist()
+        return WorkerReport(rows.row_count, int(row_count), rounding_residual, row_movement), int(
+            nonzero_count
+        )
 
     def _run_pass(
         self,

@@ -69,6 +69,12 @@ def decode_scale(code: int) -> float:
 
 
 @compile_kernel(forceinline=True)
+def decode_magnitude(code: int) -> float:
+    """Return M_j of a column code."""
+    return cast_to_float(_ONE_BITS + ((np.int64(code) >> _CODE_BITS) - _MAGNITUDE_BIAS << 52))
+
+
+@compile_kernel(forceinline=True)
 def compute_column_metric(metric: Metric, code: int, is_intercept: bool) -> ColumnMetric:
     hessian = max(metric.curvature * decode_scale(code), _MIN_HESSIAN)
     # The bits of a float approximate its logarithm, which gives a reproducible power.

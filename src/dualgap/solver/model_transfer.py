@@ -36,9 +36,9 @@ from dualgap.solver.model_function import (
     compute_column_metric,
     convert_from_grid,
     convert_to_grid,
-    decode_scale,
 )
 from dualgap.solver.parameters import Metric
+from dualgap.solver.safety_factors import compute_safety_factor
 
 NO_BASE = -1
 _HEADER = struct.Struct(f"<ii{len(Metric._fields)}d")
@@ -145,10 +145,7 @@ def apply_differences(
     record_indices: Indices,
     records: Records,
 ) -> int:
-    """Update the records of one shard and return the number of bytes read.
-
-    The column safety factor is S_j / S_kj, where S_kj sums over this worker's rows only.
-    """
+    """Update the records of one shard and return the number of bytes read."""
     count = len(record_indices)
     spacings, differences = np.empty(count), np.empty(count, np.int64)
     thresholds, gains = np.empty(count, np.float32), np.empty(count, np.float32)
@@ -157,12 +154,18 @@ def apply_differences(
     for index in range(count):
         column = compute_column_metric(metric, codes[index], has_intercept and index == 0)
         thresholds[index], spacings[index] = column.threshold, column.spacing
-        local_scale = max(decode_scale(local_scale_codes[index]), 1e-100)
-        ratio = max(1.0, decode_scale(codes[index]) / local_scale)
+        ratio = compute_safety_factor(codes[index], local_scale_codes[index], metric.scale_offset)
         gains[index] = min(
             (ratio if has_column_safety_factors else 1.0) / column.strength, MAX_FLOAT32
         )
         momenta[index] = compute_local_momentum(metric, column) * has_drifts
+    # The workers' slopes cancel only with the factors S_j / S_kj.
+    slope_gains = gains.copy() if metric.scale_offset else gains
+    for index in range(count if metric.scale_offset else 0):
+        code, local_code = codes[index], local_scale_codes[index]
+        ratio = compute_safety_factor(code, local_code, 0.0)
+        ratio /= compute_safety_factor(code, local_code, metric.scale_offset)
+        slope_gains[index] = min(gains[index] * ratio, MAX_FLOAT32)
     cursor = 0
     for index in range(count):
         differences[index], cursor = read_varint(content, cursor)
@@ -175,6 +178,6 @@ def apply_differences(
         # Reading and then discarding avoids a branch that cannot be predicted.
         drift, next_cursor = read_varint(content, cursor)
         cursor += (next_cursor - cursor) * (momenta[index] > 0)
-        own_change = record.gain * record.slope if has_own_changes else np.float32(0.0)
+        own_change = slope_gains[index] * record.slope if has_own_changes else np.float32(0.0)
         record.slope = momenta[index] * (decode_drift(drift, spacing) - own_change)
     return cursor

@@ -11,7 +11,8 @@ class Metric(NamedTuple):
 
     l1 and l2 are the solver's penalties, in sum-loss units. A primal_resolution of 0 turns
     quantization off. The defaults give a model without thresholds, which sweeps use. The fields
-    from local_momentum to is_initial do not affect the weights; see compute_local_momentum.
+    from local_momentum to is_initial do not affect the weights; see compute_local_momentum. Nor
+    does scale_offset; see safety_factors.py.
     """
 
     l1: float = 0.0
@@ -31,6 +32,7 @@ class Metric(NamedTuple):
     is_initial: float = 0.0
     magnitude_range: float = 128.0
     min_resolution: float = 0.0
+    scale_offset: float = 0.0
 
 
 class AnchorMode(enum.IntEnum):
@@ -45,8 +47,10 @@ class AnchorRule(NamedTuple):
     """The first model takes a gradient step of length 1 / (rho_j + initial_damping * H_j).
 
     A feature's momentum rises from base_momentum by streak_momentum over streak_length steps
-    without a restart. growth_momentum is added if |w_j| grows and subtracted otherwise: a growing
-    weight that leads its anchor has |v_j| > l1, which costs the dual bound far more.
+    without a restart. The rise is divided by 1 + f_j, with f_j = streak_friction * rho_j / H_j,
+    because frequent features drift, whereas rare ones oscillate slowly. growth_momentum is added if
+    |w_j| grows and subtracted otherwise: a growing weight that leads its anchor has |v_j| > l1,
+    which costs the dual bound far more.
 
     A weight that shrinks has the slack l1_j - |v_j| = rho_j * |c_j - z_j|, and its anchor keeps
     hold_share of that. This stops the drift between collinear features, in which those that grow
@@ -54,6 +58,7 @@ class AnchorRule(NamedTuple):
 
     Slow problems, above all linear programs, rotate around their solution. A running average of
     the weights moves by the share damping in each step, and attracts the anchor by that share.
+    If rare_attraction is not 0, the attraction is multiplied by it and by f_j / (1 + f_j).
     """
 
     initial_damping: float = 0.0
@@ -64,6 +69,8 @@ class AnchorRule(NamedTuple):
     intercept_momentum: float = 0.0
     hold_share: float = 0.0
     damping: float = 0.0
+    streak_friction: float = 0.0
+    rare_attraction: float = 0.0
 
 
 class DualRepair(NamedTuple):
@@ -116,6 +123,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     rounding_residual: float = 0.0
     row_movement: float = 0.0
     column_movement: float = 0.0
+    changed_row_count: int = 0
 
 
 class ColumnTotals(NamedTuple):

@@ -22,6 +22,8 @@ class Tuning(NamedTuple):
     base_momentum: float
     streak_momentum: float
     streak_length: float
+    streak_friction: float
+    rare_attraction: float
     growth_momentum: float
     intercept_momentum: float
     # See compute_local_momentum.
@@ -36,6 +38,8 @@ class Tuning(NamedTuple):
     feedback_damping: float
     # See StepParameters.
     curvature_factor: float
+    # p of safety_factors.py is the share of changed duals divided by this. 0 keeps S_j / S_kj.
+    change_divisor: float
     # The ratio of dual to primal movement at which rho_scale does not change.
     movement_ratio: float
     # The weight of the movement of the workers' column sums, relative to that of their rows.
@@ -69,6 +73,8 @@ TUNINGS: dict[Loss, Tuning] = {
         base_momentum=0.38,
         streak_momentum=0.4,
         streak_length=13.0,
+        streak_friction=0.0,
+        rare_attraction=0.0,
         growth_momentum=0.05,
         intercept_momentum=0.95,
         linear_friction=0.37,
@@ -78,7 +84,8 @@ TUNINGS: dict[Loss, Tuning] = {
         max_feedback=0.2,
         feedback_ratio=5.0,
         feedback_damping=1.2,
-        curvature_factor=0.58,
+        curvature_factor=0.66,
+        change_divisor=2.0,
         movement_ratio=1.7,
         column_weight=0.15,
         residual_weight=0.46,
@@ -103,6 +110,8 @@ TUNINGS: dict[Loss, Tuning] = {
         base_momentum=0.3,
         streak_momentum=0.65,
         streak_length=10.0,
+        streak_friction=0.0,
+        rare_attraction=0.0,
         growth_momentum=0.02,
         intercept_momentum=0.91,
         linear_friction=0.3,
@@ -113,6 +122,7 @@ TUNINGS: dict[Loss, Tuning] = {
         feedback_ratio=5.0,
         feedback_damping=1.2,
         curvature_factor=0.72,
+        change_divisor=0.0,
         movement_ratio=0.6,
         column_weight=0.044,
         residual_weight=0.29,
@@ -128,37 +138,40 @@ TUNINGS: dict[Loss, Tuning] = {
         model_resolution=0.1,
     ),
     "hinge": Tuning(
-        initial_rho=60.0,
+        initial_rho=30.0,
         warm_rho=0.1,
-        rho_exponent=0.48,
-        magnitude_exponent=0.28,
-        intercept_factor=0.15,
-        initial_damping=28.0,
-        base_momentum=0.34,
-        streak_momentum=0.09,
-        streak_length=17.0,
+        rho_exponent=0.49,
+        magnitude_exponent=0.5,
+        intercept_factor=0.08,
+        initial_damping=100.0,
+        base_momentum=0.37,
+        streak_momentum=0.55,
+        streak_length=35.0,
+        streak_friction=3.0,
+        rare_attraction=0.43,
         growth_momentum=0.0,
-        intercept_momentum=0.95,
-        linear_friction=3.3,
+        intercept_momentum=0.98,
+        linear_friction=3.6,
         root_friction=0.3,
         anchor_delay=1.0,
         local_delay=1.0,
         max_feedback=0.2,
         feedback_ratio=5.0,
         feedback_damping=1.2,
-        curvature_factor=0.55,
-        movement_ratio=4.0,
+        curvature_factor=0.64,
+        change_divisor=0.62,
+        movement_ratio=2.5,
         column_weight=0.07,
         residual_weight=0.38,
         finish_share=0.6,
-        finish_bias=0.85,
+        finish_bias=0.0,
         gain=0.14,
         max_decrease=1.0,
         max_increase=0.15,
         margin_share=0.4,
         slack_share=0.4,
         quantum_share=0.03,
-        rounding_share=0.03,
+        rounding_share=0.01,
         model_resolution=0.1,
     ),
 }
