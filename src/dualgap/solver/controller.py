@@ -70,6 +70,8 @@ _MIN_NONZEROS_PER_ROUND = 1_000_000
 _ROW_COST_IN_NONZEROS = 20
 _MAX_PASS_COUNT = 256
 _HOLD_EXPONENT = 3
+# A flat gap with a smaller share of row residual is a drift of the weights, which needs momentum.
+_MIN_UNSTABLE_RESIDUAL_SHARE = 0.03
 # Until the safeguard damps all features, a loss with rare_attraction damps the rare ones.
 _RARE_DAMPING_STEP, _RARE_DAMPING_SCALE, _MAX_RARE_DAMPING = 10, 14.0, 0.5
 
@@ -268,7 +270,8 @@ def _observe_gap(
     safeguard = observe_progress(controller.safeguard, gap, movement, rho_scale)
     # The row residual of hinge loss is linear in the error, so it is always large and slow.
     is_smooth = problem.objective.loss != "hinge"
-    if is_smooth and row_residual > problem.target_gap:
+    min_residual = _MIN_UNSTABLE_RESIDUAL_SHARE * min(gap, problem.constant_loss)
+    if is_smooth and row_residual > max(problem.target_gap, min_residual):
         safeguard = detect_instability(safeguard, gap, movement)
     return replace(
         controller,
