@@ -19,6 +19,7 @@ _MIN_RESIDUAL_LOG_RATIO, _MAX_RESIDUAL_LOG_RATIO = -3.0, 8.0
 _RECOVERY_IMBALANCE, _MAX_RECOVERY = 3.0, 2.0
 # The change of log(rho_scale) while is_row_residual_stalled, and that function's limits.
 STALLED_RHO_CHANGE = 0.5
+_MIN_STALLED_L1_RATIO = 3.0
 _STALLED_MOVEMENT_RATIO, _MAX_STALLED_LOSS_SHARE = 5.0, 0.05
 # A damped job has the same constants for every loss. Its gain is a share of the damping, because a
 # rho that follows the rotation of the iterates amplifies it.
@@ -101,7 +102,9 @@ def is_row_residual_stalled(
 
     Large errors are excluded: they rotate, and raising rho at their peak would amplify them.
     """
-    min_residual = max(problem.target_gap, gap / 2, _STALLED_MOVEMENT_RATIO * movement)
+    # Near the target, a jump of rho would cost an L1 job its feasible duals.
+    floor = problem.target_gap * (_MIN_STALLED_L1_RATIO if problem.l1 else 1.0)
+    min_residual = max(floor, gap / 2, _STALLED_MOVEMENT_RATIO * movement)
     max_residual = _MAX_STALLED_LOSS_SHARE * problem.constant_loss
     return (
         safeguard.is_plateau
