@@ -8,7 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -108,7 +108,7 @@ class ProxiedCluster(Cluster):
         counts = {"metadata": 3, "coordinator": 3, "server": server_count, "worker": worker_count}
         for role, count in counts.items():
             self.roles.update((f"{role}-{index}", role) for index in range(count))
-        self._ports = ports = {
+        self.ports = ports = {
             node_id: self._reservations.reserve_unused_port() for node_id in self.roles
         }
         proxies = {node_id: self.network.add_proxy(node_id, ports[node_id]) for node_id in ports}
@@ -151,6 +151,21 @@ class ProxiedCluster(Cluster):
             self.pids[node_id] = self.processes[node_id].pid
         wait_until(lambda: all(map(self._is_listening, node_ids)), f"the start of {node_ids}")
 
+    @contextlib.contextmanager
+    def run_duplicate(
+        self, node_id: str, data_directory: Path, port: int | None = None
+    ) -> Iterator[subprocess.Popen[bytes]]:
+        """Run the node's command on data_directory, without a proxy, by default on a new port."""
+        address = f"{HOST}:{port or self._reservations.reserve_unused_port()}"
+        own_address = f"{HOST}:{self.ports[node_id]}"
+        arguments = [item.replace(own_address, address) for item in self._arguments[node_id]]
+        arguments += [f"--data-directory={data_directory}", f"--advertise={address}"]
+        with subprocess.Popen([*BOUND_TO_PARENT, *DUALGAP_COMMAND, *arguments]) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
     def require_running_nodes(self) -> None:
         for node_id, process in self.processes.items():
             assert process.poll() is None, f"{node_id} exited; its log is in {self.directory}"
@@ -158,13 +173,13 @@ class ProxiedCluster(Cluster):
     def _is_listening(self, node_id: str) -> bool:
         self.require_running_nodes()
         with socket.socket() as connection:
-            return connection.connect_ex((HOST, self._ports[node_id])) == 0
+            return connection.connect_ex((HOST, self.ports[node_id])) == 0
 
     def wait_for_voting_member(self, node_id: str) -> None:
         """Wait until an etcd member serves linearizable reads, which a learner refuses."""
 
         def is_voting() -> bool:
-            connection = http.client.HTTPConnection(HOST, self._ports[node_id], timeout=2)
+            connection = http.client.HTTPConnection(HOST, self.ports[node_id], timeout=2)
             with contextlib.closing(connection), contextlib.suppress(OSError):
                 connection.request(
                     "POST", "/v3/kv/range", '{"key": "AA=="}', {"Host": GATEWAY_HOST}

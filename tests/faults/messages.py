@@ -16,6 +16,7 @@ SHARD_STEP = b"ApplyStep"
 BLOB_WRITE = b"PutBlob"
 BLOB_LISTING = b"ListBlobs"
 MARK_UPDATE = b"RaiseMark"
+IMPORT_COMMIT = b"AddPartitions"
 DATASET_DELETION = b"DeleteDataset"
 DOWNLOAD = rb"/weights\S* HTTP"
 ROOT_SWAP = rb'"request_put": ?\{"key": ?"' + re.escape(base64.b64encode(b"dualgap/root"))

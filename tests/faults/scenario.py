@@ -139,6 +139,15 @@ class Scenario:
             "heartbeats of all nodes",
         )
 
+    def wait_for_repair(self) -> None:
+        """Do what the manual says: wait until no blob is reported as under-replicated."""
+
+        def get_repaired_status() -> dict[str, Any] | None:
+            status = self.client.get_status()
+            return status if status["under_replicated_blob_count"] == 0 else None
+
+        assert wait_until(get_repaired_status, "three replicas")["missing_blob_count"] == 0
+
     def wait_for_complete_round(self, absent_nodes: Collection[str]) -> None:
         """Wait until absent_nodes own no block and a later version has a gap, which needs all."""
         wait_until(

@@ -1,11 +1,13 @@
 """A job outlives its client, its leader and the whole cluster, and requests can race."""
 
+import contextlib
 import json
 import random
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from dualgap import Client
 from tests.faults.client import (
     DUALGAP_COMMAND,
     PROGRESS_TIMEOUT,
@@ -134,19 +136,38 @@ def test_submissions_cancellations_and_certificates_race(open_proxied_scenario):
         scenario.audit_head()
 
 
-def test_request_delayed_by_a_follower_cannot_undo_later_ones(
-    open_proxied_scenario, click_directory
-):
-    """A follower delays a deletion, which the client repeats elsewhere before it imports again."""
-    paths = list_partitions(click_directory)[:1]
-    with open_proxied_scenario() as scenario, scenario.run_endless_job():
-        cluster, leader = scenario.cluster, scenario.get_leader()
-        follower_urls = [url for node_id, url in cluster.urls.items() if node_id != leader]
-        scenario.client = client = scenario.create_client(leader)
-        require_success(client.import_files("hourly", paths))
-        capture = Capture(DATASET_DELETION, cluster.urls, is_removing=True, is_first_only=True)
-        with cluster.network.capture_requests(capture):
-            require_success(RecordedClient(follower_urls, client.writer).delete_dataset("hourly"))
-        require_success(client.import_files("hourly", paths))
-        assert cluster.network.replay_requests(list(capture.requests), PROGRESS_TIMEOUT)
-        require_success(client.read_dataset("hourly"))
+@contextlib.contextmanager
+def delay_deletion(scenario):
+    """A follower delays a deletion, which the client repeats elsewhere before it imports again.
+
+    The delayed copy arrives at the end of the context.
+    """
+    paths = list_partitions(scenario.datasets[DATASET])[:1]
+    cluster, leader = scenario.cluster, scenario.get_leader()
+    follower_urls = [url for node_id, url in cluster.urls.items() if node_id != leader]
+    scenario.client = client = scenario.create_client(leader)
+    require_success(client.import_files("hourly", paths))
+    capture = Capture(DATASET_DELETION, cluster.urls, is_removing=True, is_first_only=True)
+    with cluster.network.capture_requests(capture):
+        require_success(RecordedClient(follower_urls, client.writer).delete_dataset("hourly"))
+    require_success(client.import_files("hourly", paths))
+    yield
+    assert cluster.network.replay_requests(list(capture.requests), PROGRESS_TIMEOUT)
+    require_success(client.read_dataset("hourly"))
+
+
+def test_request_delayed_by_a_follower_cannot_undo_later_ones(open_proxied_scenario):
+    with open_proxied_scenario() as scenario, scenario.run_endless_job(), delay_deletion(scenario):
+        scenario.wait_for_rounds()
+
+
+def test_delayed_request_has_no_effect_after_its_response_is_forgotten(open_proxied_scenario):
+    with (
+        open_proxied_scenario() as scenario,
+        delay_deletion(scenario),
+        Client(scenario.client.urls, retry_timeout=PROGRESS_TIMEOUT) as other_client,
+    ):
+        for _ in range(500):  # The root retains about 400 responses.
+            other_client.drain_node("worker-0", is_draining=False)
+        scenario.certify_model()
+        scenario.audit_head()

@@ -1,23 +1,21 @@
 """Servers that are paused, slow, full, corrupt or replaced, and deletions that arrive late."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from tests.faults import injection, messages
-from tests.faults.client import PROGRESS_TIMEOUT, require_success, run_dualgap, wait_until
+from tests.faults.client import (
+    PROGRESS_TIMEOUT,
+    RecordedClient,
+    require_success,
+    run_dualgap,
+    wait_until,
+)
 from tests.faults.proxy import CLIENT, Capture, Rule
 from tests.faults.reference import list_partitions
 
 SMALL_DISK_SIZE = 256 << 20
-
-
-def wait_for_repair(scenario):
-    """Do what the operations manual says: wait until no blob is reported as under-replicated."""
-
-    def get_repaired_status():
-        status = scenario.client.get_status()
-        return status if status["under_replicated_blob_count"] == 0 else None
-
-    assert wait_until(get_repaired_status, "three replicas")["missing_blob_count"] == 0
 
 
 def restart_server(scenario, server, is_empty=False, **start_options):
@@ -28,7 +26,7 @@ def restart_server(scenario, server, is_empty=False, **start_options):
         cluster.replace_disk(server)
     cluster.start_nodes([server], **start_options)
     scenario.wait_for_live_nodes()
-    wait_for_repair(scenario)
+    scenario.wait_for_repair()
 
 
 def test_rounds_continue_while_any_one_server_is_paused(open_proxied_scenario):
@@ -43,7 +41,7 @@ def test_rounds_continue_while_any_one_server_is_paused(open_proxied_scenario):
 def test_every_server_can_be_replaced_by_an_empty_one(open_proxied_scenario):
     with open_proxied_scenario() as scenario:
         cluster, version = scenario.cluster, scenario.certify_model()["version"]
-        wait_for_repair(scenario)
+        scenario.wait_for_repair()
         with scenario.run_endless_job():
             for server in cluster.list_nodes("server"):
                 restart_server(scenario, server, is_empty=True)
@@ -56,10 +54,54 @@ def test_status_reports_three_replicas_only_after_repair(open_launched_scenario)
     with open_launched_scenario(worker_count=1) as scenario:
         cluster = scenario.cluster
         scenario.certify_model()
-        wait_for_repair(scenario)
+        scenario.wait_for_repair()
         for server in cluster.list_nodes("server"):
             restart_server(scenario, server, is_empty=True)
             assert injection.measure_directory_size(cluster.data_directories[server] / "blobs")
+        scenario.audit_head()
+
+
+def test_status_never_reports_three_replicas_with_two_servers(open_launched_scenario):
+    with open_launched_scenario(worker_count=1) as scenario:
+        cluster = scenario.cluster
+        scenario.certify_model()
+        faults = (
+            (cluster.kill_nodes, cluster.start_nodes),
+            (cluster.pause_nodes, cluster.resume_nodes),
+        )
+        for stop_nodes, restore_nodes in faults:
+            scenario.wait_for_repair()
+            stop_nodes(["server-0"])
+            for _ in range(5):
+                assert scenario.client.get_status()["under_replicated_blob_count"] != 0
+            restore_nodes(["server-0"])
+        scenario.audit_head()
+
+
+def test_open_import_survives_the_replacement_of_every_server(open_proxied_scenario, tmp_path):
+    """The rows are written before the first replacement, and committed after the last."""
+    directory = tmp_path / "open"
+    run_dualgap(
+        "generate", directory, "--rows=4000", "--features=200", "--partitions=2", "--seed=2"
+    )
+    paths = list_partitions(directory)
+    arguments = ["import", *paths, "--dataset=open", f"--retry-timeout={PROGRESS_TIMEOUT}"]
+    request = {"dataset": "open", "files": [path.name for path in paths]}
+    with open_proxied_scenario() as scenario, ThreadPoolExecutor(1) as executor:
+        cluster, network = scenario.cluster, scenario.cluster.network
+        scenario.datasets["open"] = directory
+        leader = scenario.get_leader()
+        follower_urls = [url for node_id, url in cluster.urls.items() if node_id != leader]
+        client = RecordedClient(follower_urls, scenario.client.writer)
+        with network.capture_requests(Capture(messages.IMPORT_COMMIT, is_removing=True)) as commits:
+            result = executor.submit(client.run_once, "import", arguments, request)
+            wait_until(lambda: commits.requests, "the commit request of the import")
+            for server in cluster.list_nodes("server"):
+                restart_server(scenario, server, is_empty=True)
+            # After a failover, the client reaches the leader without passing a proxy.
+            assert not result.done() or scenario.get_leader() != leader
+        require_success(result.result())
+        scenario.certify_model("open")
         scenario.audit_head()
 
 
@@ -98,7 +140,7 @@ def test_corrupt_replicas_are_never_served(open_proxied_scenario):
             cluster.kill_nodes([server, "worker-0"])
             cluster.start_nodes([server, "worker-0"])
             scenario.wait_for_live_nodes()
-            wait_for_repair(scenario)
+            scenario.wait_for_repair()
             scenario.wait_for_all_workers()
         require_success(scenario.client.download_model(scenario.model, version))
 
