@@ -80,3 +80,29 @@ A second checker, who wrote neither the product nor these tests, compared the pr
 - At commit 6e5b8e9, `pytest -n 4 tests/faults tests/compatibility` on 8 cores passed all 76 tests in 5.9 minutes.
 - **The run on separate machines was not repeated**, because no machines were available. Its result holds for commit
   9dedb9b, which precedes the fixes of bugs 3 and 4 and the last changes to the solver and to server suspension.
+
+## Second release check
+
+A third checker listed the promises again, after cluster identity and `declare-lost` were added. Those had no recorded
+history, and identity was tested on real processes only with SQLite. Eleven new cases cover them, and all passed at once.
+
+- **Bug 5, availability, fixed in 32b54a7.** With one silent coordinator, a client called the other two once and then
+  waited for the silent one until its retry timeout. It exited with 4 after 15.4 s, although a second client succeeded
+  after 7.4 s. It was found by reading the error of a test in which a lost machine was paused instead of killed.
+- **A restarted holder waits for both peers.** That stops a cluster in two ordinary situations: after a power loss from
+  which a holder does not return, and (by the docs; not run) with three servers of which one is down and another restarts.
+  The 503 and the CLI name the command and the node, also if the machine is silent. The command took 0.3 to 3.4 s,
+  it refuses a running server, and a holder that returns afterwards does no harm. Until someone acts, reads are refused.
+
+| Run on 30 machines and a client | Result |
+|---|---|
+| c9a5bfc, no added delay | No violation in 138,000 answered reads and 65 audits. Reloads after 0.77 to 0.84 s |
+| 2769d6b, the same faults, round trips of 20 ms | No violation; see `docs/promises.md`. No node exited or logged a traceback |
+
+Weaknesses of these runs:
+
+- `record --train` waits for an audit, about 4 s, and a job took about 1.5 s. So a job was active for only 41% of the
+  first run. The added delay raised that to 75%. In the second run, the power loss without a holder still fell between jobs.
+- The reference optimum for L1 is imprecise: 0.115517 and 0.115547 in the two checks of the same problem. A dual
+  bound that is too high by less than that error would pass, unless it exceeds a recomputed `P(w)`.
+- The times for 40 local workers were not measured again, because only three cores were available.
