@@ -27,7 +27,7 @@ from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.solver.warmup import load_kernels
 
 # The constants in solver/tuning.py were chosen on seeds below 1,000.
-SEEDS = (1001, 1002, 1003)
+SEEDS = (2001, 2002, 2003)
 TARGET_GAP = 1e-4
 BLOCKS_PER_WORKER = 64
 MAX_ROUND_COUNT = 400
