@@ -21,9 +21,10 @@ from unittest import mock
 import numpy as np
 from scipy import sparse
 
+from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import Simulation, generate_partitions
 from dualgap.data.generator import GeneratorSettings
-from dualgap.data.matrices import convert_to_csr, create_rows
+from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.errors import NotCertifiedError

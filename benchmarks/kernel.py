@@ -18,16 +18,20 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from benchmarks.matrices import convert_to_csr
 from dualgap.data.generator import GeneratorSettings, generate_partition
-from dualgap.data.matrices import convert_to_csr, create_rows
+from dualgap.data.matrices import create_rows
 from dualgap.data.objective import resolve_objective
 from dualgap.data.rows import Rows
 from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.solver.codecs import encode_integers
-from dualgap.solver.controller import create_controller, decide_step, plan_step
-from dualgap.solver.local_problem import UNSET_DUAL, LocalProblem
+from dualgap.solver.controller import ControllerState, decide_step, plan_step
+from dualgap.solver.feature_lists import decode_feature_list
+from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.problem import create_problem
-from dualgap.solver.shard import UpdateSum, create_shard_state, decode_feature_list
+from dualgap.solver.shard import create_shard_state
+from dualgap.solver.sweep import UNSET_DUAL
+from dualgap.solver.updates import UpdateSum
 from dualgap.solver.warmup import load_kernels
 
 BLOCK_COUNT = 64
@@ -92,7 +96,7 @@ class KernelBenchmark:
             decode_feature_list(problem, index, buffer)
             for index, buffer in enumerate(self.local.feature_lists)
         ]
-        self.controller = create_controller(problem, None)
+        self.controller = ControllerState()
         self.shards = [
             create_shard_state(problem, index, None) for index in range(arguments.shards)
         ]

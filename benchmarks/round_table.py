@@ -19,9 +19,9 @@ import numpy as np
 from scipy.optimize import minimize
 from scipy.special import expit
 
+from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import Simulation, generate_partitions, split_partitions
 from dualgap.data.generator import PARTITION_KEYS, GeneratorSettings, generate_partition
-from dualgap.data.matrices import convert_to_csr
 from dualgap.data.objective import Loss, Objective
 from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.solver.warmup import load_kernels

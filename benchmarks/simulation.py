@@ -21,18 +21,15 @@ from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.solver.arrays import Floats, Integers
 from dualgap.solver.audit import Auditor, AuditResult
 from dualgap.solver.certificate import Bounds, compute_bounds
-from dualgap.solver.controller import create_controller, decide_step, plan_step
+from dualgap.solver.controller import ControllerState, decide_step, plan_step
 from dualgap.solver.evaluation import count_sums
-from dualgap.solver.local_problem import UNSET_DUAL, LocalProblem, StepResult
+from dualgap.solver.feature_lists import decode_feature_list
+from dualgap.solver.local_problem import LocalProblem, StepResult
 from dualgap.solver.parameters import ShardStep, StepParameters
 from dualgap.solver.problem import METHODS, Method, Problem, create_problem, limit_shard_count
-from dualgap.solver.shard import (
-    ShardState,
-    UpdateSum,
-    assemble_weights,
-    create_shard_state,
-    decode_feature_list,
-)
+from dualgap.solver.shard import ShardState, assemble_weights, create_shard_state
+from dualgap.solver.sweep import UNSET_DUAL
+from dualgap.solver.updates import UpdateSum
 
 Item = TypeVar("Item")
 
@@ -134,7 +131,7 @@ class Simulation:
         )
         self.blocks = blocks
         self.thread_count = thread_count
-        self.controller = create_controller(self.problem, previous and previous.controller)
+        self.controller = ControllerState()
         self.shards = [
             create_shard_state(self.problem, index, previous and previous.shards[index])
             for index in range(shard_count)

@@ -41,6 +41,10 @@ def compile_kernel(**options: Any) -> Callable[[Function], Function]:
     return decorate_function
 
 
+# Without _nrt=False, each call counts references to its arrays atomically, up to 7x slower.
+compile_inline_kernel = compile_kernel(forceinline=True, _nrt=False)
+
+
 def _load_cached_code(cache: Any, signature: Any, context: Any) -> Any:
     """Like Cache.load_overload, without the 0.15 s of imports that only a compilation needs."""
     rtsys.initialize(context)

@@ -7,8 +7,8 @@ import scipy.special
 from sklearn.linear_model import LogisticRegression
 
 from benchmarks.hard_inputs import generate_table
+from benchmarks.matrices import convert_to_csr
 from dualgap import load_model
-from dualgap.data.matrices import convert_to_csr
 from tests.client.problems import compute_objective, create_problem, write_libsvm
 from tests.solver.problems import compute_objective as compute_row_objective
 

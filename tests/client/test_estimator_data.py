@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 import scipy.sparse
 
+from benchmarks.matrices import convert_to_csr
 from dualgap.client import estimator_data
 from dualgap.client.estimator_data import create_canonical_rows
-from dualgap.data.matrices import convert_to_csr
 
 
 @pytest.mark.parametrize("convert_matrix", [np.asarray, scipy.sparse.csr_matrix])

@@ -3,7 +3,8 @@ import numpy as np
 import pytest
 import scipy.sparse
 
-from dualgap.data.matrices import convert_to_csr, create_rows
+from benchmarks.matrices import convert_to_csr
+from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective, resolve_objective
 from dualgap.data.rows import compute_margins, concatenate_rows, slice_rows
 from dualgap.data.sampling import reweight_rows, reweight_summary

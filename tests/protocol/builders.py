@@ -5,7 +5,7 @@ import numpy as np
 from dualgap.protocol.attempt import list_states
 from dualgap.protocol.manifest import DualGroup
 from dualgap.protocol.messages import Ready
-from dualgap.solver.certificate import SUM_COUNT
+from dualgap.solver.evaluation import SUM_COUNT
 from dualgap.storage.blob_client import BlobRange
 
 ATTEMPT_ID = (2, 5)

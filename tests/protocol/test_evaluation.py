@@ -6,7 +6,8 @@ from dualgap.data.objective import Objective
 from dualgap.data.summary import summarize_rows
 from dualgap.errors import NotCertifiedError
 from dualgap.protocol.evaluation import Evaluation
-from dualgap.solver.certificate import SUM_COUNT, compute_bounds
+from dualgap.solver.certificate import compute_bounds
+from dualgap.solver.evaluation import SUM_COUNT
 from dualgap.solver.parameters import ShardSummary
 from dualgap.solver.problem import create_problem
 from tests.protocol.builders import BASE, create_report

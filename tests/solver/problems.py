@@ -4,8 +4,9 @@ import numpy as np
 from scipy import sparse
 from scipy.special import expit
 
+from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import Simulation, split_partitions
-from dualgap.data.matrices import convert_to_csr, create_rows
+from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective
 from dualgap.data.rows import Rows
 

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from dualgap.data.matrices import convert_to_csr, create_rows
+from benchmarks.matrices import convert_to_csr
+from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.summary import merge_summaries, summarize_rows

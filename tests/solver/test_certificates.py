@@ -14,7 +14,8 @@ from sklearn.datasets import load_svmlight_file
 from sklearn.linear_model import ElasticNet, LogisticRegression, Ridge
 from sklearn.svm import SVC, LinearSVC
 
-from dualgap.data.matrices import convert_to_csr, create_rows
+from benchmarks.matrices import convert_to_csr
+from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.data.rows import Rows
 from tests.solver.problems import (

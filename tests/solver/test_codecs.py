@@ -5,7 +5,7 @@ import pytest
 
 from dualgap.errors import InvalidInputError
 from dualgap.solver.codecs import decode_floats, decode_integers, encode_floats, encode_integers
-from dualgap.solver.local_problem import UNSET_DUAL
+from dualgap.solver.sweep import UNSET_DUAL
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -13,8 +13,9 @@ from benchmarks.hard_inputs import (
     generate_clicks,
     transform_rows,
 )
+from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import Simulation
-from dualgap.data.matrices import convert_to_csr, create_rows
+from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES
 from dualgap.data.rows import Rows
 from dualgap.errors import NotCertifiedError

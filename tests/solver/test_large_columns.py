@@ -5,7 +5,8 @@ import pytest
 from scipy.optimize import linprog, minimize
 from scipy.special import expit
 
-from dualgap.data.matrices import convert_to_csr, create_rows
+from benchmarks.matrices import convert_to_csr
+from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective
 from dualgap.data.rows import slice_rows
 from dualgap.data.summary import MAX_LARGE_COLUMN_COUNT, merge_summaries, summarize_rows

@@ -5,7 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
-from dualgap.data.matrices import convert_to_csr
+from benchmarks.matrices import convert_to_csr
 from dualgap.data.objective import Objective
 from dualgap.data.rows import concatenate_rows, slice_rows
 from dualgap.errors import InvalidInputError

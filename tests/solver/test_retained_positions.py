@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 from scipy import sparse
 
+from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import Simulation
-from dualgap.data.matrices import convert_to_csr, create_rows
+from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective
 from dualgap.data.rows import slice_rows
 from dualgap.solver import retained_positions

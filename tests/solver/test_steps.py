@@ -5,9 +5,9 @@ import dataclasses
 import numpy as np
 import pytest
 
+from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import Simulation, generate_partitions, split_partitions
 from dualgap.data.generator import GeneratorSettings
-from dualgap.data.matrices import convert_to_csr
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.data.rows import concatenate_rows
 from dualgap.errors import InvalidInputError
@@ -15,8 +15,9 @@ from dualgap.solver.audit import verify_step
 from dualgap.solver.certificate import compute_bounds
 from dualgap.solver.codecs import encode_integers
 from dualgap.solver.controller import plan_step
-from dualgap.solver.feature_lists import encode_feature_list
-from dualgap.solver.shard import UpdateSum, decode_feature_list, decode_shard_state
+from dualgap.solver.feature_lists import decode_feature_list, encode_feature_list
+from dualgap.solver.shard import decode_shard_state
+from dualgap.solver.updates import UpdateSum
 from dualgap.solver.warmup import load_kernels
 from tests.solver.problems import create_simulation, generate_rows, train_and_check_bounds
 

@@ -1,9 +1,13 @@
+import asyncio
 import random
 
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import compute_digest
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
+
+# In virtual time, by which the background writes have ended.
+WRITE_SECONDS = 1.0
 
 
 async def put_blocks(client, block_count, block_size, seed=0):
@@ -23,7 +27,7 @@ async def test_cache_survives_a_restart_and_refetches_only_corrupt_blocks():
     blocks, ranges = await put_blocks(client, 500, 100)
     cache = BlockCache(disk, client)
     assert await cache.get_ranges(ranges, 5.0) == blocks
-    await cache.flush_writes()
+    await asyncio.sleep(WRITE_SECONDS)
     assert (len(disk.files), disk.sync_count) == (1, 0)
     disk.corrupt_bytes(blocks[7])
     cluster.reply_sizes.clear()
@@ -39,7 +43,7 @@ async def test_full_disk_only_causes_misses():
     cache = BlockCache(disk, client)
     for _ in range(2):
         assert await cache.get_ranges(ranges, 5.0) == blocks
-        await cache.flush_writes()
+        await asyncio.sleep(WRITE_SECONDS)
 
 
 @use_virtual_time
@@ -53,6 +57,6 @@ async def test_least_recently_used_blocks_are_evicted():
         blocks, ranges = await put_blocks(client, 4, 1 << 18, seed)
         assert await cache.get_ranges(frequent_ranges, 5.0) == frequent_blocks
         assert await cache.get_ranges(ranges, 5.0) == blocks
-        await cache.flush_writes()
+        await asyncio.sleep(WRITE_SECONDS)
     assert cluster.call_counts["ReadExtents"] == 13
     assert disk.get_used_byte_count() < 6 << 20

@@ -27,7 +27,7 @@ def create_canonical_rows(
 
     With an unpenalized intercept a shift only changes variables: the intercept of matrix is that
     of the rows minus shifts . w. Columns far from 0 are nearly collinear with the intercept, which
-    slows the solver.
+    slows the solver. The solver itself centers only columns with far larger means.
     """
     order, weights = _merge_duplicate_rows(matrix, labels, weights)
     shifts = np.zeros(matrix.shape[1])

@@ -28,7 +28,7 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.protocol.validation import validate_name, validate_options
-from dualgap.solver.controller import create_controller
+from dualgap.solver.controller import ControllerState
 from dualgap.storage.digests import Digest
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import decode_response, encode_error
@@ -228,7 +228,8 @@ class Operations:
             round=0,
             groups=inherit_groups(previous.groups if previous else (), previous_blocks, blocks),
             shards=previous.shards if previous else ((),) * plan.problem.shard_count,
-            controller=create_controller(plan.problem, previous.controller if previous else None),
+            # The previous job's rho suits only its last steps.
+            controller=ControllerState(),
         )
         return await self._put_record(manifest, stamp)
 

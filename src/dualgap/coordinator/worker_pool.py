@@ -111,8 +111,8 @@ class WorkerPool:
         self._term.membership.suspend_node(worker_id, self._pacing.get_deadline_seconds())
         self.scheduler.remove_worker(worker_id)
         del self.workers[worker_id]
-        for task, (loading_id, _) in list(self._calls.items()):
-            if loading_id == worker_id:
+        for task, (called_id, _) in list(self._calls.items()):
+            if called_id == worker_id:
                 task.cancel()
                 del self._calls[task]
         self.changes.notify_waiters()

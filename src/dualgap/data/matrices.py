@@ -1,4 +1,4 @@
-"""Conversions between Rows and SciPy or NumPy matrices."""
+"""Converts SciPy and NumPy matrices to Rows."""
 
 from typing import Any
 
@@ -7,7 +7,7 @@ import scipy.sparse
 from numpy.typing import ArrayLike, NDArray
 
 from dualgap.data.limits import MAX_FEATURE_COUNT
-from dualgap.data.normalization import merge_entries, normalize_rows
+from dualgap.data.normalization import normalize_rows
 from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError, InvalidRowError
 
@@ -33,17 +33,6 @@ def create_rows(matrix: Any, labels: ArrayLike, weights: ArrayLike | None = None
         return normalize_rows(csr.indptr, csr.indices, csr.data, label_array, weight_array)[0]
     except InvalidRowError as error:
         raise InvalidInputError(f"row index {error.row_index}: {error}") from None
-
-
-def convert_to_csr(rows: Rows, feature_count: int) -> scipy.sparse.csr_array:
-    """Return a matrix with sorted indices, 32-bit where they fit, as scikit-learn requires."""
-    offsets, indices, values = merge_entries(rows)
-    if indices.max(initial=-1) >= feature_count:
-        raise InvalidInputError(f"index {indices.max()} exceeds feature_count={feature_count}")
-    offset_type = np.int32 if len(indices) <= np.iinfo(np.int32).max else np.int64
-    return scipy.sparse.csr_array(
-        (values, indices, offsets.astype(offset_type)), shape=(rows.row_count, feature_count)
-    )
 
 
 def _convert_vector(name: str, vector: ArrayLike, row_count: int) -> NDArray[np.float64]:

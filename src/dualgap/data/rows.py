@@ -35,6 +35,10 @@ class Rows:
     def nonzero_count(self) -> int:
         return len(self.binary_indices) + len(self.valued_indices)
 
+    def find_max_index(self) -> int:
+        """Return the largest feature index, or -1 if there is no entry."""
+        return int(max(self.binary_indices.max(initial=-1), self.valued_indices.max(initial=-1)))
+
     def find_column_maxima(self, min_value: float) -> list[tuple[int, float]]:
         """Return (feature, largest absolute value) where that is at least min_value > 1."""
         entries = np.flatnonzero(abs(self.values) >= min_value)

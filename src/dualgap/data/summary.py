@@ -72,11 +72,10 @@ def summarize_rows(rows: "Rows") -> RowSummary:
         rows.find_column_maxima(MIN_LARGE_VALUE) if max_value > MIN_LARGE_VALUE else (),
         MIN_LARGE_VALUE,
     )
-    max_index = max(rows.binary_indices.max(initial=-1), rows.valued_indices.max(initial=-1))
     return RowSummary(
         row_count=rows.row_count,
         nonzero_count=rows.nonzero_count,
-        feature_count=int(max_index) + 1,
+        feature_count=rows.find_max_index() + 1,
         weight_sum=float(rows.weights.sum()),
         max_weight=float(rows.weights.max()),
         max_absolute_value=max_value,

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from dualgap.concurrency import run_blocking
 from dualgap.protocol.manifest import Block, DualGroup
 from dualgap.solver.codecs import decode_integers, encode_integers
-from dualgap.solver.local_problem import UNSET_DUAL
+from dualgap.solver.sweep import UNSET_DUAL
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.digests import Digest, compute_digest
 

@@ -21,8 +21,9 @@ from dualgap.protocol.messages import (
     SumUpdates,
 )
 from dualgap.server.staged_updates import StagedUpdates
+from dualgap.solver.feature_lists import FeatureList, decode_feature_list
 from dualgap.solver.parameters import ShardReduction
-from dualgap.solver.shard import FeatureList, ShardState, create_shard_state, decode_feature_list
+from dualgap.solver.shard import ShardState, create_shard_state
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest, compute_digest
 from dualgap.tasks import TaskCache

@@ -5,9 +5,11 @@ from collections.abc import Sequence
 
 from dualgap.concurrency import run_blocking, start_shared_task
 from dualgap.errors import UnavailableError
+from dualgap.solver.feature_lists import FeatureList
 from dualgap.solver.parameters import ShardReduction, StepParameters
 from dualgap.solver.problem import Problem
-from dualgap.solver.shard import FeatureList, ShardState, UpdateSum
+from dualgap.solver.shard import ShardState
+from dualgap.solver.updates import UpdateSum
 
 # Small updates are summed in batches of this size, to save thread switches.
 EARLY_SUM_BYTES = 2**18

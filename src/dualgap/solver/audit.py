@@ -104,7 +104,7 @@ class Auditor:
     def _find_invalid_input(self, rows: Rows, labels: Floats, duals: Integers) -> str | None:
         if len(duals) != rows.row_count:
             return f"a block has {rows.row_count} rows but {len(duals)} duals"
-        max_index = max(rows.binary_indices.max(initial=-1), rows.valued_indices.max(initial=-1))
+        max_index = rows.find_max_index()
         if max_index >= self._problem.feature_count:
             return f"a block has feature index {max_index}, outside the model"
         lower, upper = compute_dual_range(self._problem, labels, rows.weights)

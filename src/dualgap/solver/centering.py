@@ -69,10 +69,8 @@ def compute_offset_norm(
     """
     if not problem.offsets:
         return 0.0
-    features, offsets = _split_offsets(problem)
-    positions, shard_indices = np.divmod(features + 1, problem.shard_count)
-    is_local = shard_indices == shard_index
-    products = offsets[is_local] * weights[retained.find_elements(positions[is_local])]
+    offsets = problem.locate_offsets(shard_index)
+    products = weights[retained.find_elements(offsets)] * [*offsets.values()]
     violation = abs(math.fsum([-weights[0], *products])) if problem.is_constrained else 0.0
     return (math.fsum(abs(products)) + violation / EPSILON) * math.sqrt(problem.weight_sum)
 

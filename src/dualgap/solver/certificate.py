@@ -29,8 +29,8 @@ from dualgap.solver.evaluation import (
     LOSS_SUM,
     MARGIN_SENSITIVITY,
     REPAIRED_RESIDUAL,
+    SUM_COUNT,
 )
-from dualgap.solver.evaluation import SUM_COUNT as SUM_COUNT
 from dualgap.solver.fixed_point import EPSILON
 from dualgap.solver.large_columns import bound_dual_cost
 from dualgap.solver.parameters import DualRepair, LargeColumnTerms, ShardSummary
@@ -107,7 +107,7 @@ def summarize_shard(
             statistics,
             shared,
             weights,
-            np.append(retained.find_elements(np.array([*columns], np.int64)), -1),
+            np.append(retained.find_elements(columns), -1),
             np.array([column.factor for column in columns.values()]),
             large_terms,
         )

@@ -11,7 +11,7 @@ import numpy as np
 import zstandard
 
 from dualgap.errors import InvalidInputError
-from dualgap.kernels import compile_kernel
+from dualgap.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.arrays import Buffer, Bytes, Floats, Integers
 from dualgap.solver.intrinsics import count_trailing_zeros
 
@@ -93,8 +93,7 @@ def write_varint(output: Bytes, cursor: int, value: int) -> int:
     return cursor + 1
 
 
-# Without _nrt=False, Numba counts a reference to content atomically in each call: 7x slower.
-@compile_kernel(forceinline=True, _nrt=False)
+@compile_inline_kernel
 def read_varint(content: Bytes, cursor: int) -> tuple[np.int64, int]:
     """Return the value and the next cursor, which exceeds len(content) if content is truncated."""
     total, shift = np.uint64(0), 0

@@ -8,10 +8,8 @@ import math
 from collections.abc import Sequence
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
-from dualgap.errors import NotCertifiedError
 from dualgap.solver.arrays import Floats
 from dualgap.solver.certificate import (
     choose_dual_repair,
@@ -20,6 +18,7 @@ from dualgap.solver.certificate import (
     needs_feasible_duals,
 )
 from dualgap.solver.evaluation import LOSS_SUM, ROW_RESIDUAL
+from dualgap.solver.failure_checks import require_finite_values, require_progress
 from dualgap.solver.intercept_feedback import choose_feedback
 from dualgap.solver.model_function import MAGNITUDE_RANGE
 from dualgap.solver.parameters import (
@@ -62,9 +61,6 @@ from dualgap.solver.scaling import get_tuning
 
 _MAX_RHO_RANGE = 1e12
 _MIN_CURVATURE_SHARE = 0.02
-# (row norm, steps without progress) beyond which a job with a large gap fails.
-_UNSOLVED_TIMEOUTS = (1e5, 2000), (1e15, 300)
-_UNSOLVED_GAP_SHARE = 0.1
 # A job with fewer nonzeros repeats its pass, because a round's fixed cost exceeds that of a pass.
 _MIN_NONZEROS_PER_ROUND = 1_000_000
 _ROW_COST_IN_NONZEROS = 20
@@ -94,11 +90,6 @@ class ControllerState(msgspec.Struct, frozen=True):
     precision: Precision = Precision()
     safeguard: Safeguard = Safeguard()
     feedback: InterceptFeedback = InterceptFeedback()
-
-
-def create_controller(problem: Problem, previous: ControllerState | None) -> ControllerState:
-    """Ignore previous: a job ends with a rho that suits only its last steps."""
-    return ControllerState()
 
 
 def plan_step(
@@ -149,7 +140,7 @@ def decide_step(
             return controller, ShardStep(metric=None)
         controller = _start_solving(problem, controller, reductions)
     else:
-        _require_finite_values(summaries, base_sums)
+        require_finite_values(summaries, base_sums)
         dual_movement = sum_dual_movements(problem, controller.safeguard, parameters, reports)
         primal_movement = math.fsum(reduction.movement for reduction in reductions)
         row_residual = math.inf
@@ -168,7 +159,7 @@ def decide_step(
                 controller,
                 float(base_sums[LOSS_SUM]) * problem.row_count / evaluated_row_count,
             )
-        _require_progress(problem, controller)
+        require_progress(problem, controller.safeguard, controller.precision)
         if controller.safeguard.is_fallback:
             # The row residual is the gap of the anchored problem.
             distance = math.fsum(reduction.anchor_distance for reduction in reductions)
@@ -195,30 +186,6 @@ def decide_step(
         / (problem.row_count * controller.safety_factor),
         repair=choose_intercept_repair(problem, *reductions[0].intercept_sums),
     )
-
-
-def _require_finite_values(summaries: Sequence[ShardSummary], base_sums: Floats) -> None:
-    penalty = sum(summary.penalty for summary in summaries)
-    if not (math.isfinite(penalty) and np.isfinite(base_sums).all()):
-        raise NotCertifiedError(
-            f"the objective is not finite (penalty={penalty}, row sums={base_sums.tolist()}); "
-            "rescale the features or the labels"
-        )
-
-
-def _require_progress(problem: Problem, controller: ControllerState) -> None:
-    """Stop early if large values leave the job without any useful bound."""
-    stalled_step_count = controller.safeguard.step_count - controller.safeguard.gap_step
-    row_norm = math.sqrt(controller.precision.row_norm)
-    if controller.safeguard.gap > _UNSOLVED_GAP_SHARE * problem.constant_loss and any(
-        row_norm > max_norm and stalled_step_count > timeout
-        for max_norm, timeout in _UNSOLVED_TIMEOUTS
-    ):
-        raise NotCertifiedError(
-            f"the gap has not improved in {stalled_step_count} rounds, and the feature values are "
-            f"very large (root mean square row norm {row_norm:.1e}); rescale the largest columns, "
-            "and remove sentinel values and nearly equal columns such as two timestamps"
-        )
 
 
 def _count_passes(problem: Problem) -> int:

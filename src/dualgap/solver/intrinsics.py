@@ -9,7 +9,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from dualgap.kernels import compile_kernel
+from dualgap.kernels import compile_inline_kernel
 from dualgap.solver.arrays import Indices
 
 # In entries. A miss with a nested page walk takes as long as hundreds of hits.
@@ -66,7 +66,7 @@ cast_to_float: Callable[[Any], float] = _define_unary(
 )
 
 
-@compile_kernel(forceinline=True, _nrt=False)
+@compile_inline_kernel
 def prefetch_upcoming(array: Any, indices: Indices, entry: int) -> None:
     """Prefetch for a loop that accesses array[indices[entry]] at ascending entries."""
     upcoming = np.uint64(entry) + _LOOKAHEAD

@@ -78,7 +78,7 @@ class LocalMatrix:
 
     def _convert_block(self, rows: Rows) -> Rows:
         feature_count = self._problem.feature_count
-        max_index = max(rows.binary_indices.max(initial=-1), rows.valued_indices.max(initial=-1))
+        max_index = rows.find_max_index()
         if max_index >= feature_count:
             raise InvalidInputError(
                 f"a block has feature index {max_index}, but feature_count is {feature_count}"

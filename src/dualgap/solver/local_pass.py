@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.arrays import Floats, Integers, Matrix, Records, Words
 from dualgap.solver.fixed_point import ProductScales
 from dualgap.solver.intrinsics import prefetch_element
@@ -193,7 +193,7 @@ def _solve_batch(
     return int(nonzero_count)
 
 
-@compile_kernel(forceinline=True, _nrt=False)
+@compile_inline_kernel
 def _take_step(settings: PassSettings, sums: RowSums, index: int, batch: Floats) -> float:
     """Record the step of one row in batch, and return it as a number of quanta."""
     weight, step_unit = batch[_WEIGHT + index], settings.quantum * settings.dual_unit

@@ -28,7 +28,6 @@ from dualgap.solver.losses import LOSS_CODES
 from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_model_payload
 from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
-from dualgap.solver.sweep import UNSET_DUAL as UNSET_DUAL
 from dualgap.solver.sweep import (
     ColumnSums,
     create_starting_duals,
@@ -323,9 +322,8 @@ class LocalProblem:
             generator.shuffle(order)
             totals[:] = self._run_pass(parameters, order, duals, True, float(has_slopes))
         row_count, nonzero_count, rounding_residual, row_movement = totals.tolist()
-        return WorkerReport(rows.row_count, int(row_count), rounding_residual, row_movement), int(
-            nonzero_count
-        )
+        report = WorkerReport(rows.row_count, int(row_count), rounding_residual, row_movement)
+        return report, int(nonzero_count)
 
     def _run_pass(
         self,

@@ -6,7 +6,8 @@ features of any index range spread over all shards.
 """
 
 import math
-from typing import Literal, get_args
+from collections.abc import Iterable
+from typing import Literal, TypeVar, get_args
 
 import msgspec
 
@@ -27,6 +28,7 @@ from dualgap.solver.offsets import (
     choose_offsets,
 )
 
+Value = TypeVar("Value")
 Method = Literal["anchored", "cocoa+"]
 METHODS: tuple[Method, ...] = get_args(Method)
 
@@ -95,10 +97,20 @@ class Problem(msgspec.Struct, frozen=True):
 
     def locate_large_columns(self, shard_index: int) -> dict[int, LargeColumn]:
         """Return the shard's large columns by position."""
+        columns = ((column.feature, column) for column in self.large_columns)
+        return self._locate_features(shard_index, columns)
+
+    def locate_offsets(self, shard_index: int) -> dict[int, float]:
+        """Return the shard's offsets by position."""
+        return self._locate_features(shard_index, self.offsets)
+
+    def _locate_features(
+        self, shard_index: int, values: Iterable[tuple[int, Value]]
+    ) -> dict[int, Value]:
         return {
-            (column.feature + 1) // self.shard_count: column
-            for column in self.large_columns
-            if (column.feature + 1) % self.shard_count == shard_index
+            (feature + 1) // self.shard_count: value
+            for feature, value in values
+            if (feature + 1) % self.shard_count == shard_index
         }
 
 

@@ -5,6 +5,7 @@ weight are all 0 has entries only in rows whose duals are limited to 0. Its v_j 
 exactly 0, and it adds nothing to either bound.
 """
 
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -45,20 +46,19 @@ class RetainedPositions:
         expanded[self.positions] = array[:-1]
         return expanded
 
-    def find_elements(self, positions: Integers) -> Integers:
+    def find_elements(self, positions: Iterable[int]) -> Integers:
         """Return the indices of retained positions in the arrays of the model."""
-        return positions if self.positions is None else self.positions.searchsorted(positions)
+        array = np.fromiter(positions, np.int64)
+        return array if self.positions is None else self.positions.searchsorted(array)
 
 
 def choose_retained_positions(
     problem: Problem, shard_index: int, is_nonempty: Flags
 ) -> RetainedPositions:
     """Also retain position 0 and the columns that problem names, which are looked up by index."""
-    features = [feature for feature, _ in problem.offsets]
-    features += [column.feature for column in problem.large_columns]
-    named, shard_indices = np.divmod(np.array(features, np.int64) + 1, problem.shard_count)
+    named = [*problem.locate_offsets(shard_index), *problem.locate_large_columns(shard_index)]
     is_retained = is_nonempty.copy()
-    is_retained[0] = is_retained[named[shard_indices == shard_index]] = True
+    is_retained[[0, *named]] = True
     if np.count_nonzero(is_retained) > _MAX_RETAINED_SHARE * problem.shard_size:
         return RetainedPositions(problem.shard_size)
     return RetainedPositions(problem.shard_size, np.flatnonzero(is_retained))

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from dualgap.kernels import compile_kernel
+from dualgap.kernels import compile_inline_kernel
 from dualgap.solver.arrays import Indices, Integers, Matrix, Records, Words
 from dualgap.solver.fixed_point import ProductScales, split_products
 from dualgap.solver.intrinsics import prefetch_element
@@ -33,11 +33,9 @@ _LaneSums = tuple[Vector, Vector, Vector]
 _SLOPE, _OFFSET, _GAIN = 1, 2, 3
 # Unsigned, because Numba checks a signed index for wraparound.
 _ONE, _TWO, _FOUR = np.uint64(1), np.uint64(2), np.uint64(4)
-# Without _nrt=False, each call counts references to its arrays atomically.
-_compile_inline = compile_kernel(forceinline=True, _nrt=False)
 
 
-@_compile_inline
+@compile_inline_kernel
 def sum_row(matrix: Matrix, row: np.uint64, records: Records, progress: np.float32) -> RowSums:
     """Return the sums of a row whose thresholds are all 0, which are linear in each field."""
     base_margin, fields = _load_intercept(matrix, records)
@@ -67,7 +65,7 @@ def sum_row(matrix: Matrix, row: np.uint64, records: Records, progress: np.float
     return base_margin, sums[_OFFSET] + progress * sums[_SLOPE], square_sums[_GAIN]
 
 
-@_compile_inline
+@compile_inline_kernel
 def _load_intercept(matrix: Matrix, records: Records) -> tuple[float, Vector]:
     if matrix.intercept_index < 0:
         return 0.0, create_zeros(np.float32, 4)
@@ -75,14 +73,14 @@ def _load_intercept(matrix: Matrix, records: Records) -> tuple[float, Vector]:
     return records[index].point, load_fields(records, index, "threshold")
 
 
-@_compile_inline
+@compile_inline_kernel
 def _add_pair(indices: Indices, entry: np.uint64, records: Records) -> tuple[float, Vector]:
     first, second = indices[entry], indices[entry + _ONE]
     fields = load_fields(records, first, "threshold") + load_fields(records, second, "threshold")
     return records[first].point + records[second].point, fields
 
 
-@_compile_inline
+@compile_inline_kernel
 def sum_thresholded_row(
     matrix: Matrix, row: np.uint64, records: Records, progress: np.float32
 ) -> RowSums:
@@ -104,7 +102,7 @@ def sum_thresholded_row(
     )
 
 
-@_compile_inline
+@compile_inline_kernel
 def _add_thresholded(
     sums: _LaneSums,
     indices: Indices,
@@ -128,7 +126,7 @@ def _add_thresholded(
     )
 
 
-@_compile_inline
+@compile_inline_kernel
 def update_binary_entries(
     matrix: Matrix, row: np.uint64, change: int, offset_step: float, records: Records
 ) -> None:
@@ -139,13 +137,13 @@ def update_binary_entries(
         _update_binary_record(records[matrix.binary_indices[entry]], change, step)
 
 
-@_compile_inline
+@compile_inline_kernel
 def _update_binary_record(record: Any, change: int, offset_step: np.float32) -> None:
     record.offset += record.gain * offset_step
     record.change += change
 
 
-@_compile_inline
+@compile_inline_kernel
 def update_valued_entries(
     matrix: Matrix,
     row: np.uint64,
@@ -165,7 +163,7 @@ def update_valued_entries(
         valued_sums[index, 1] += low[1] - low[0]
 
 
-@_compile_inline
+@compile_inline_kernel
 def prefetch_entries(matrix: Matrix, row: np.uint64) -> None:
     """Fetch the start of the row. The hardware prefetcher continues a longer one."""
     for line in range(3):
@@ -174,7 +172,7 @@ def prefetch_entries(matrix: Matrix, row: np.uint64) -> None:
     prefetch_element(matrix.values, matrix.valued_offsets[row])
 
 
-@_compile_inline
+@compile_inline_kernel
 def prefetch_records(
     offsets: Words, indices: Indices, row: np.uint64, records: Records | Integers
 ) -> None:
@@ -185,6 +183,6 @@ def prefetch_records(
         entry += _FOUR
 
 
-@_compile_inline
+@compile_inline_kernel
 def _get_entry_range(offsets: Words, row: np.uint64) -> tuple[np.int64, np.int64]:
     return np.int64(offsets[row]), np.int64(offsets[row + _ONE])

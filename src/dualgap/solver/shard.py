@@ -28,8 +28,7 @@ from dualgap.solver.codecs import (
     encode_floats,
     encode_integers,
 )
-from dualgap.solver.feature_lists import FeatureList as FeatureList
-from dualgap.solver.feature_lists import decode_feature_list as decode_feature_list
+from dualgap.solver.feature_lists import FeatureList
 from dualgap.solver.fixed_point import LIMB_COUNT
 from dualgap.solver.local_momentum import compute_drifts
 from dualgap.solver.model_function import (
@@ -59,7 +58,7 @@ from dualgap.solver.sweep import (
     compute_statistics,
     convert_column_sums,
 )
-from dualgap.solver.updates import UpdateSum as UpdateSum
+from dualgap.solver.updates import UpdateSum
 
 # Version 1 is the same, but always retains every position.
 _FORMAT_VERSION = 2

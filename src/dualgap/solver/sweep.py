@@ -219,7 +219,7 @@ def compute_statistics(
     binary_sums = limbs[POSITIVE_CHANNEL, BINARY_LIMB] + limbs[NEGATIVE_CHANNEL, BINARY_LIMB]
     square_sums = combine_valued_limbs(limbs[SQUARE_CHANNEL], problem.square_scales)
     columns = problem.locate_large_columns(shard_index)
-    indices = retained.find_elements(np.array([*columns], np.int64))
+    indices = retained.find_elements(columns)
     square_sums[indices] /= [column.factor**2 for column in columns.values()]
     square_sums += binary_sums
     return ColumnStatistics(

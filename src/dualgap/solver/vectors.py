@@ -14,7 +14,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_model
 
-from dualgap.kernels import compile_kernel
+from dualgap.kernels import compile_inline_kernel
 from dualgap.solver.arrays import Floats
 
 LANE_COUNT = 8
@@ -270,7 +270,7 @@ overload(operator.neg, jit_options={"forceinline": True})(
 )
 
 
-@compile_kernel(forceinline=True, _nrt=False)
+@compile_inline_kernel
 def sum_elements(array: Floats, start: int, count: int) -> float:
     """Return the sum of array[start : start + count], with the same bits on every CPU."""
     sums = create_zeros(types.float64, LANE_COUNT)

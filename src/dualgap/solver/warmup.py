@@ -6,16 +6,14 @@ from dualgap.data.blocks import decode_block, encode_block
 from dualgap.data.objective import Objective
 from dualgap.data.rows import Rows
 from dualgap.data.summary import summarize_rows
-from dualgap.solver.certificate import SUM_COUNT
-from dualgap.solver.controller import create_controller, decide_step, plan_step
-from dualgap.solver.local_problem import UNSET_DUAL, LocalProblem
+from dualgap.solver.controller import ControllerState, decide_step, plan_step
+from dualgap.solver.evaluation import SUM_COUNT
+from dualgap.solver.feature_lists import decode_feature_list
+from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.problem import create_problem
-from dualgap.solver.shard import (
-    UpdateSum,
-    create_shard_state,
-    decode_feature_list,
-    decode_shard_state,
-)
+from dualgap.solver.shard import create_shard_state, decode_shard_state
+from dualgap.solver.sweep import UNSET_DUAL
+from dualgap.solver.updates import UpdateSum
 
 
 def load_kernels() -> None:
@@ -38,7 +36,7 @@ def load_kernels() -> None:
     local = LocalProblem(problem)
     local.change_blocks({0: decode_block(encode_block(rows))}, ())
     features = decode_feature_list(problem, 0, local.feature_lists[0])
-    controller, shard = create_controller(problem, None), create_shard_state(problem, 0, None)
+    controller, shard = ControllerState(), create_shard_state(problem, 0, None)
     duals = np.full(rows.row_count, UNSET_DUAL, np.int64)
     for _ in ("sweep", "solve"):
         summaries = [shard.summary]

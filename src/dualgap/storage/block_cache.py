@@ -60,10 +60,6 @@ class BlockCache:
                 self._writes.start_task(self._store_ranges(missing, fetched))
         return [contents[item.digest] for item in ranges]
 
-    async def flush_writes(self) -> None:
-        """Wait until the ranges fetched so far have been written or dropped."""
-        await self._writes.join_tasks()
-
     async def _load_store(self) -> PackStore:
         async with self._load_lock:
             if self._store is None:

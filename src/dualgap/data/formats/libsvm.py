@@ -26,7 +26,7 @@ from dualgap.data.formats.text import (
 )
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.errors import InvalidRowError
-from dualgap.kernels import compile_kernel
+from dualgap.kernels import compile_inline_kernel, compile_kernel
 
 CHUNK_BYTE_COUNT = 2**21
 
@@ -42,9 +42,6 @@ MAX_BINARY_ENTRY_LENGTH = len("12345678:1 ")
 EXACT_POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(23)])
 MAX_EXACT_MANTISSA = 2**53
 MAX_EXPONENT = 10**12
-
-# Without Numba's runtime, passing an array to a function updates no atomic reference count.
-compile_inlined = compile_kernel(forceinline=True, _nrt=False)
 
 
 class LibsvmSource(IndexedSource):
@@ -184,7 +181,7 @@ def _parse_sign(text: NDArray[np.uint8], position: int) -> tuple[int, int]:
     return 1 - 2 * (byte == MINUS), position + ((byte == MINUS) | (byte == PLUS))
 
 
-@compile_inlined
+@compile_inline_kernel
 def _parse_number(text: NDArray[np.uint8], position: int) -> tuple[float, int]:
     """Return the value and end of a token. The end is -1 if invalid; the value NaN if deferred."""
     sign, start = _parse_sign(text, position)
@@ -210,7 +207,7 @@ def _parse_number(text: NDArray[np.uint8], position: int) -> tuple[float, int]:
     return value, position if is_valid & _is_token_end(_get_byte(text, position)) else -1
 
 
-@compile_inlined
+@compile_inline_kernel
 def _load_word(text: NDArray[np.uint8], position: int, byte_count: int) -> Any:
     """Return byte_count bytes as a little-endian number. LLVM merges the loads."""
     word = np.uint64(0)
@@ -219,7 +216,7 @@ def _load_word(text: NDArray[np.uint8], position: int, byte_count: int) -> Any:
     return word
 
 
-@compile_inlined
+@compile_inline_kernel
 def _parse_binary_entry(text: NDArray[np.uint8], position: int) -> tuple[int, int]:
     """Return the index and end of `index:1 ` with 1 to 8 digits. The end is -1 for other text.
 
