@@ -1,7 +1,7 @@
 # Review of the code and of its assumptions
 
 A model that had written none of the code read all Python files of `src/` as they were at 02:00.
-Code that was added later has not been reviewed.
+The second review, below, covers the code that was added later.
 
 ## Faults found and fixed
 
@@ -72,3 +72,72 @@ and `tests/` showed none that breaks the vocabulary rule; `run`, `close` and `ca
 
 Left as they are: three retry loops with different timing, the storage tests' own network and metadata
 store, and `convert_to_csr` and `BlockCache.flush_writes`, which only tests call.
+
+# Second review: d1ba9a9 to 03f5e43
+
+## Can a gap be false?
+
+Reading found no unsound step in centering, the virtual row, the move along large columns, the retained
+positions or the vector sums. float32 affects only the steps: base margins and `v` do not pass through it.
+
+| Check | Size | Result |
+|---|---|---|
+| `Client` jobs against `P(w)` in long double and a separate Newton solver, each with `audit`, `evaluate` and `predict` | 465 jobs on five commits, 75 of them on 03f5e43 | No false bound or mismatch. 48 were uncertified at a limit of 150 to 400 rounds |
+| The same through the CLI: hashed CSV and Parquet, row weights, negative sampling, a moved window | 12 jobs, on two commits | All certified with true bounds |
+| The fault simulator with a centered and a large column added to its data | 400 seeds | No violation. The committed simulator data has no such column |
+
+The jobs mixed years, prices, timestamps, constants, sentinels, and columns that are dense in only some rows or
+files, with every loss and penalty, gaps of 1e-4 and 1e-7, and warm starts that also toggled the intercept.
+
+## Faults
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A grid has 2^61 points, and its spacing had no lower bound | At tight gaps, weights were clipped. An optimal model became one up to 1e5 above the optimum. Its gap was true, but `latest` and an estimator return it | `Metric.min_resolution`; `test_precision.py` fails without it. One column of magnitude 1e18 to 1e22 now certifies too |
+| Squared loss on prices cannot reach the default gap, which is absolute | The job ran to its round limit, and named no cause | The error suggests a gap. The job still runs to the limit |
+| The time left was extrapolated from a flat gap | "left 297471989.8 s" | No estimate is shown |
+| The virtual row's rounding bound was added to every column | Microsecond timestamps without an intercept stopped at 2e-4 | By the solver's owner, 5e7a34f |
+
+Not fixed:
+
+- A sentinel such as 999999999, or two nearly equal large columns, may not certify, also with an L2 penalty. In one
+  such job the latest model had an objective of 31 in round 200, and a gap of 0.05 in round 3,000.
+- With a large column, squared loss has a floor near 1e-7 of the objective: prices in thousands stopped at 3.8e-4.
+  The likely cause is that the error bound of `v` scales with the dual limit, 2,048 times the label range.
+- With k large columns, each block sends (k + 1)(k + 2) / 2 + 2 more sums to the leader. For 24 columns and 200,000
+  blocks that is 0.5 GB per round. This is calculated; no large job with such columns was run.
+
+## Tests that their authors had changed
+
+| Test | Verdict |
+|---|---|
+| Repeated attempt | Weaker: it removed the momentum first. Now two repeats of a step with momentum must equal a reloaded worker's step bit for bit |
+| Fallback | Weaker: squared loss was exempt from `HOLD`, and no audit ran. Now every loss must use every mode and pass the audit; squared loss needs 24 workers for that |
+| Power loss, stale disk | As strict for the new rule. The first now also waits 300 s before `declare-lost` |
+| Reassignment, redirect URL, download pattern, numbering, fixed point, delayed request | As strict or stricter |
+| Fixed simulator scenarios use `anchored` | Accepted: a fifth of the jobs of random seeds still use CoCoA+ |
+| Stall test, 1,200 to 4,400 steps | It follows the product: the fallback now starts after step 4,000 at the earliest |
+| Hard inputs | More cases, but one shard instead of two |
+| Unsolvable column | The reviewer raised it from 1e20 to 1e28, and added a test that 1e20 certifies |
+
+## Assumptions about dependencies
+
+| Assumption | Check | Result |
+|---|---|---|
+| The intrinsics and private cache calls work at the minimum versions | 359 tests with Numba 0.61.0, NumPy 2.0.2, pyarrow 18.0.0 and zstandard 0.23.0 | Holds |
+| Vectors need neither AVX nor FMA | 146 tests with `NUMBA_CPU_NAME=generic` | Holds |
+| ARM gives the same bits | The IR of the pass, sweep and evaluation compiles for AArch64, with as many fused instructions as `llvm.fma` calls | Not run on ARM |
+| The operators' equally named lambdas cannot collide between cached kernels | None remains in the optimized IR of those kernels | Holds |
+
+The new uses of etcd, SQLite and asyncio were read without their sources at hand, and showed no mismatch.
+
+## Structure
+
+`controller.py` lost its failure checks to `failure_checks.py`; no Python file exceeds 400 lines. Now written once: a
+feature's position in its shard, the largest index of rows, and the inline decorator. Removed from `src/`: five
+re-exports, `create_controller`, `convert_to_csr` and `flush_writes`. States and bounds of 27 problems have the same
+bits before and after. The pairs that `duplicates` lists in `src/` are imports, signatures and tables of constants,
+or alike only in shape.
+
+Estimators still center their own input, because the solver centers only columns with far larger means. Without
+it, 12 fits took 0.9 to 2.5 times the rounds.
