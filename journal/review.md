@@ -82,7 +82,7 @@ positions or the vector sums. float32 affects only the steps: base margins and `
 
 | Check | Size | Result |
 |---|---|---|
-| `Client` jobs against `P(w)` in long double and a separate Newton solver, each with `audit`, `evaluate` and `predict` | 465 jobs on five commits, 75 of them on 03f5e43 | No false bound or mismatch. 48 were uncertified at a limit of 150 to 400 rounds |
+| `Client` jobs against `P(w)` in long double and a separate Newton solver, each with `audit`, `evaluate` and `predict` | 465 jobs on four revisions, 75 of them on 03f5e43 | No false bound or mismatch. 48 were uncertified at a limit of 150 to 400 rounds |
 | The same through the CLI: hashed CSV and Parquet, row weights, negative sampling, a moved window | 12 jobs, on two commits | All certified with true bounds |
 | The fault simulator with a centered and a large column added to its data | 400 seeds | No violation. The committed simulator data has no such column |
 
