@@ -73,7 +73,9 @@ Logistic loss by advertiser stayed at 16 to 18 rounds in each of 26 settings.
 
 `intercept_boost` is therefore 0 for every loss. It saved one round of logistic loss at `intercept_factor` 0.02.
 
-## Open problems
+## Open problems at the first table
+
+The next sections resolve the first item; its guess about `local_delay` named a trigger, not the cause.
 
 - Elastic net took about 48 rounds on a tuning seed before the gradual momenta were applied to every loss. Squared
   loss was not measured again until the final table, where it takes 84; `local_delay` = 1 is the likely cause.
@@ -91,3 +93,100 @@ Logistic loss by advertiser stayed at 16 to 18 rounds in each of 26 settings.
   columns with mean 100. Implicit centering would address the columns, and Unix timestamps too.
 - `magnitude_exponent = 1 - rho_exponent` makes a column's unit irrelevant: one column of scale 1e6 took 103 rounds
   against 265. It changes the main job, whose large runs were already measured.
+
+## Second table: one cause for each miss
+
+The first table had medians of 84 for elastic net, 170 for lasso and 123 for hinge (142 by advertiser). Unless stated,
+figures below are single runs at 2M rows and 400 workers on seeds 1 to 5. The final table used seeds 2001 to 2003,
+once, at 32d8312.
+
+| Removed from the final solver | Elastic net | Lasso | Hinge, by advertiser |
+|---|---|---|---|
+| nothing | 40 | 55 | 111 |
+| intercept feedback | 71 | 1.1e-2 at 160 | not used |
+| held slack | 41 | 128 | not used |
+| smaller safety factors (with the old over-relaxation) | not used | not used | 145 |
+| damping of rare features | not used | not used | 1.6e-4 at 160 |
+| streak momentum on frequent features | | | 151 |
+
+The hinge constants were not retuned for these removals, so they overstate each part's gain.
+
+Cost per round, as the simulated round's time divided by that of its passes (500k rows, 100 workers, medians of three
+runs for logistic, lasso and hinge): feedback and slack 1.71, 1.70, 1.96 to 1.73, 1.72, 1.96; the hinge changes 1.85,
+1.65, 2.05 to 1.90, 1.76, 2.11. Repeats differ by up to 18%, and absolute times on the shared machine by 50%.
+
+### The plateau of `F` was one mode
+
+With elastic net, the workers' mean residuals were 1.1e-3 of `F` = 1.2e-3 in round 32; with logistic loss by
+advertiser, 5.6e-5 of 9.5e-5 in round 16. By estimate, the top eigenvalue of `H / rho` (the mean row) is about 2,000
+and the next about 50. Local momentum cannot serve both. `solver/intercept_feedback.py` controls that mode directly.
+
+| Feedback: gain, reduction of momentum | Elastic net | Logistic by advertiser, `l2*n` = 10; 1 |
+|---|---|---|
+| none | 2.8e-4 at 80 | 17; 29 |
+| 0.5, 1 along the global column means | 49 | 15; 9.4e-4 at 30 |
+| 0.5, 1 along the worker's own column means | 7.2e-3 at 50 | 15; 3.2e-3 at 30 |
+| 0.12, 0.45 along the global column means | 40 | 15; 25 |
+| 0.5, 1 on the intercept only | 1.5e-4 at 50 | 15; 7.8e-4 at 30 |
+| **0.12, 0.45 on the intercept only** | 40 | 15; 25 |
+
+- A constant gain diverged on lasso once `rho_scale` fell below about 15, first in the day-of-week columns. Workers
+  have different column means, so the feedback is also a gradient step. The gain is now bounded by a multiple of
+  `rho_0 / H_0`. `feedback_ratio` 2 and 5 gave the same counts on logistic loss.
+- With 12 blocks per worker it took logistic `l2*n` = 10 from 35 to 24 rounds, but `l1*n` = 4 with `l2*n` = 0.1 from 50
+  to 62. Unmixed rows did not certify in 100 rounds without it, and diverged further with it; the safeguard now ends it.
+- Bug: on hinge loss `-loss'(margin) - alpha` is not 0 at the solution, and three L1-only tests never certified.
+- It costs up to one round where the mode is small: 4M rows on 8 workers took 11, 13, 13, 13, 14 against 11, 12, 12,
+  14, 14, the cluster's headline job 11 against 10, and one of three warm starts 8 against 7. 16M rows took 14 either way.
+- Exact centering of the metric would need a per-feature mean in the pass's full record, and was not built.
+
+### Lasso: stop the drift instead of finishing it
+
+With the feedback, round 48 had a primal error of 2e-6 and `F` = 8e-6, but `max|v_j|` was `L1` + 3, on features with
+1e4 to 1e6 rows. Holding the anchors of shrinking weights from round 46 cut that excess to 0.45 in six rounds. The
+earlier test of this idea had failed, probably because the plateau of `F` hid its gain.
+
+| Attempt | Result |
+|---|---|
+| Average `v` over 2, 4 or 8 rounds | The excess stays at 2 to 3: it is drift, not oscillation |
+| Lower `rho` 5x at the end, with a wider margin | 2.4e-3 at round 78 |
+| Hold everything from round 46 | Feasible by round 68, but the slack costs 1.1e-4 to 2e-4 |
+| Hold the share `(budget / cost)^3` | Lasso 55 and 70; with other exponents L1-only logistic stalled near 1e-2 |
+| **The same with the slack limited to `L1` and kept when `rho` changes** | Lasso 55 to 64; L1-only logistic 23 to 34 |
+| A tenth of the safety factor on zero weights | Unstable: 0.16 at round 80 |
+| `rho_exponent` 0.25 | 4.6e-3 at round 80 |
+
+The stall is explained by a held weight whose `v_j` passed `-L1`. Rare features also oscillated together, with a period
+of about 14 rounds; `base_momentum` 0.3 instead of 0.67, with more streak momentum, took the gap at round 80 from 1.7e-3
+to 7.2e-4. Known weakness: `rho` rises while the slack is held, which can release it again.
+
+### Hinge
+
+The tail is a slow drift of both duals and weights, so averaging does not help: `R` of the last 32 iterates' mean was
+3.5e-5 against 4.4e-5. Only 1 to 2% of the duals change in a late round.
+
+| Attempt, by advertiser | Gap at round 100 |
+|---|---|
+| first table's constants | 2.4e-4 |
+| ten variants of single constants | 2.6e-4 to 4.2e-4 |
+| safety factors from the share of changed duals, `movement_ratio` 2 | 1.8e-4 |
+| local momentum on rare features too, ten settings | 5.5e-4 to 5.5e-3 |
+| longer steps for rows that keep their direction, five settings | 2e-3 to 1e-2 (round 90) |
+| safety factors and damping of all but the intercept | 1.3e-4; 109 and 117 rounds |
+| safety factors and streak momentum on frequent features | 1.4e-4; 113 and 118 rounds, and up to 123 by region |
+| **all three** | 109 and 111 rounds; 98 to 104 by hour and region; 103 at 16M rows |
+
+Two CMA-ES runs at 1M rows chose the starting constants. The optimum is narrow: with more momentum, noise in the
+frequent features keeps `R` high (114 to 118 rounds), and with `linear_friction` 8, `base_momentum` 0.28 and more
+damping two runs exceeded 125. At 16M rows that noise caused one stall. On logistic loss, `change_divisor` 2 with
+`curvature_factor` 0.66 took three runs by advertiser from 26, 26, 27 to 24, 24, 25; a divisor of 6 was unstable.
+
+### Still open
+
+- Logistic loss with `l1*n` = 4 and `l2*n` = 0.1 takes 26 to 28 rounds on seed 2001. By region, one column with
+  `S_j` about `n` has to move its weight to 1.2 against the intercept, and sets `R` from round 12 on. Centering nearly
+  constant binary columns is the likely remedy. It is untested.
+- A warm start took more than half of the cold rounds on two of six seeds (7 and 8 against 13).
+- 4M rows on 8 workers stayed at 12 or more rounds under 14 changes of constants.
+- With 1,000 workers on 2M rows by advertiser, logistic loss takes 16 rounds at `l2*n` = 10 and 28 at 1.
+- Not tried: Anderson or L-BFGS steps on the anchor, a dense block for frequent features, gap-safe screening.
