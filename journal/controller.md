@@ -76,6 +76,7 @@ Logistic loss by advertiser stayed at 16 to 18 rounds in each of 26 settings.
 ## Open problems at the first table
 
 The next sections resolve the first item; its guess about `local_delay` named a trigger, not the cause.
+`hard-inputs.md` resolves the others.
 
 - Elastic net took about 48 rounds on a tuning seed before the gradual momenta were applied to every loss. Squared
   loss was not measured again until the final table, where it takes 84; `local_delay` = 1 is the likely cause.

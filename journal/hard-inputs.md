@@ -1,0 +1,130 @@
+# Certifying every hard input
+
+## Problem
+
+On a fifth of the matrix of `benchmarks/hard_inputs.py` (one pass per round, up to 16 workers, seed 0), 67 of 238 cases
+were uncertified after 1,000 rounds. They included all 41 tables with years, prices or timestamps, and 21 cases of
+L1-only hinge loss. `docs/convergence.md` has the final figures. Seeds 0 to 2 were used for tuning.
+
+Below, "500/3" is the geometric mean of the rounds over a set of cases, then the number that reached the run's limit,
+each counted as twice that limit. Every figure is one run. Differences of 10% are noise.
+
+## A `rho` that is far too large
+
+With `initial_rho` multiplied by 1e4, 81 of 86 squared-loss cases failed in 1,000 rounds. There were two causes. The
+safeguard took the flat gap for an oscillation. And the dual grid stopped refining at 1e-4 of the target gap, so that
+rounding noise balanced the primal movement. Now a new minimum of `rho` counts as progress and the grid keeps refining:
+122/1 on 31 cases with a limit of 400, where the one failure was an uncentered input.
+
+- Wrong guess: restore the controller's gain while the imbalance keeps its sign. It was not needed, and it hurt hinge
+  loss (L1 only: 652/6 to 764/8), whose imbalance was biased by rounding.
+- Bug: any fall of `rho` counted, so separable rows kept full momentum through 100 unstable rounds. It now counts only
+  while the row residual is below the movement.
+
+## Uncentered columns
+
+| Design | Verdict |
+|---|---|
+| A rank-one term in the metric | Every shard needs the intercept's `v`, and shard 0 needs `m.w`, in each round |
+| Offsets from the sweep | `v` must be an exact function of the duals, so it needs a second sweep and a mutable plan |
+| **Offsets from the import summary** | Constant for the job: rows shift when loaded, and the intercept when exported |
+
+"Uncentered columns" went from 945/7 (limit 1,000, up to 16 workers) to 17/0 (4 workers). Without an intercept, a virtual
+row enforces `b' = m.w`, and the rounds are about the same as with one (103 against 94 on five inputs).
+
+- Partitions imported by an older version have no column statistics, and are not centered until imported again.
+- Bug: entries equal to 1 are stored apart, so a -1/+1 column looked like a constant -1. A column now needs valued
+  entries in 7 of 8 rows.
+- Bug: rounded weights violate `b' = m.w` by their error times the offset. The bound was true but loose, so those jobs
+  use a fixed fine grid, which lengthens the model messages.
+- Bug, found by the reviewer: the virtual row's rounding bound, proportional to the largest offset, was added to every
+  column. Microsecond timestamps stopped at gaps of 2e-4 to 1e-3. Per column, three such cases take 14 to 29 rounds.
+- A metric independent of the unit gave 256/2 to 145/0 on pre-centered prices, and 680/6 to 818/6 on timestamps. It
+  applies only beyond the click data's range, so the main job has the same bits.
+
+## Large columns
+
+After centering, the model was optimal by round 45 while the dual bound was still 0: `|v_j| < 0.4` is a relative
+accuracy of 1e-9 for a price. Rejected on paper: a bound on the weight (it needs proof that the rows are not separable),
+a sweep channel per column and class, and a convex combination of past duals (an audit would need many versions). The
+chosen proof of existence needs only a Gram matrix in the block sums.
+
+| 100,000 rows, 16 workers, `l2*n` = 1 | Logistic | Squared | Hinge |
+|---|---|---|---|
+| prices, without and with the repair | 180, 22 | 328, 50 | over 1,000, 21 |
+| and timestamps in seconds | 205, 41 | 426, 78 | over 1,000, 37 |
+| milliseconds | failed, 28 | failed, 85 | failed, 33 |
+| microseconds; nanoseconds, with the repair | 32; 99 | 76; over 300 | 38; 35 |
+
+Milliseconds first failed with the repair too: one fixed-point scale for all squares rounded the latitude's `S_j` to
+half its value, which made `sigma` unsafe. Large columns now have their own factor. The unscaled counter of the round
+table took 13 and 19 rounds with and without the repair (1M rows).
+
+## Linear programs
+
+The iterates of hinge loss rotate around the solution. Restarts to an average, as in PDLP, would need averaged duals
+on the workers. Friction needs only the primal side: a running average attracts the anchor, both at a rate `c/t`.
+
+| Change, cumulative unless it says "instead" | Result |
+|---|---|
+| 36 hard hinge cases, 4 workers, limit 3,000 | 1,051/5 |
+| attraction and averaging of `10/t` | **693/1** |
+| instead 10 and 30; 30 and 30; 20 and 10; 5 and 5 | 872/4; 814/3; 815/2; 691/3 |
+| instead with 4; 16 passes per round | 550/1; 475/0 |
+| instead without ever reducing the acceleration | 2,779/25 |
+| 42 cases, 4 and 16 workers, limit 2,500, damped | 958/8 |
+| `rho` gain `3/t`, movement ratio 1.5, rounding below a tenth of the movement | **580/2** |
+| instead without that limit on rounding | 1,037/9 |
+| instead movement ratio 4; the same without damping; only `F / R` | 965/7; 1,608/18; 1,274/12 |
+| 56 cases with an intercept, all losses, limit 1,500 | 505/7 |
+| `intercept_factor` 1 when damped; instead no intercept feedback | **354/4**; 355/6 |
+| 20 hinge cases, 16 workers, limit 3,000 | 1,044/2 |
+| `sigma` lowered to 1.1; 1.5; 2.5 times what the last step needed | 622/0; 652/0; **634/0** (2 is used) |
+
+- The rounding residual of hinge loss is linear in the error, and the movement quadratic. It was 90% of the "dual
+  movement", and drove `rho` up by 1e4.
+- With 64 workers and 21 support vectors, most workers do not move. Lowering `sigma` took three separable cases from
+  9,611 or over 10,000 rounds to 1,792, 1,955 and 4,587.
+- The fallback caused one failure. It started at round 2,400, held its anchor and never ended, while the damped method
+  certified at 3,125. Adapting `rho` at its anchor moves changed nothing. It now starts far later.
+- Damping slows a steady drift: poorly mixed elastic net took 86 rounds without it and 115 with it from round 60, and
+  unmixed logistic loss 193 and 106. Its start now depends on the number of stalls.
+- No gain: a smaller curvature estimate for separable rows, and capping the gap estimate at `P` (separable rows took
+  up to twice the rounds).
+
+## Poorly mixed workers
+
+1M click rows, 100 workers, logistic loss; a cell is the rounds, or the gap at round 80.
+
+| Blocks per worker | 16 | 8 | 4 |
+|---|---|---|---|
+| before | 17 | 40 | 2e-3 |
+| end the feedback after 2 rounds without progress | 17 | 54 | 2e-4 |
+| and multiply the momenta by 0.7 | 17 | 29 | 52 |
+| end the feedback, and raise a `rho` that has frozen `F` | 17 | 41 | 47 |
+| **all three** | 17 | 29 | 36 |
+
+On another seed, 12, 8 and 4 blocks went from 79, 78 and 95 rounds to 28, 41 and 46. Three well mixed runs did not
+change. Nothing above 2M rows was measured.
+
+Bug: the quick rise of `rho` fired with `F` just above the target, and released the held slack of one L1-only logistic
+run by advertiser: over 150 rounds instead of 65. L1 jobs now need three times the target. The first guess, the early
+cut of the momenta, was wrong; its guard (`F` above 3% of the gap) changed no measured run by more than a round.
+
+On wholly unmixed rows, raising `rho` whenever `F` dominates diverges even with little momentum: `F` peaks with the
+primal error, so that pumps the rotation. Hence the rule applies only to small errors. Of 14 settings of `rho`, momentum
+and damping, none took fewer than 103 rounds there, against 124.
+
+The slow seed with 8 workers and `l2*n` = 5 was a frozen `F`. A like case took 24 rounds, 22 with a faster rise of
+`rho`, and 14 with the intercept feedback.
+
+## Open problems
+
+- Two timestamps 10 minutes apart, in a range of 30 days: no loss had a gap below 0.09 after 3,000 rounds. That needs
+  a dense block in the metric.
+- A sentinel of 999999999 in 0.2% of the rows: 249 rounds with L2, and a gap of 0.14 after 3,000 with only L1. The
+  rows with the sentinel saturate, and `S_j` overstates the curvature. Letting the move also repair the intercept
+  changed nothing there and cost 25% elsewhere.
+- With 32 large columns, hinge loss was uncertified after 3,000 rounds, and the smooth losses took 229 to 595.
+- Found by the reviewer: squared loss with a large column has a gap floor near 1e-7 of the objective, because the
+  rounding bound of `v_j` scales with `_MAX_RESIDUAL_RATIO`. A smaller ratio could clip the duals of light outliers.
