@@ -17,6 +17,8 @@ RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 2.0
 BUDGET_QUANTILE = 0.8
 BUDGET_FACTOR = 1.4
+# Transfers vary too, so a pass may be longer by this share of the rest of a round.
+BUDGET_OVERHEAD_SHARE = 0.2
 MIN_BUDGET_SHARE = 0.1
 MAX_BUDGET_OVERRUN = 1.3
 # Time differences below this are scheduling noise.
@@ -77,7 +79,7 @@ class Pacing:
         self._lost_seconds = 0.0
 
     def get_deadline_seconds(self) -> float:
-        round_seconds = statistics.median_high(self._round_seconds)
+        round_seconds = self._get_round_seconds()
         reload_seconds = RELOAD_FRACTION * self.load_seconds + 2 * self.rebuild_seconds
         return max(
             MIN_DEADLINE_SECONDS,
@@ -101,7 +103,9 @@ class Pacing:
         if self._seconds_per_block is None:
             # Interrupting the first pass, which has the largest steps, costs about two rounds.
             return 0.75 * self.get_deadline_seconds()
-        return BUDGET_FACTOR * self._seconds_per_block * blocks_per_worker + NOISE_SECONDS
+        slack_seconds = BUDGET_OVERHEAD_SHARE * (self._get_round_seconds() - self._pass_seconds)
+        pass_seconds = self._seconds_per_block * blocks_per_worker
+        return BUDGET_FACTOR * pass_seconds + max(NOISE_SECONDS, slack_seconds)
 
     def get_retry_seconds(self) -> float:
         return min(MAX_RETRY_SECONDS, RETRY_SECONDS * self._abort_count)
@@ -163,7 +167,12 @@ class Pacing:
         Every worker that gives or receives a block rebuilds its subproblem, pulls the whole model
         and loses its momentum. Blocks therefore move only once the imbalance has cost as much.
         """
-        cost_seconds = REBALANCE_COST_FACTOR * max(self.rebuild_seconds, self._pass_seconds / 2)
+        cost_seconds = REBALANCE_COST_FACTOR * max(
+            self.rebuild_seconds, self._get_round_seconds() / 2
+        )
         lost_seconds = max(imbalance * self._pass_seconds, cost_seconds / MAX_IMBALANCED_ROUNDS)
         self._lost_seconds = self._lost_seconds + lost_seconds if imbalance else 0.0
         return imbalance > 0 and self._lost_seconds >= cost_seconds
+
+    def _get_round_seconds(self) -> float:
+        return statistics.median_high(self._round_seconds)
