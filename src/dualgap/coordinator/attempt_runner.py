@@ -3,13 +3,15 @@
 import asyncio
 from collections import Counter
 
+from msgspec.structs import replace
+
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import AttemptId, NodeIdentity
-from dualgap.protocol.manifest import select_groups
+from dualgap.protocol.manifest import is_assignment_unchanged, select_groups
 from dualgap.protocol.messages import RunAttempt, TransferFailure
 from dualgap.protocol.pacing import Pacing
 from dualgap.solver.parameters import StepParameters
@@ -46,6 +48,8 @@ class AttemptRunner:
             if (block_ids if selected is None else not selected.isdisjoint(block_ids))
         }
         groups = select_groups(pool.manifest.groups, owners)
+        if not is_assignment_unchanged(pool.manifest, groups):
+            parameters = replace(parameters, uses_local_momentum=False)
         attempt = Attempt(self._term.create_id(), base, groups, pacing.get_deadline_seconds())
         budget_seconds = pacing.get_budget_seconds(attempt.compute_blocks_per_worker())
         timeout = pacing.get_transfer_timeout()

@@ -117,6 +117,15 @@ def select_groups(
     return selection
 
 
+def is_assignment_unchanged(
+    manifest: Manifest, selection: Mapping[str, tuple[DualGroup, ...]]
+) -> bool:
+    """Tell whether the workers of manifest's step all continue, with the same blocks."""
+    included = set(manifest.included_workers)
+    groups = (group for group in manifest.groups if group.worker_id in included)
+    return selection == {group.worker_id: (group,) for group in groups}
+
+
 def replace_groups(
     groups: Iterable[DualGroup], new_groups: Sequence[DualGroup]
 ) -> tuple[DualGroup, ...]:

@@ -250,8 +250,9 @@ class LocalProblem:
     ) -> StepResult:
         new_duals = duals.astype(np.int64)
         is_committed = self._stepped_checksum == _compute_checksum(new_duals)
+        has_momentum = is_committed and parameters.uses_local_momentum
         has_slopes = all(
-            state == _SlopeState.INITIAL or (state == _SlopeState.VALID and is_committed)
+            state == _SlopeState.INITIAL or (state == _SlopeState.VALID and has_momentum)
             for state in self._slope_states
         )
         self._stepped_checksum = None

@@ -98,6 +98,7 @@ class StepParameters(msgspec.Struct, frozen=True):
 
     safety_factor multiplies the per-feature factors; it is sigma' in textbook CoCoA+.
     curvature_factor in (0.5, 1] over-relaxes the coordinate steps, which remain ascent steps.
+    uses_local_momentum is false if any worker has lost its own, because they cancel only together.
     """
 
     is_sweep: bool
@@ -108,6 +109,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     pass_count: int = 1
     repair: DualRepair = DualRepair()
     feedback: InterceptFeedback = InterceptFeedback()
+    uses_local_momentum: bool = True
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
