@@ -7,7 +7,7 @@ step. The worker therefore continues the part of its last change that differed f
 
 The pass adds slope_j to the local point gradually, so that all rows share the correction. These
 terms cancel in the sum over workers, so they do not interact with the anchor's momentum. They only
-steer the local solver: a worker that has lost its last change uses a slope of 0.
+steer the local solver: when a worker has lost its last change, all use a slope of 0.
 
 The first step has no last change. Its slope is the drift from create_anchor.
 """
