@@ -11,6 +11,7 @@ import sys
 from unittest.mock import patch
 
 from dualgap.cli.main import main
+from dualgap.coordinator import worker_pool
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.pacing import Pacing
 
@@ -31,7 +32,8 @@ POLICIES = {
 }
 
 if __name__ == "__main__":
-    patch.object(Pacing, "update_speeds", lambda *_: False).start()
+    patch.object(Pacing, "update_speeds", lambda *_: []).start()
+    patch.object(worker_pool, "compute_load_timeout_factor", lambda _: math.inf).start()
     for change in POLICIES[sys.argv[1]]:
         change.start()
     sys.exit(main(["coordinator", *sys.argv[2:]]))
