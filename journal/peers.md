@@ -1,6 +1,18 @@
 # One machine, against peers
 
-docs/performance.md has the figures: dualgap and L-BFGS at `39c0243`, the other peers in an earlier
+docs/performance.md has the second series, at `03f5e43` (pipeline.md has the changes):
+
+| Target | Result |
+|---|---|
+| Certified 4x sooner than any peer is certifiable | **Missed**: 2.3x against the fused L-BFGS, 2.7x against SciPy's. Met against the others |
+| No later than any peer is within 1e-4 | **Missed**: 2.0 s against 1.4 s and 1.7 s |
+| File to model 2x faster | Met from text (4.4x against an uncertified model). **Missed** from Parquet: 3.8 s against 3.1 s uncertified and 6.4 s certifiable |
+| Read p99 of 50 ms; training slowed by under 5% | 36 to 39 ms; **6% and 8%**. A run at `a16f64f` had -1% and 1% |
+
+dualgap's clock now stops when the model file exists, as the peers' always did. Its exit adds 0.1 s.
+Machines of the same kind differed by up to 30%, for dualgap and the peers alike.
+
+The rest of this file is about the first series: dualgap and L-BFGS at `39c0243`, the other peers in an earlier
 series that alternated with dualgap at `50ef860` (2.37 s against 2.42 s later). All are from an idle
 virtual machine. Its host is shared, and the same pass took 70 to 130 ms, so changes below about 10%
 of the training time are visible only in their own phase.
