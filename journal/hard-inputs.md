@@ -123,7 +123,8 @@ The slow seed with 8 workers and `l2*n` = 5 was a frozen `F`. A like case took 2
 - Seed 2 had 0 failures in 2,376 cases (up to 16 workers). The final run, seed 1001 at ba07cfc, had 3 in 3,168, all
   L1-only hinge loss in a limit cycle. The lowered `sigma` causes the unit-norm one, which takes 420 rounds without it.
   In the uncentered one with 4 workers and no intercept, the cycle persists without the lowered `sigma`, the held slack
-  or the fallback.
+  or the fallback. Tried after the code freeze and not merged: after `300 + 0.6 t` rounds without progress, use the full
+  `sigma` and steer `rho` by `F / R` alone. Two of the three then certify, in 1,388 and 1,458 rounds.
 - Two timestamps 10 minutes apart, in a range of 30 days: no loss had a gap below 0.09 after 3,000 rounds. That needs
   a dense block in the metric.
 - A sentinel of 999999999 in 0.2% of the rows: 249 rounds with L2, and a gap of 0.14 after 3,000 with only L1. The
