@@ -60,3 +60,33 @@ async def test_released_lease_passes_to_another_coordinator():
     assert await measure_duration(acquisition) < 0.3
     await asyncio.sleep(1)
     assert not reacquisition.done()
+
+
+@use_virtual_time
+async def test_lease_of_a_large_cluster_expires_later():
+    for worker_count, min_seconds, max_seconds in ((400, 1, 2), (1000, 7, 9)):
+        _, leader, follower = await create_leases()
+        renewals = asyncio.create_task(leader.hold_lease(lambda count=worker_count: count))
+        await asyncio.sleep(0.9)
+        renewals.cancel()
+        assert min_seconds < await measure_duration(follower.acquire_lease()) < max_seconds
+
+
+@use_virtual_time
+async def test_leaders_that_stall_after_each_election_stop_replacing_each_other():
+    store, terms = MemoryStore(3), []
+
+    async def run_coordinator(address):
+        lease = LeaderLease(store, address)
+        while True:
+            await lease.acquire_lease()
+            terms.append(address)
+            await asyncio.sleep(3)
+            await lease.hold_lease()
+
+    tasks = [asyncio.create_task(run_coordinator(address)) for address in "abc"]
+    await asyncio.sleep(60)
+    term_count = len(terms)
+    await asyncio.sleep(60)
+    assert 1 < term_count == len(terms)
+    assert not any(task.done() for task in tasks)

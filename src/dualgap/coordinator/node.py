@@ -132,7 +132,7 @@ class Coordinator:
             await asyncio.sleep(CANDIDACY_DELAY_SECONDS)
 
     async def _hold_lease(self) -> None:
-        await self._lease.hold_lease()
+        await self._lease.hold_lease(lambda: self._leader.count_workers() if self._leader else 0)
         raise UnavailableError("the leader lease was lost")
 
     async def _run_term(self) -> None:

@@ -34,6 +34,11 @@ Reply = TypeVar("Reply")
 HEARTBEAT_TIMEOUT = 1.0
 READ_TIMEOUT = 4.0
 DISCOVERY_SECONDS = 0.5
+WORKER_DISCOVERY_SECONDS = 3.0
+# Without a leader, all nodes poll the store and the coordinators at once. Each waits a multiple of
+# the latency that it observed, so that the polls cannot prevent the election.
+DISCOVERY_BACKOFF_FACTOR, MAX_DISCOVERY_SECONDS = 15, 20.0
+REDIRECT_BACKOFF_FACTOR, MAX_REDIRECT_SECONDS = 5, 0.6
 REGISTRATION_SECONDS = 10.0
 JOIN_WARNING_SECONDS = 5.0
 REGISTRATION_PREFIX = "nodes/"
@@ -86,6 +91,7 @@ class LeaderLink:
         self._unanswered_counts: dict[str, int] = {}
         self._is_training = False
         self._last_work_time = 0.0
+        self._poll_seconds = 0.0
         self._refusal: str | None = None
         context.router.add_handler(GetIdentity, self._get_identity)
 
@@ -149,16 +155,26 @@ class LeaderLink:
             await metadata.put_value(key, msgspec.msgpack.encode(self.identity))
 
     async def _follow_leaders(self) -> None:
-        next_discovery_time = get_loop_time() + DISCOVERY_SECONDS
+        next_discovery_time = get_loop_time() + self._compute_discovery_delay(0.0)
         while True:
             if not self._coordinator_addresses or get_loop_time() >= next_discovery_time:
+                start_time = get_loop_time()
                 with contextlib.suppress(UnavailableError):
                     await self._discover_nodes()
-                next_discovery_time = get_loop_time() + DISCOVERY_SECONDS
+                self._poll_seconds = get_loop_time() - start_time
+                delay = self._compute_discovery_delay(self._poll_seconds)
+                next_discovery_time = get_loop_time() + delay
             for address in self._coordinator_addresses:
                 if redirect_address := await self._send_heartbeats(address):
                     await self._send_heartbeats(redirect_address)
-            await asyncio.sleep(MIN_HEARTBEAT_SECONDS / 3)
+            delay = min(MAX_REDIRECT_SECONDS, REDIRECT_BACKOFF_FACTOR * self._poll_seconds)
+            await asyncio.sleep(max(MIN_HEARTBEAT_SECONDS / 3, delay))
+
+    def _compute_discovery_delay(self, latency_seconds: float) -> float:
+        if self.identity.role != "worker":
+            return DISCOVERY_SECONDS
+        delay = min(MAX_DISCOVERY_SECONDS, DISCOVERY_BACKOFF_FACTOR * latency_seconds)
+        return max(WORKER_DISCOVERY_SECONDS, delay)
 
     async def _discover_nodes(self) -> None:
         if self._refusal is not None:
@@ -188,6 +204,7 @@ class LeaderLink:
                 unanswered_count,
                 self._server_set_id,
             )
+            start_time = get_loop_time()
             try:
                 reply = await network.call(address, heartbeat, HEARTBEAT_TIMEOUT)
             except ForeignClusterError as error:
@@ -200,6 +217,7 @@ class LeaderLink:
                 return None
             self._unanswered_counts[address] = 0
             if isinstance(reply, LeaderRedirect):
+                self._poll_seconds = get_loop_time() - start_time
                 return reply.address
             await self.binding.adopt_cluster_id(reply.cluster_id)
             self._leader_address = address

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 
 import msgspec
 
@@ -22,12 +23,20 @@ POLL_INTERVAL = 0.2
 EXPIRY_POLL_COUNT = 8
 # A coordinator that released the lease lets the others poll first.
 REACQUIRE_POLL_COUNT = 3
+# Starting a job on more workers than this delays the renewals by seconds.
+MAX_PROMPT_WORKER_COUNT = 400
+WORKERS_PER_EXTRA_POLL = 20
+# A coordinator that keeps losing the lease within this time is overloaded, as its successors are.
+# It asks for longer expiries at the start of its next terms, so that one of them can proceed.
+SHORT_TERM_SECONDS = 30.0
+MAX_BACKOFF_EXPONENT = 4
 
 
-class _Lease(msgspec.Struct, frozen=True):
+class _Lease(msgspec.Struct, frozen=True, omit_defaults=True):
     address: str
     renewal_count: int
     is_released: bool
+    extra_poll_count: int = 0
 
 
 class LeaderLease:
@@ -38,6 +47,7 @@ class LeaderLease:
         self._address = address
         self._lease: _Lease | None = None
         self._has_released = False
+        self._short_term_count = 0
 
     @property
     def leader_address(self) -> str | None:
@@ -61,19 +71,22 @@ class LeaderLease:
                 unchanged_count = 0
             await asyncio.sleep(POLL_INTERVAL)
 
-    async def hold_lease(self) -> None:
+    async def hold_lease(self, count_workers: Callable[[], int] = lambda: 0) -> None:
         """Renew until another coordinator holds the lease, or renewals fail for RENEWAL_TIMEOUT."""
-        renewal_time = get_loop_time()
+        start_time = renewal_time = get_loop_time()
         while self.leader_address == self._address:
             await asyncio.sleep(RENEWAL_INTERVAL)
+            if renewal_time - start_time > SHORT_TERM_SECONDS:
+                self._short_term_count = 0
             try:
                 if self.leader_address == self._address:
-                    await self._write_lease(is_released=False)
+                    await self._write_lease(is_released=False, worker_count=count_workers())
                 renewal_time = get_loop_time()
             except UnavailableError as error:
                 logger.warning("lease_renewal_failed error=%s", error)
                 if get_loop_time() - renewal_time > RENEWAL_TIMEOUT:
                     self._lease = None
+        self._short_term_count += 1
 
     async def release_lease(self) -> None:
         """Let another coordinator acquire at once. If the store is unavailable, it expires."""
@@ -88,15 +101,21 @@ class LeaderLease:
             return 0
         if self._lease.address == self._address:
             return REACQUIRE_POLL_COUNT if self._lease.is_released and self._has_released else 0
-        return 0 if self._lease.is_released else EXPIRY_POLL_COUNT
+        return 0 if self._lease.is_released else EXPIRY_POLL_COUNT + self._lease.extra_poll_count
+
+    def _count_extra_polls(self, worker_count: int) -> int:
+        exponent = min(MAX_BACKOFF_EXPONENT, max(0, self._short_term_count - 1))
+        size_count = max(0, worker_count - MAX_PROMPT_WORKER_COUNT) // WORKERS_PER_EXTRA_POLL
+        return size_count + EXPIRY_POLL_COUNT * ((1 << exponent) - 1)
 
     def _observe_value(self, value: bytes | None) -> None:
         self._lease = None if value is None else decode_record(value, _Lease)
 
-    async def _write_lease(self, is_released: bool) -> bool:
+    async def _write_lease(self, is_released: bool, worker_count: int = 0) -> bool:
         """Replace the lease that was last observed, and return whether this node now holds it."""
         expected = None if self._lease is None else encode_record(self._lease)
         renewal_count = 0 if self._lease is None else self._lease.renewal_count + 1
-        value = encode_record(_Lease(self._address, renewal_count, is_released))
+        extra_poll_count = self._count_extra_polls(worker_count)
+        value = encode_record(_Lease(self._address, renewal_count, is_released, extra_poll_count))
         self._observe_value(await self._metadata.swap_value(LEASE_KEY, expected, value))
         return self.leader_address == self._address
