@@ -73,3 +73,30 @@ damped constants have run.
 160,000 blocks on 400 local workers and 6 cores took 77 s to load. The timeout of 8 s counted bytes
 but not blocks, so workers were evicted in turn. It now allows 50 ms per block. All workers also read
 the servers in the same order, and now start at different ones. Neither change was measured alone.
+
+## 400 and 1,000 workers again
+
+Seed 57, 100 four-core machines, later 75 more with eight cores.
+
+- The first job took 15 rounds. A few machines were slower, their passes were interrupted, and
+  blocks moved in rounds 8 to 12. The pass was only a sixth of a round. With the budget and the cost of
+  a move scaled by the whole round, it took 12.
+- Losing local momentum is harmless if all workers lose it. In simulation (8M rows, 40 workers, 13
+  rounds undisturbed), 12 workers losing it in step 7 raised `F` from 2e-4 to 3e-3 and took 14 rounds;
+  all 40 took 12. The leader now drops it for all when the assignment changes.
+- 1,000 workers on the 81,000 blocks of the first import took 30 rounds: the gap oscillated between 1e-4
+  and 3e-4 from round 12 on. With 200 blocks each they took 12, three times. A fourth job waited in the
+  queue and reached its 55 s timeout in round 9.
+
+The import for 1,000 workers exposed two failures that no smaller run had shown. Neither lost data.
+
+1. **Leaders deposed each other for three minutes**, about 50 terms. Starting a job with 200,000 blocks
+   delayed the renewals beyond the expiry of 1.6 s, and each successor repeated the work. The coordinators
+   shared two cores with etcd. The expiry now grows above 400 workers and after short terms. The delay
+   itself was not profiled; the scheduler accounts for only 0.3 to 0.5 s.
+2. **After all coordinators restarted, none could join.** Without a leader each worker polled etcd every
+   0.5 s, and hedged each slow call up to 13 times. Workers now wait 3 s, or 15 times the latency.
+
+With both changes a restart of all coordinators in round 5 cost about 20 s. The new leader assigned the
+blocks to only 787 workers, and the job ended without the others. Workers that start while etcd is
+unavailable have no such backoff, which was not tested at this size.

@@ -90,3 +90,6 @@ the same delays weighed three times as much. Seconds (rounds):
   totals of those runs were lost.
 - What remains with rotating stragglers: the first load, the first pass and the final evaluation each
   wait for a slow worker. Closing a round without them was not tried.
+
+On 400 workers, with the changes in scale.md, the three scenarios cost 0.95x, 1.20x and 1.05x
+(docs/performance.md). The run on 100 workers was not repeated.
