@@ -161,6 +161,36 @@ def test_stall_reduces_acceleration_then_starts_the_fallback_until_the_gap_impro
     assert not safeguard.observe_progress(state, 0.95**104, 1.0, 1.0).is_fallback
 
 
+def test_repeated_stalls_are_a_limit_cycle_from_step_751_even_if_progress_resumes():
+    state = safeguard.Safeguard()
+    for step in range(1, 2000):
+        state = safeguard.observe_progress(state, 0.95 ** max(0, step - 800), 1.0, 1.0)
+        assert state.is_cycling == (step > 750)
+    assert safeguard.adapt_safety_factor(state, 0.5, [], []) == 1
+
+
+def test_slow_progress_is_not_a_limit_cycle():
+    state = safeguard.Safeguard()
+    for step in range(1, 10_000):
+        state = safeguard.observe_progress(state, 1 / max(step, 50), 1.0, 1.0)
+    assert state.acceleration < 1 and not state.is_cycling
+
+
+@pytest.mark.parametrize("worker_count", [1, 4])
+def test_job_in_a_limit_cycle_certifies(worker_count):
+    case = Case(
+        "uncentered columns",
+        "hinge",
+        "l1",
+        fit_intercept=False,
+        is_weighted=True,
+        worker_count=worker_count,
+        is_single_pass=True,
+        seed=1001,
+    )
+    assert count_rounds(case, 5000) <= 5000
+
+
 @pytest.mark.usefixtures("single_pass")
 @pytest.mark.parametrize("factor", [1e-4, 1e4, 1e7])
 @pytest.mark.parametrize("loss", LOSSES)

@@ -166,7 +166,8 @@ def decide_step(
             mode = AnchorMode.MOVE_TO_BASE if 4 * row_residual <= distance else AnchorMode.HOLD
         else:
             controller = _adapt_rho(problem, controller, reports, dual_movement, primal_movement)
-            hold_share = _choose_hold_share(problem, summaries, reductions)
+            if not controller.safeguard.is_cycling:
+                hold_share = _choose_hold_share(problem, summaries, reductions)
         controller = replace(
             controller,
             step_count=controller.step_count + 1,

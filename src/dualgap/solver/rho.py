@@ -87,6 +87,9 @@ def compute_rho_change(
         - math.log(tuning.movement_ratio * primal_movement + min_movement)
         + residual_imbalance
     )
+    if safeguard.is_cycling:
+        # The primal movement of a limit cycle grows as rho falls, which would keep rho too small.
+        imbalance = residual_imbalance
     if safeguard.damping:
         imbalance = min(_MAX_DAMPED_IMBALANCE, max(-_MAX_DAMPED_IMBALANCE, imbalance))
         return _DAMPED_GAIN_SHARE * safeguard.damping * imbalance

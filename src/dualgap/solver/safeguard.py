@@ -1,9 +1,10 @@
 """Stall detection, which makes the accelerated method converge.
 
 Momentum and the adaptation of rho can sustain an oscillation, so a short stall reduces both, and
-a slow job is damped. A long stall starts the fallback, the proximal point method, which provably
-drives the gap to 0 and runs until the gap has improved. The best gap therefore falls by
-_MIN_PROGRESS infinitely often.
+a slow job is damped. Repeated stalls indicate a limit cycle: the job then uses the full sigma,
+holds no slack, and adapts rho to the residuals only. A long stall starts the fallback, the proximal
+point method, which provably drives the gap to 0 and runs until the gap has improved. The best gap
+therefore falls by _MIN_PROGRESS infinitely often.
 """
 
 import math
@@ -28,6 +29,8 @@ _DAMPING_SCALE = 10.0
 _INSTABILITY_TIMEOUT, _MAX_INSTABILITY_STEP = 2, 30
 _MIN_COMPLETE_STEP_COUNT, _MIN_COMPLETE_SHARE = 6, 0.9
 _PLATEAU_TIMEOUT = 3
+# A job is in a limit cycle once it has run this many steps and has stalled 10 times.
+_MIN_CYCLE_STEP_COUNT, _MAX_CYCLE_ACCELERATION = 750, 0.03
 _SAFETY_MARGIN, _SAFETY_DECAY = 2.0, 0.98
 
 
@@ -61,6 +64,13 @@ class Safeguard(msgspec.Struct, frozen=True):
         """See AnchorRule. Falling as 1 / t, it reaches ever slower rotations."""
         start = _DAMPING_STEPS[(self.acceleration < 1) + (self.acceleration < _ACCELERATION_FACTOR)]
         return _DAMPING_SCALE / self.step_count if self.step_count > start else 0.0
+
+    @property
+    def is_cycling(self) -> bool:
+        """Stays true, because restoring the settings that caused a limit cycle restarts it."""
+        return (
+            self.step_count > _MIN_CYCLE_STEP_COUNT and self.acceleration < _MAX_CYCLE_ACCELERATION
+        )
 
     @property
     def is_fallback(self) -> bool:
@@ -113,7 +123,7 @@ def adapt_safety_factor(
 
     sigma assumes parallel updates. When few rows still move, the updates are nearly orthogonal.
     """
-    if not state.damping or state.is_fallback:
+    if not state.damping or state.is_cycling or state.is_fallback:
         return 1.0
     bound = sum(report.column_movement for report in reports) / factor**2
     if not bound > 0:
