@@ -118,13 +118,31 @@ and damping, none took fewer than 103 rounds there, against 124.
 The slow seed with 8 workers and `l2*n` = 5 was a frozen `F`. A like case took 24 rounds, 22 with a faster rise of
 `rho`, and 14 with the intercept feedback.
 
+## Limit cycles
+
+Seed 2 had 0 failures in 2,376 cases (up to 16 workers). Seed 1001 at ba07cfc had 3 in 3,168, all L1-only hinge loss.
+The lowered `sigma` causes the unit-norm one, which takes 420 rounds without it. In the uncentered ones, `rho` falls below
+0.01 of its initial value, and the weights oscillate with a period of about 3 rounds. That primal movement is ten times
+the dual one and grows as `rho` falls, so the controller keeps `rho` there. The held share alternates between 1 and 1e-3
+or less. Without held slack, the cycle ends at a `rho` of 0.1 times the initial value.
+
+The first attempt used the full `sigma` and steered `rho` by `F / R` after `300 + 0.6 t` rounds without progress. It
+certified two of the three. In the third, the first progress ended the rule, and `rho` fell back within 500 rounds.
+The merged rule is permanent. It reads the stall count from `acceleration`, so the manifest has no new field.
+
+| Uncentered columns, limit 3,000; the full `sigma` and | 1 worker | 4 | 16 |
+|---|---|---|---|
+| `rho` by `F / R` | failed | 2,308 | 1,182 |
+| no held slack | failed | failed | 1,022 |
+| **both** | 2,039 | 1,781 | 1,455 |
+
+The unit-norm case takes 1,561 rounds; the case with 1 worker took 6,580 before. The rule acted in only those four of
+672 cases of seed 1001. On seed 2002, 348 of the 352 L1-only hinge cases ran, and each certified. The rule cost one separable
+case 5% (2,623 to 2,757 rounds), and no case of that seed was shown to need it. At a gap of 1e-7 (seeds 3 to 5, hinge
+loss, 4 workers), 26 of 249 cases were uncertified after 6,000 rounds. The rule acted in two, which also fail without it.
+
 ## Open problems
 
-- Seed 2 had 0 failures in 2,376 cases (up to 16 workers). The final run, seed 1001 at ba07cfc, had 3 in 3,168, all
-  L1-only hinge loss in a limit cycle. The lowered `sigma` causes the unit-norm one, which takes 420 rounds without it.
-  In the uncentered one with 4 workers and no intercept, the cycle persists without the lowered `sigma`, the held slack
-  or the fallback. Tried after the code freeze and not merged: after `300 + 0.6 t` rounds without progress, use the full
-  `sigma` and steer `rho` by `F / R` alone. Two of the three then certify, in 1,388 and 1,458 rounds.
 - Two timestamps 10 minutes apart, in a range of 30 days: no loss had a gap below 0.09 after 3,000 rounds. That needs
   a dense block in the metric.
 - A sentinel of 999999999 in 0.2% of the rows: 249 rounds with L2, and a gap of 0.14 after 3,000 with only L1. The
