@@ -1,8 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
-# Many tests start a cluster of several processes, so each test process gets two cores.
-TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+# Many tests start a cluster of several processes, so there are fewer test processes than cores.
+TEST_PROCESSES ?= $(shell echo $$(( (3 * $$(nproc) + 1) / 4 )))
 
 .PHONY: demo test lint system-packages
 
@@ -10,7 +10,7 @@ demo: .venv/installed
 	$(BIN)/dualgap demo
 
 test: lint system-packages
-	PATH="$(abspath $(BIN)):$$PATH" $(BIN)/pytest --numprocesses $(TEST_PROCESSES) --maxprocesses 8
+	PATH="$(abspath $(BIN)):$$PATH" $(BIN)/pytest --dist worksteal --numprocesses $(TEST_PROCESSES) --maxprocesses 8
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .
