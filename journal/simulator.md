@@ -62,3 +62,11 @@ machine, above the aim of 0.2.
 - Disabling `Attempt.is_report_current` would not be a useful "accept a late update": a reply belongs to its call, so
   a late report never reaches the next attempt. The mutations are on the shard. Relabelling a late slice with the
   current attempt took 201 and 391 seeds to catch in two runs; keeping it for the next attempt takes 5.
+
+## 100,000 seeds at 9588183
+
+Seeds 1,000,000 to 1,099,999 broke no safety check in 2.3 million commits. Two failed the progress check:
+1028671 and 1093626. In both, a duplicate of a holder moved that holder's address and then stopped, the
+original was replaced, and another holder restarted. The duplicate's disk may have the newest vote, so the
+cluster waits and names `declare-lost`. Both seeds finish when the simulated operator also acts after
+`duplicate_node`. That was a temporary experiment; the simulator is unchanged.
