@@ -122,3 +122,58 @@ Nothing grows faster than its input. Streaming is bounded: at 4M rows of TSV, `i
 | `LinearSVC.fit` | 2.91 | 0.99 | 0.29 | 539 | 4.51 | 2.91 | 0.38 | 1716 |
 | `Lasso.fit` | 2.85 | 0.84 | 0.32 | 526 | 4.75 | 2.19 | 0.32 | 1731 |
 | `ElasticNet.fit` | 2.45 | 0.78 | 0.23 | 543 | 3.92 | 2.09 | 0.19 | 1718 |
+
+## Again at 5529489
+
+100,000 and 1,000,000 rows, on 6 cores of a loaded machine, one run each.
+
+| Case | 1x: s | client CPU s | node CPU s | MiB | 10x: s | client CPU s | node CPU s | MiB |
+|---|---|---|---|---|---|---|---|---|
+| `cluster start --directory cluster --workers {worker_count}` | 1.82 | 0.42 | 0.09 | 152 | 1.98 | 0.35 | 0.08 | 161 |
+| `cluster stop --directory cluster` | 0.29 | 0.27 | 0.02 | 21 | 0.40 | 0.34 | 0.03 | 22 |
+| `import npz --dataset npz` | 1.01 | 0.35 | 0.09 | 168 | 1.62 | 0.61 | 0.45 | 485 |
+| `import libsvm --dataset libsvm` | 1.12 | 0.41 | 0.08 | 225 | 1.47 | 0.56 | 0.31 | 610 |
+| `import parquet --dataset parquet` | 1.12 | 0.38 | 0.08 | 248 | 1.58 | 0.42 | 0.19 | 538 |
+| `import table.tsv --dataset table.tsv` | 1.31 | 0.39 | 0.13 | 463 | 2.71 | 0.53 | 0.48 | 1621 |
+| `import table.tsv.gz --dataset table.tsv.gz` | 1.62 | 0.39 | 0.11 | 418 | 2.99 | 0.78 | 0.62 | 1730 |
+| `import table.parquet --dataset table.parquet` | 1.34 | 0.41 | 0.11 | 345 | 2.52 | 0.56 | 0.54 | 1229 |
+| `import libsvm --dataset libsvm --replace` | 0.96 | 0.44 | 0.08 | 92 | 0.78 | 0.28 | 0.03 | 81 |
+| `train --dataset npz --model ctr --l2 10/n --job-id ctr --output ctr.npz` | 1.00 | 0.46 | 0.97 | 23 | 1.62 | 0.36 | 3.91 | 25 |
+| `train --dataset table.tsv --model table --l2 100/n --output table.npz` | 2.38 | 0.46 | 2.96 | 31 | 4.98 | 0.36 | 8.76 | 26 |
+| `train --dataset npz --model ctr --l2 10/n --warm-start` | 0.56 | 0.34 | 0.43 | 23 | 0.71 | 0.32 | 1.35 | 24 |
+| `train npz --l2 10/n --workers 4` | 2.24 | 0.52 | 0.15 | 283 | 3.45 | 0.89 | 0.20 | 721 |
+| `predict npz --weights ctr.npz` | 0.87 | 0.88 | 0.08 | 109 | 1.63 | 1.92 | 0.10 | 217 |
+| `predict libsvm --weights ctr.npz` | 1.14 | 1.17 | 0.05 | 175 | 1.36 | 1.93 | 0.08 | 282 |
+| `predict parquet --weights ctr.npz` | 1.14 | 1.58 | 0.05 | 245 | 1.05 | 2.29 | 0.06 | 347 |
+| `predict table.tsv --weights table.npz` | 2.13 | 2.07 | 0.11 | 208 | 3.46 | 8.70 | 0.13 | 923 |
+| `predict table.tsv.gz --weights table.npz` | 1.66 | 1.60 | 0.09 | 218 | 5.33 | 11.44 | 0.38 | 726 |
+| `evaluate npz --weights ctr.npz` | 0.97 | 0.98 | 0.07 | 98 | 1.99 | 2.27 | 0.10 | 318 |
+| `evaluate libsvm --weights ctr.npz` | 1.15 | 1.23 | 0.06 | 162 | 2.39 | 3.05 | 0.16 | 383 |
+| `evaluate parquet --weights ctr.npz` | 1.21 | 1.60 | 0.06 | 264 | 2.32 | 3.53 | 0.11 | 438 |
+| `evaluate table.tsv --weights table.npz` | 1.99 | 1.93 | 0.12 | 230 | 4.89 | 10.90 | 0.32 | 986 |
+| `evaluate table.tsv.gz --weights table.npz` | 1.92 | 1.88 | 0.09 | 230 | 4.56 | 9.73 | 0.21 | 761 |
+| `evaluate --dataset npz --model ctr` | 0.95 | 0.85 | 0.27 | 56 | 0.97 | 0.73 | 0.95 | 60 |
+| `promote --model served --from ctr:certified` | 0.47 | 0.46 | 0.04 | 23 | 0.35 | 0.34 | 0.02 | 23 |
+| `export --model served --output served.npz` | 0.47 | 0.44 | 0.05 | 24 | 0.30 | 0.28 | 0.06 | 26 |
+| `export --model served --output served.parquet` | 0.52 | 0.50 | 0.05 | 35 | 0.38 | 0.37 | 0.03 | 47 |
+| `audit --model ctr` | 1.23 | 1.20 | 0.13 | 134 | 1.49 | 2.16 | 0.31 | 252 |
+| `status` | 0.37 | 0.37 | 0.02 | 21 | 0.32 | 0.32 | 0.01 | 22 |
+| `100 x GET /v1/models/ctr/versions/certified` | 0.17 | 0.07 | 0.14 | 26 | 0.08 | 0.19 | 0.07 | 21 |
+| `100 x GET /v1/jobs/ctr` | 0.18 | 0.07 | 0.17 | 21 | 0.12 | 0.05 | 0.08 | 21 |
+| `100 x GET /v1/status` | 0.30 | 0.10 | 0.28 | 20 | 0.12 | 0.07 | 0.12 | 21 |
+| `100 x GET /metrics` | 0.44 | 0.10 | 0.42 | 21 | 0.36 | 0.11 | 0.38 | 21 |
+| `GET weights` | 0.01 | 0.01 | 0.03 | 20 | 0.01 | 0.05 | 0.03 | 21 |
+| `Client.import_matrix` | 0.64 | 0.64 | 0.13 | 155 | 2.47 | 2.86 | 0.50 | 958 |
+| `Client.train_model` | 0.38 | 0.02 | 0.80 | 24 | 1.04 | 0.02 | 3.09 | 25 |
+| `Client.evaluate_version` | 0.54 | 0.43 | 0.26 | 60 | 0.61 | 0.40 | 0.93 | 60 |
+| `Client.download_model` | 0.03 | 0.02 | 0.02 | 26 | 0.03 | 0.03 | 0.01 | 26 |
+| `Client.audit_version` | 0.75 | 0.79 | 0.14 | 123 | 1.55 | 2.42 | 0.36 | 236 |
+| `ModelReader()` | 0.03 | 0.02 | 0.03 | 36 | 0.03 | 0.02 | 0.06 | 37 |
+| `ModelReader.predict, all rows` | 0.02 | 0.02 | 0.05 | 129 | 0.10 | 0.10 | 0.33 | 958 |
+| `10,000 x ModelReader.predict, 1 row` | 0.15 | 0.15 | 0.07 | 113 | 0.20 | 0.20 | 0.11 | 960 |
+| `ModelReader.predict_table, all rows` | 0.70 | 0.66 | 0.17 | 351 | 4.48 | 4.29 | 0.61 | 791 |
+| `100 x ModelReader.predict_table, 100 rows` | 0.31 | 0.31 | 0.07 | 300 | 0.59 | 0.59 | 0.27 | 751 |
+| `LogisticRegression.fit` | 2.39 | 0.84 | 0.26 | 569 | 5.16 | 4.10 | 0.62 | 1613 |
+| `LinearSVC.fit` | 2.80 | 0.94 | 0.30 | 598 | 4.95 | 4.14 | 0.60 | 1578 |
+| `Lasso.fit` | 3.17 | 0.79 | 0.37 | 574 | 5.24 | 3.95 | 0.66 | 1561 |
+| `ElasticNet.fit` | 2.66 | 0.94 | 0.35 | 591 | 5.76 | 4.46 | 0.54 | 1569 |
