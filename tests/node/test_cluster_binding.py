@@ -1,7 +1,8 @@
 """Servers that are started with a new, empty replicated store, in the simulator."""
 
 import asyncio
-import contextlib
+
+import pytest
 
 from dualgap.errors import UnavailableError
 from dualgap.node.cluster_binding import CLUSTER_FILE
@@ -42,7 +43,7 @@ def test_holder_does_not_fork_its_cluster_into_an_empty_store():
             for disk in machine.disks:
                 disk.restore_snapshot({})
             machine.end_outage()
-        with contextlib.suppress(UnavailableError):
+        with pytest.raises(UnavailableError):
             for request in [api.DeleteDataset("window")] + [api.DrainNode("server-0", False)] * 9:
                 await call_new_coordinator(cluster, request)
         holder.restart_with_store(cluster.metadata)
