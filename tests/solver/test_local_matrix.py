@@ -13,6 +13,7 @@ from dualgap.solver.feature_lists import decode_feature_list
 from dualgap.solver.local_columns import list_shard_columns
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.numbering import FeatureNumbering
+from tests.solver.block_changes import generate_block_changes
 from tests.solver.problems import create_simulation, generate_rows
 
 FEATURE_COUNT = 300
@@ -61,15 +62,11 @@ def test_matrix_equals_its_blocks_after_any_changes(fit_intercept):
     generator = np.random.default_rng(0)
     rows = generate_rows("squared", feature_count=FEATURE_COUNT)
     problem = create_problem(rows, fit_intercept)
-    local, blocks = LocalMatrix(problem), {}
-    for _ in range(200):
-        removed_share = generator.choice([0.0, 0.1, 0.3, 1.0])
-        removed = [block_id for block_id in blocks if generator.random() < removed_share]
-        added = {}
-        for block_id in generator.integers(0, 20, generator.integers(0, 4)).tolist():
-            start = generator.integers(0, 390)
-            added[block_id] = slice_rows(rows, start, start + generator.choice([1, 2, 5]))
-        blocks = {key: block for key, block in blocks.items() if key not in removed} | added
+    local = LocalMatrix(problem)
+    changes = generate_block_changes(
+        generator, rows, 200, id_count=20, max_added=4, max_start=390, sizes=[1, 2, 5]
+    )
+    for added, removed, blocks in changes:
         local.reserve_capacity(*generator.integers(0, 1000, 2).tolist())
         local.change_blocks(added, removed)
 

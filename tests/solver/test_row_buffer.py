@@ -7,21 +7,18 @@ import pytest
 
 from dualgap.data.rows import Rows, concatenate_rows, slice_rows
 from dualgap.solver.row_buffer import RowBuffer
+from tests.solver.block_changes import generate_block_changes
 from tests.solver.problems import generate_rows
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_buffer_equals_the_concatenation_after_any_changes(seed):
     generator, rows = np.random.default_rng(seed), generate_rows("squared", feature_count=8)
-    buffer, blocks = RowBuffer(), {}
-    for _ in range(300):
-        removed_share = generator.choice([0.0, 0.1, 0.3, 1.0])
-        removed = [block_id for block_id in blocks if generator.random() < removed_share]
-        added = {}
-        for block_id in generator.integers(0, 40, generator.integers(0, 12)).tolist():
-            start = generator.integers(0, 350)
-            added[block_id] = slice_rows(rows, start, start + generator.choice([1, 5, 50]))
-        blocks = {key: block for key, block in blocks.items() if key not in removed} | added
+    buffer = RowBuffer()
+    changes = generate_block_changes(
+        generator, rows, 300, id_count=40, max_added=12, max_start=350, sizes=[1, 5, 50]
+    )
+    for added, removed, blocks in changes:
         buffer.change_blocks(added, removed)
 
         assert not added

@@ -155,25 +155,24 @@ class LeaderLink:
             await metadata.put_value(key, msgspec.msgpack.encode(self.identity))
 
     async def _follow_leaders(self) -> None:
-        next_discovery_time = get_loop_time() + self._compute_discovery_delay(0.0)
+        next_discovery_time = get_loop_time() + self._compute_discovery_delay()
         while True:
             if not self._coordinator_addresses or get_loop_time() >= next_discovery_time:
                 start_time = get_loop_time()
                 with contextlib.suppress(UnavailableError):
                     await self._discover_nodes()
                 self._poll_seconds = get_loop_time() - start_time
-                delay = self._compute_discovery_delay(self._poll_seconds)
-                next_discovery_time = get_loop_time() + delay
+                next_discovery_time = get_loop_time() + self._compute_discovery_delay()
             for address in self._coordinator_addresses:
                 if redirect_address := await self._send_heartbeats(address):
                     await self._send_heartbeats(redirect_address)
             delay = min(MAX_REDIRECT_SECONDS, REDIRECT_BACKOFF_FACTOR * self._poll_seconds)
             await asyncio.sleep(max(MIN_HEARTBEAT_SECONDS / 3, delay))
 
-    def _compute_discovery_delay(self, latency_seconds: float) -> float:
+    def _compute_discovery_delay(self) -> float:
         if self.identity.role != "worker":
             return DISCOVERY_SECONDS
-        delay = min(MAX_DISCOVERY_SECONDS, DISCOVERY_BACKOFF_FACTOR * latency_seconds)
+        delay = min(MAX_DISCOVERY_SECONDS, DISCOVERY_BACKOFF_FACTOR * self._poll_seconds)
         return max(WORKER_DISCOVERY_SECONDS, delay)
 
     async def _discover_nodes(self) -> None:

@@ -56,7 +56,7 @@ def _find_majority_fork(record: RootRecord, replies: dict[MarkHolder, MarkReply]
     previous revision's holders. Raises SplitVoteError if there is no such record.
     """
     lost_ids = {node_id for reply in replies.values() for node_id in reply.lost_node_ids}
-    for holder in record.holders + record.outgoing_holders:
+    for holder in record.all_holders:
         if holder not in replies and holder.node_id not in lost_ids:
             raise UnavailableError(f"the marks differ, and {describe_absent_holder(holder)}")
     previous_holders = record.outgoing_holders or record.holders
@@ -102,7 +102,7 @@ class MarkClient:
             calls.start_task(
                 network.call(self.resolve_address(holder), request, RAISE_TIMEOUT)
             ): holder
-            for holder in dict.fromkeys(record.holders + record.outgoing_holders)
+            for holder in record.all_holders
         }
         replies: dict[MarkHolder, MarkReply] = {}
         causes = []
@@ -130,7 +130,7 @@ class MarkClient:
         """Raise UnavailableError unless every holder has caught up to the marked record."""
         await gather_results(
             self._blobs.network.call(self.resolve_address(holder), RaiseMark(record), PEEK_TIMEOUT)
-            for holder in dict.fromkeys(record.holders + record.outgoing_holders)
+            for holder in record.all_holders
         )
 
     async def declare_holder_lost(self, node_id: str, stored: RootRecord) -> None:

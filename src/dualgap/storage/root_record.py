@@ -45,6 +45,11 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     outgoing_holders: tuple[MarkHolder, ...]
     cluster_id: str = ""
 
+    @property
+    def all_holders(self) -> tuple[MarkHolder, ...]:
+        """The current and the outgoing holders, each once."""
+        return tuple(dict.fromkeys(self.holders + self.outgoing_holders))
+
     def derive_record(self, pointer: RootPointer, holders: tuple[MarkHolder, ...]) -> "RootRecord":
         outgoing_holders = () if holders == self.holders else self.holders
         return RootRecord(
