@@ -1,20 +1,20 @@
-"""Runs a coordinator with a simpler straggler policy, to compare the product's policy with it.
-
-    python -m benchmarks.stragglers.coordinator wait|fixed [options of dualgap coordinator]
+"""The launcher of a local cluster with a simpler straggler policy, named by POLICY_VARIABLE.
 
 wait: every worker completes its pass. fixed: the solve budget stays at its first measured value.
 Neither moves blocks away from slow workers; both still reassign the blocks of absent ones.
 """
 
 import math
-import sys
+import os
+import runpy
 from unittest.mock import patch
 
-from dualgap.cli.main import main
+from dualgap.cluster.local import LAUNCHER_MODULE
 from dualgap.coordinator import worker_pool
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.pacing import Pacing
 
+POLICY_VARIABLE = "STRAGGLER_POLICY"
 record_passes = Pacing.record_passes
 
 
@@ -23,17 +23,22 @@ def record_first_passes(pacing: Pacing, seconds: dict[str, float], block_count: 
         record_passes(pacing, seconds, block_count)
 
 
+NO_REBALANCING = [
+    patch.object(Pacing, "update_speeds", lambda *_: []),
+    patch.object(Attempt, "has_only_stragglers", lambda *_: False),
+    patch.object(worker_pool, "compute_load_timeout_factor", lambda _: math.inf),
+]
 POLICIES = {
+    "adaptive": [],
     "wait": [
+        *NO_REBALANCING,
         patch.object(Pacing, "get_budget_seconds", lambda *_: math.inf),
         patch.object(Attempt, "is_worker_late", lambda *_: False),
     ],
-    "fixed": [patch.object(Pacing, "record_passes", record_first_passes)],
+    "fixed": [*NO_REBALANCING, patch.object(Pacing, "record_passes", record_first_passes)],
 }
 
 if __name__ == "__main__":
-    patch.object(Pacing, "update_speeds", lambda *_: []).start()
-    patch.object(worker_pool, "compute_load_timeout_factor", lambda _: math.inf).start()
-    for change in POLICIES[sys.argv[1]]:
+    for change in POLICIES[os.environ[POLICY_VARIABLE]]:
         change.start()
-    sys.exit(main(["coordinator", *sys.argv[2:]]))
+    runpy.run_module(LAUNCHER_MODULE, run_name="__main__")

@@ -1,0 +1,67 @@
+"""Runs the main job in each straggler scenario in turn, and prints the times.
+
+none: no straggler. slow: 1% of the workers are 5x slower. rotating: another 5% are 5x slower in
+each round. lost: 30% are paused from round 5 until the job ends.
+"""
+
+import argparse
+import statistics
+import time
+from collections.abc import Callable
+
+from dualgap import Client
+from dualgap.client.jobs import create_job_options
+from dualgap.protocol.api import JobStatus
+
+SCENARIOS = ["none", "slow", "rotating", "lost"]
+# Receives the scenario and the number of committed rounds.
+RoundCallback = Callable[[str, int], None]
+
+
+def add_series_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--verbose", action="store_true", help="print the phases of each round")
+
+
+def wait_for_readmission(client: Client) -> None:
+    while any(not node.is_live or node.is_suspended for node in client.get_status().nodes):
+        time.sleep(0.5)
+
+
+def run_job(
+    client: Client, dataset: str, scenario: str, max_rounds: int, on_round: RoundCallback
+) -> JobStatus:
+    wait_for_readmission(client)
+    options = create_job_options(scenario, dataset, l2="10/n", timeout=300, max_rounds=max_rounds)
+    on_round(scenario, 0)
+    client.submit_job(options)
+    client.wait_for_job(options.job_id, lambda status: on_round(scenario, status.job.round_count))
+    on_round("none", 0)
+    return client.get_job(options.job_id)
+
+
+def print_rounds(status: JobStatus) -> None:
+    for record in status.rounds:
+        phases = " ".join(f"{name}={value:.2f}" for name, value in record.phase_seconds.items())
+        print(f"  {record.elapsed_seconds:.2f} workers={record.included_workers} {phases}")
+
+
+def run_series(
+    client: Client, dataset: str, arguments: argparse.Namespace, on_round: RoundCallback
+) -> None:
+    seconds: dict[str, list[float]] = {scenario: [] for scenario in arguments.scenarios}
+    for scenario in arguments.scenarios * arguments.repeats:
+        # Every timed job starts with balanced rows in memory, whatever the last scenario moved.
+        run_job(client, dataset, "none", 1, on_round)
+        status = run_job(client, dataset, scenario, 200, on_round)
+        job = status.job
+        seconds[scenario].append(job.elapsed_seconds)
+        if arguments.verbose:
+            print_rounds(status)
+        print(
+            f"{scenario}: {job.state} rounds={job.round_count} seconds={job.elapsed_seconds:.2f}",
+            flush=True,
+        )
+    for scenario, values in seconds.items():
+        print(f"{scenario}: median_seconds={statistics.median(values):.2f}")
