@@ -23,27 +23,17 @@ from dualgap.solver.intercept_feedback import compute_intercept_slope
 from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.local_columns import list_shard_columns
 from dualgap.solver.local_matrix import LocalMatrix
-from dualgap.solver.local_pass import PassSettings, run_pass
-from dualgap.solver.losses import LOSS_CODES
+from dualgap.solver.local_sweep import LocalSweep
 from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_model_payload
 from dualgap.solver.new_rows import NewRows
-from dualgap.solver.outliers import measure_outliers, shift_outlier_weights
+from dualgap.solver.outliers import shift_outlier_weights
 from dualgap.solver.parameters import StepParameters, WorkerReport
+from dualgap.solver.pass_runner import PassRunner
 from dualgap.solver.problem import Problem
-from dualgap.solver.sweep import (
-    UNSET_DUAL,
-    ColumnSums,
-    create_starting_duals,
-)
+from dualgap.solver.sweep import ColumnSums
 from dualgap.solver.updates import encode_sweep_update, extract_section
 
 _NONZEROS_PER_POLL = 1_000_000
-# The share of the rows that an interrupted pass still visits.
-_STOPPING_SHARE = 0.04
-# Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
-# of a block are correlated, and the local model would follow one block at a time.
-_MAX_RUN_LENGTH = 64
-_MIN_RUN_COUNT = 8192
 
 
 class SweepInterruptedError(DualgapError):
@@ -106,8 +96,9 @@ class LocalProblem:
         self.touched_feature_count = record_count
         self._large_slots = assign_slots(self._problem, local.numbering.get_features())
         self._model_indices = [NO_BASE] * self._problem.shard_count
-        self._run_length = min(_MAX_RUN_LENGTH, max(1, rows.row_count // _MIN_RUN_COUNT))
-        self._resumed_order: Integers | None = None
+        self._passes = PassRunner(
+            self._problem, local, self._records, self._valued_sums, self._margins
+        )
         # The slopes are valid if the last step was committed, and every shard has advanced once.
         self._stepped_checksum: int | None = None
         self._stepped_sums = np.zeros(SUM_COUNT)
@@ -195,7 +186,7 @@ class LocalProblem:
         """Return the sums of the selected blocks at the applied model, by ascending id."""
         self._validate_step(parameters, duals)
         block_indices = self._find_blocks(selected)
-        self._compute_margins(parameters, block_indices)
+        self._passes.compute_margins(parameters, block_indices)
         return self._sum_blocks(parameters, duals, block_indices)
 
     def _validate_step(self, parameters: StepParameters, duals: Integers) -> None:
@@ -210,15 +201,6 @@ class LocalProblem:
             return np.arange(len(self.block_ids))
         indices = {block_id: index for index, block_id in enumerate(self.block_ids)}
         return np.array(sorted(indices[block_id] for block_id in selected), np.int64)
-
-    def _compute_margins(self, parameters: StepParameters, block_indices: Integers) -> None:
-        """Set the blocks' base margins, with the same bits as a solve step."""
-        unused_duals = np.zeros(len(self._margins), np.int64)
-        for index in block_indices.tolist():
-            start, stop = self.row_offsets[index : index + 2]
-            self._run_pass(
-                parameters, np.arange(start, stop, self._run_length), unused_duals, False
-            )
 
     def _sum_blocks(
         self, parameters: StepParameters, duals: Integers, block_indices: Integers
@@ -248,24 +230,18 @@ class LocalProblem:
         is_block_selected[self._find_blocks(selected)] = True
         is_selected = np.repeat(is_block_selected, np.diff(self.row_offsets))
         if parameters.reads_model:
-            self._compute_margins(parameters, np.flatnonzero(is_block_selected))
+            self._passes.compute_margins(parameters, np.flatnonzero(is_block_selected))
         else:
             self._margins.fill(problem.constant_margin)
-        starting_duals = create_starting_duals(
+        sweep = LocalSweep(
             problem,
+            self._local,
+            self._large_slots,
             parameters.quantum,
             duals,
             self._margins,
-            rows.labels,
-            rows.weights,
+            is_selected,
         )
-        if problem.has_outliers:
-            matrix = self._local.matrix
-            outlier_rows, *_ = measure_outliers(problem, matrix, self._large_slots, rows.weights)
-            starting_duals[outlier_rows] = 0
-        is_derived = is_selected & (duals == UNSET_DUAL)
-        new_rows = NewRows(problem, is_derived, starting_duals, rows.labels, rows.weights)
-        shift = new_rows.apply_own_shift(parameters.quantum, starting_duals)
         sums = ColumnSums(
             problem, self.touched_feature_count, self._valued_count, self._large_slots
         )
@@ -273,17 +249,13 @@ class LocalProblem:
         for start in range(0, rows.row_count, rows_per_poll):
             if start > 0 and should_stop(start / rows.row_count):
                 raise SweepInterruptedError(f"the sweep stopped at row {start} of {rows.row_count}")
-            part = slice(start, start + rows_per_poll)
-            sums.add_rows(
-                self._local.matrix, is_selected, starting_duals, rows.labels, rows.weights, part
-            )
-        np.copyto(starting_duals, duals, where=~is_selected)
-        self._new_rows = {_compute_checksum(starting_duals): new_rows}
+            sweep.add_rows(sums, slice(start, start + rows_per_poll))
+        self._new_rows = {_compute_checksum(sweep.duals): sweep.new_rows}
         return StepResult(
-            duals=starting_duals if is_selected.any() else None,
+            duals=sweep.duals if is_selected.any() else None,
             updates=[encode_sweep_update(sums, shard) for shard in self._columns],
             report=WorkerReport(
-                rows.row_count, int(np.count_nonzero(is_selected)), new_row_shift=shift
+                rows.row_count, int(np.count_nonzero(is_selected)), new_row_shift=sweep.shift
             ),
             evaluated_block_ids=[],
             processed_nonzero_count=int(self._count_block_nonzeros()[is_block_selected].sum()),
@@ -317,8 +289,8 @@ class LocalProblem:
         try:
             self._shift_new_rows(parameters, new_duals, checksum)
             with shift_outlier_weights(self._problem, self._records, self._large_slots):
-                report, nonzero_count = self._visit_rows(
-                    parameters, new_duals, has_slopes, seed, should_stop
+                report, nonzero_count = self._passes.visit_rows(
+                    parameters, new_duals, has_slopes, seed, should_stop, _NONZEROS_PER_POLL
                 )
         finally:
             # This also resets the records for the next step.
@@ -340,83 +312,6 @@ class LocalProblem:
             return
         matrix = self._local.matrix
         new_rows.apply_mean_shift(parameters, duals, matrix, self._records, self._valued_sums)
-
-    def _visit_rows(
-        self,
-        parameters: StepParameters,
-        duals: Integers,
-        has_slopes: bool,
-        seed: int,
-        should_stop: Callable[[float], bool],
-    ) -> tuple[WorkerReport, int]:
-        """Return the report and the number of distinct nonzeros visited."""
-        rows, generator = self._local.rows, np.random.default_rng(seed % 2**64)
-        order, self._resumed_order = self._resumed_order, None
-        if order is None:
-            order = np.arange(0, rows.row_count, self._run_length)
-            generator.shuffle(order)
-        runs_per_poll = 1 + _NONZEROS_PER_POLL * len(order) // max(1, rows.nonzero_count)
-        row_progress = has_slopes / max(1, rows.row_count)
-        totals = np.zeros(4)
-        for start in range(0, len(order), runs_per_poll):
-            is_stopping = start > 0 and should_stop(start / len(order))
-            progress, stop = float(totals[0]) * row_progress, start + runs_per_poll
-            if is_stopping:
-                # The workers' slopes cancel only if each is added completely. A remainder would
-                # move the model of the frequent features far from the solution.
-                stop = min(len(order), start + 1 + int(_STOPPING_SHARE * len(order)))
-                row_progress *= (len(order) - start) / (stop - start)
-            totals += self._run_pass(
-                parameters, order[start:stop], duals, True, progress, row_progress
-            )
-            if is_stopping:
-                self._resumed_order = np.roll(order, -stop)
-                break
-        # Only jobs far smaller than _NONZEROS_PER_POLL have several passes.
-        for _ in range(1, parameters.pass_count):
-            generator.shuffle(order)
-            totals[:] = self._run_pass(parameters, order, duals, True, float(has_slopes))
-        row_count, nonzero_count, rounding_residual, row_movement = totals.tolist()
-        if self._problem.has_outliers:
-            rounding_residual = 0.0  # The grid is the finest, and outliers would dominate the sum.
-        report = WorkerReport(rows.row_count, int(row_count), rounding_residual, row_movement)
-        return report, int(nonzero_count)
-
-    def _run_pass(
-        self,
-        parameters: StepParameters,
-        run_starts: Integers,
-        duals: Integers,
-        takes_steps: bool,
-        initial_progress: float = 0.0,
-        row_progress: float = 0.0,
-    ) -> tuple[int, int, float, float]:
-        problem, rows = self._problem, self._local.rows
-        settings = PassSettings(
-            loss=LOSS_CODES[problem.objective.loss],
-            run_length=self._run_length,
-            takes_steps=takes_steps,
-            has_thresholds=problem.l1 > 0,
-            quantum=float(parameters.quantum),
-            safety_factor=parameters.safety_factor,
-            curvature_factor=parameters.curvature_factor,
-            initial_progress=initial_progress,
-            row_progress=row_progress,
-            dual_unit=problem.dual_unit,
-            limit_scale=problem.limit_scale,
-            product_scales=problem.product_scales,
-        )
-        return run_pass(
-            settings,
-            run_starts,
-            self._local.matrix,
-            rows.labels,
-            rows.weights,
-            duals,
-            self._records,
-            self._valued_sums,
-            self._margins,
-        )
 
     def _extract_sections(self) -> tuple[list[bytes], float]:
         """Return the update for each shard, and the column movement."""

@@ -1,0 +1,41 @@
+"""A worker's part of the sweep: the starting duals of its rows, and their column sums."""
+
+import numpy as np
+
+from dualgap.solver.arrays import Flags, Floats, Integers, Slots
+from dualgap.solver.local_matrix import LocalMatrix
+from dualgap.solver.new_rows import NewRows
+from dualgap.solver.outliers import measure_outliers
+from dualgap.solver.problem import Problem
+from dualgap.solver.sweep import UNSET_DUAL, ColumnSums, create_starting_duals
+
+
+class LocalSweep:
+    """Rows outside is_selected keep their base_duals, and add nothing to sums."""
+
+    def __init__(
+        self,
+        problem: Problem,
+        local: LocalMatrix,
+        large_slots: Slots,
+        quantum: int,
+        base_duals: Integers,
+        margins: Floats,
+        is_selected: Flags,
+    ) -> None:
+        self._local, self._is_selected = local, is_selected
+        labels, weights = local.rows.labels, local.rows.weights
+        self.duals = create_starting_duals(problem, quantum, base_duals, margins, labels, weights)
+        if problem.has_outliers:
+            outlier_rows, *_ = measure_outliers(problem, local.matrix, large_slots, weights)
+            self.duals[outlier_rows] = 0
+        is_derived = is_selected & (base_duals == UNSET_DUAL)
+        self.new_rows = NewRows(problem, is_derived, self.duals, labels, weights)
+        self.shift = self.new_rows.apply_own_shift(quantum, self.duals)
+        np.copyto(self.duals, base_duals, where=~is_selected)
+
+    def add_rows(self, sums: ColumnSums, part: slice) -> None:
+        rows = self._local.rows
+        sums.add_rows(
+            self._local.matrix, self._is_selected, self.duals, rows.labels, rows.weights, part
+        )
