@@ -15,10 +15,9 @@ from urllib.parse import urlsplit
 from dualgap.cluster.processes import kill_on_parent_exit
 from dualgap.errors import InvalidInputError
 from dualgap.storage.etcd_gateway import GATEWAY_HOST
+from dualgap.storage.metadata import ETCD_MEMBER_COUNT
 from dualgap.transport.addresses import format_address, parse_address
 from dualgap.transport.tls import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
-
-MEMBER_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -38,17 +37,18 @@ class EtcdSettings:
     def __post_init__(self) -> None:
         pattern = re.compile(rf"{self.scheme}://[^/]+:\d+")
         valid_endpoints = set(filter(pattern.fullmatch, self.endpoints))
-        is_complete = len(valid_endpoints) == len(self.endpoints) == MEMBER_COUNT
+        is_complete = len(valid_endpoints) == len(self.endpoints) == ETCD_MEMBER_COUNT
         if not is_complete or self.endpoint not in self.endpoints:
             raise InvalidInputError(
-                f"--metadata-endpoints must be {MEMBER_COUNT} distinct {self.scheme}://HOST:PORT "
-                f"that include this member, {self.endpoint}; got {','.join(self.endpoints)!r}"
+                f"--metadata-endpoints must be {ETCD_MEMBER_COUNT} distinct "
+                f"{self.scheme}://HOST:PORT that include this member, {self.endpoint}; "
+                f"got {','.join(self.endpoints)!r}"
             )
-        if self.peer_ports is not None and len(self.peer_ports) != MEMBER_COUNT:
+        if self.peer_ports is not None and len(self.peer_ports) != ETCD_MEMBER_COUNT:
             raise InvalidInputError(
-                f"--peer-ports needs {MEMBER_COUNT} ports, got {self.peer_ports}"
+                f"--peer-ports needs {ETCD_MEMBER_COUNT} ports, got {self.peer_ports}"
             )
-        if len({*self.endpoints, *self.peer_urls}) != 2 * MEMBER_COUNT:
+        if len({*self.endpoints, *self.peer_urls}) != 2 * ETCD_MEMBER_COUNT:
             raise InvalidInputError(
                 f"peer URLs {','.join(self.peer_urls)} overlap each other or a client URL: "
                 "set --peer-ports"

@@ -20,12 +20,12 @@ from dualgap.cluster.versioned_files import (
 )
 from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
+from dualgap.storage.metadata import ETCD_MEMBER_COUNT
 
 LAYOUT_FILE = "cluster.json"
 LOG_DIRECTORY = "logs"
 METADATA_KINDS = ("sqlite", "etcd")
 MAX_NODES_PER_ROLE = 2000
-REPLICA_COUNT = 3
 
 
 class NodeEntry(msgspec.Struct):
@@ -117,7 +117,7 @@ def plan_layout(
 def _add_default_counts(metadata: str, counts: dict[NodeRole, int]) -> dict[NodeRole, int]:
     if metadata not in METADATA_KINDS:
         raise InvalidInputError(f"--metadata must be sqlite or etcd, got {metadata!r}")
-    replica_count = REPLICA_COUNT if metadata == "etcd" else 1
+    replica_count = ETCD_MEMBER_COUNT if metadata == "etcd" else 1
     if counts.get("server", replica_count) < replica_count:
         raise InvalidInputError(
             f"--metadata etcd needs at least {replica_count} servers, got {counts['server']}"
@@ -128,7 +128,7 @@ def _add_default_counts(metadata: str, counts: dict[NodeRole, int]) -> dict[Node
     # only add work.
     server_count = min(math.ceil(worker_count / 4), core_count // 4)
     return {
-        "metadata": REPLICA_COUNT if metadata == "etcd" else 0,
+        "metadata": ETCD_MEMBER_COUNT if metadata == "etcd" else 0,
         "coordinator": replica_count,
         "server": max(server_count, replica_count),
         "worker": worker_count,

@@ -100,8 +100,10 @@ class LocalCluster:
         is_detached, the cluster stops when this process exits, even if it is killed. on_launch
         runs while the launcher loads its code.
         """
-        if metadata == "etcd" and shutil.which("etcd") is None:
-            raise InvalidInputError("--metadata etcd needs the etcd program on PATH")
+        if metadata == "etcd":
+            from dualgap.cluster.etcd_process import find_etcd_executable  # Imports aiohttp.
+
+            find_etcd_executable()
         if tls_directory is not None:
             load_tls(tls_directory)
         if import_directory is not None and not import_directory.is_dir():

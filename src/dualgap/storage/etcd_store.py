@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from dualgap.concurrency import get_loop_time
 from dualgap.errors import ForeignClusterError, UnavailableError
 from dualgap.storage.etcd_gateway import EtcdGateway, Message
-from dualgap.storage.metadata import OPERATION_TIMEOUT
+from dualgap.storage.metadata import ETCD_MEMBER_COUNT, OPERATION_TIMEOUT
 from dualgap.tasks import CompletionQueue, TaskSet
 
 KEY_PREFIX = b"dualgap/"
@@ -61,7 +61,7 @@ class EtcdStore:
     """
 
     def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
-        self.replica_count = 3
+        self.replica_count = ETCD_MEMBER_COUNT
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._gateway = EtcdGateway(tls)
         self._preferred_index = 0

@@ -3,6 +3,8 @@
 from typing import Protocol
 
 OPERATION_TIMEOUT = 2.0
+# Blobs and coordinators have as many replicas, so each survives the same failures.
+ETCD_MEMBER_COUNT = 3
 
 
 class MetadataStore(Protocol):
