@@ -10,8 +10,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from dualgap.data.formats.detection import has_index_arrays, load_source_factory
-from dualgap.data.formats.source import ReadRequest, Source
+from dualgap.data.formats.detection import detect_format, load_source_factory
+from dualgap.data.formats.source import IndexedSource, ReadRequest, Source
 from dualgap.data.parallel import run_in_order
 from dualgap.data.rows import Rows
 from dualgap.data.specification import (
@@ -66,8 +66,11 @@ def import_reader(path: Path) -> bool:
     with contextlib.suppress(InvalidInputError), _translate_errors(path):
         if file := next(_walk_files(path), None):
             request = ReadRequest(file, ReadOptions(), None, False, None)
-            load_source_factory(request)
-            return not has_index_arrays(request)
+            file_format = detect_format(request)
+            create_source = load_source_factory(file_format)
+            if file_format == "parquet":  # Opening the source starts no thread.
+                return not isinstance(create_source(request), IndexedSource)
+            return file_format != "npz"
     return True
 
 
@@ -86,7 +89,7 @@ def open_source(
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
     with _translate_errors(path):
         request = ReadRequest(Path(path), options, model_specification, needs_labels, class_labels)
-        source = load_source_factory(request)(request)
+        source = load_source_factory(detect_format(request))(request)
     if model_specification is not None:
         require_same_specification(
             source.specification, model_specification, str(path), "the model"

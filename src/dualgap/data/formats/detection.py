@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable
 
-from dualgap.data.formats.source import IndexedSource, ReadRequest, Source
+from dualgap.data.formats.source import ReadRequest, Source
 from dualgap.data.formats.text import read_sample
 from dualgap.data.specification import FileFormat
 
@@ -22,9 +22,9 @@ SAMPLE_LINE_COUNT = 20
 LIBSVM_LINE_START = re.compile(rb"([-+.,\deE]+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)")
 
 
-def load_source_factory(request: ReadRequest) -> Callable[[ReadRequest], Source]:
+def load_source_factory(file_format: FileFormat) -> Callable[[ReadRequest], Source]:
     # Only the module that is needed is imported, because pyarrow is slow to import.
-    match request.options.file_format or _detect_format(request):
+    match file_format:
         case "libsvm":
             from dualgap.data.formats.libsvm import LibsvmSource
 
@@ -43,15 +43,9 @@ def load_source_factory(request: ReadRequest) -> Callable[[ReadRequest], Source]
             return open_parquet_source
 
 
-def has_index_arrays(request: ReadRequest) -> bool:
-    """Return whether the file stores feature indices in binary form. Starts no thread."""
-    file_format = _detect_format(request)
-    if file_format == "parquet":
-        return isinstance(load_source_factory(request)(request), IndexedSource)
-    return file_format == "npz"
-
-
-def _detect_format(request: ReadRequest) -> FileFormat:
+def detect_format(request: ReadRequest) -> FileFormat:
+    if request.options.file_format:
+        return request.options.file_format
     with request.path.open("rb") as stream:
         signature = stream.read(4)
     if signature in SIGNATURES:
