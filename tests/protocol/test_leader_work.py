@@ -1,11 +1,11 @@
 """Bounds the leader's Python work in executed lines. Long callbacks would let its lease expire."""
 
-import asyncio
 import sys
 
+import numpy as np
 import pytest
 
-from dualgap.concurrency import SLICE_WORK, run_in_slices
+from dualgap.concurrency import SLICE_WORK
 from dualgap.protocol.block_table import create_block_table
 from dualgap.protocol.manifest import Block, replace_groups, select_groups
 from dualgap.protocol.records import BlockReference
@@ -55,30 +55,33 @@ COMPUTATIONS = {
 }
 
 
-async def count_longest_slice(steps):
-    """Return the largest number of lines that one iteration of the event loop executes."""
-    counts = [0]
+def count_longest_slice(steps):
+    """Return the most lines that run_in_slices executes at once, from any first step.
+
+    Its actual first steps depend on the block count, and can split the costliest slice in two.
+    """
+    line_count, line_totals, item_totals = 0, [0], [0]
 
     def count_line(*_):
-        counts[-1] += 1
+        nonlocal line_count
+        line_count += 1
         return count_line
 
-    task, previous_trace = asyncio.create_task(run_in_slices(steps)), sys.gettrace()
+    previous_trace = sys.gettrace()
     sys.settrace(count_line)
     try:
-        while not task.done():
-            counts.append(0)
-            await asyncio.sleep(0)
+        for item_count in steps:
+            line_totals.append(line_count)
+            item_totals.append(item_totals[-1] + item_count)
     finally:
         sys.settrace(previous_trace)
-    task.result()
-    return max(counts)
+    stops = np.searchsorted(item_totals, np.add(item_totals, SLICE_WORK))
+    return (np.array([*line_totals, line_count])[stops] - line_totals).max()
 
 
 @pytest.mark.parametrize("name", COMPUTATIONS)
 def test_longest_callback_does_not_grow_with_the_block_count(name):
     small, large = (
-        asyncio.run(count_longest_slice(COMPUTATIONS[name](slice_count * SLICE_WORK)))
-        for slice_count in (3, 12)
+        count_longest_slice(COMPUTATIONS[name](slice_count * SLICE_WORK)) for slice_count in (3, 12)
     )
     assert large < 1.3 * small

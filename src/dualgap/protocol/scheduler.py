@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from dualgap.concurrency import Steps
+from dualgap.concurrency import SLICE_WORK, Steps
 
 Loads = dict[str, list[int]]
 # Blocks move only when a worker's share of the work is outside these multiples of the mean.
@@ -195,9 +195,12 @@ class BlockScheduler:
         self, block_ids: NDArray[np.int64]
     ) -> Steps[dict[str | None, list[int]]]:
         groups: dict[str | None, list[int]] = defaultdict(list)
-        for block_id in block_ids[self._previous_owners[block_ids].astype(bool)].tolist():
-            groups[self._previous_owners[block_id]].append(block_id)
-            yield 1
+        cached_ids = block_ids[self._previous_owners[block_ids].astype(bool)]
+        for start in range(0, len(cached_ids), SLICE_WORK):
+            part = cached_ids[start : start + SLICE_WORK]
+            for owner, owned_ids in _group_blocks(part, self._previous_owners).items():
+                groups[owner] += owned_ids
+            yield len(part)
         return groups
 
     def _select_cached_blocks(
