@@ -10,7 +10,7 @@ import runpy
 from unittest.mock import patch
 
 from dualgap.cluster.local import LAUNCHER_MODULE
-from dualgap.coordinator import worker_pool
+from dualgap.coordinator import attempt_runner, worker_pool
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.pacing import Pacing
 
@@ -26,6 +26,7 @@ def record_first_passes(pacing: Pacing, seconds: dict[str, float], block_count: 
 NO_REBALANCING = [
     patch.object(Pacing, "update_speeds", lambda *_: []),
     patch.object(Attempt, "has_only_stragglers", lambda *_: False),
+    patch.object(attempt_runner, "compute_revised_budget", lambda *_: math.inf),
     patch.object(worker_pool, "compute_load_timeout_factor", lambda _: math.inf),
 ]
 POLICIES = {

@@ -44,7 +44,10 @@ def run_job(
 def print_rounds(status: JobStatus) -> None:
     for record in status.rounds:
         phases = " ".join(f"{name}={value:.2f}" for name, value in record.phase_seconds.items())
-        print(f"  {record.elapsed_seconds:.2f} workers={record.included_workers} {phases}")
+        print(
+            f"  {record.elapsed_seconds:.2f} workers={record.included_workers} {phases}",
+            *(f"{seconds:.2f}" for _, seconds in record.slowest_workers),
+        )
 
 
 def run_series(

@@ -15,7 +15,8 @@ from collections.abc import Iterator, MutableSequence, Sequence
 
 import psutil
 
-SLOT_SECONDS = 0.003
+# A straggler waits five cycles for each reply, which must be short compared with a pass.
+SLOT_SECONDS = 0.001
 
 
 def set_affinity(pid: int, cores: Sequence[int]) -> None:
@@ -24,9 +25,18 @@ def set_affinity(pid: int, cores: Sequence[int]) -> None:
             os.sched_setaffinity(thread.id, cores)
 
 
+def prioritize_main_thread(pid: int) -> None:
+    """The main thread receives SIGSTOP, and the others continue until it has run."""
+    for thread in psutil.Process(pid).threads():
+        if thread.id != pid:
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setscheduler(thread.id, os.SCHED_IDLE, os.sched_param(0))
+
+
 def rotate_slots(pids: Sequence[int], core_count: int, periods: Sequence[int]) -> None:
     slot_count, end_time = math.ceil(len(pids) / core_count), time.monotonic()
     for cycle in itertools.count():
+        prioritize_main_thread(pids[cycle % len(pids)])
         for slot in range(slot_count):
             ranks = range(len(pids))[slot * core_count :][:core_count]
             running = [

@@ -1,13 +1,14 @@
 """Announces an attempt to the workers and collects their reports until it closes."""
 
 import asyncio
+import contextlib
 import math
 from collections import Counter
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import Steps, run_in_slices
+from dualgap.concurrency import Steps, gather_results, run_in_slices
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
@@ -15,8 +16,8 @@ from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import AttemptId, NodeIdentity
 from dualgap.protocol.manifest import DualGroup, GroupIndex, is_assignment_unchanged
-from dualgap.protocol.messages import RunAttempt, TransferFailure
-from dualgap.protocol.pacing import Pacing
+from dualgap.protocol.messages import ReviseBudget, RunAttempt, TransferFailure
+from dualgap.protocol.pacing import Pacing, compute_revised_budget
 from dualgap.solver.local_problem import SweepInterruptedError
 from dualgap.solver.parameters import StepParameters
 from dualgap.storage.digests import Digest
@@ -48,6 +49,26 @@ class AttemptRunner:
         self._slow_sweepers: set[str] = set()
         self._probed_attempt_id: AttemptId | None = None
 
+    def create_request(
+        self, base: Digest, stamp: int, parameters: StepParameters, is_evaluation: bool
+    ) -> RunAttempt:
+        """Return the announcement of a new attempt, without the fields that differ by worker."""
+        return RunAttempt(
+            attempt_id=self._term.create_id(),
+            incarnation="",
+            plan=self._workers.manifest.plan,
+            base=base,
+            round=self._workers.manifest.round + 1,
+            stamp=stamp,
+            parameters=parameters,
+            shards=self._shards.locations,
+            groups=(),
+            selected_block_ids=None,
+            is_evaluation=is_evaluation,
+            budget_seconds=math.inf,
+            timeout=self._pacing.get_transfer_timeout(),
+        )
+
     async def run_attempt(
         self,
         base: Digest,
@@ -67,25 +88,15 @@ class AttemptRunner:
         )
         if not is_assignment_unchanged(pool.manifest, groups):
             parameters = replace(parameters, uses_local_momentum=False)
-        attempt = Attempt(self._term.create_id(), base, groups, pacing.get_deadline_seconds())
+        common_request = self.create_request(base, stamp, parameters, is_evaluation)
+        attempt = Attempt(common_request.attempt_id, base, groups, pacing.get_deadline_seconds())
+        budget_seconds = pacing.get_budget_seconds(attempt.compute_blocks_per_worker())
+        # A job's first sweep and first pass have no earlier step of their kind to be compared with.
+        is_first_step = pool.manifest.round == 0 if parameters.is_sweep else not pacing.has_passes
+        needs_revision = is_first_step and not is_evaluation
         start_time = self._term.membership.time
         failures: dict[str, TransferFailure] = {}
         tasks = []
-        common_request = RunAttempt(
-            attempt_id=attempt.attempt_id,
-            incarnation="",
-            plan=pool.manifest.plan,
-            base=base,
-            round=pool.manifest.round + 1,
-            stamp=stamp,
-            parameters=parameters,
-            shards=self._shards.locations,
-            groups=(),
-            selected_block_ids=None,
-            is_evaluation=is_evaluation,
-            budget_seconds=pacing.get_budget_seconds(attempt.compute_blocks_per_worker()),
-            timeout=pacing.get_transfer_timeout(),
-        )
 
         def start_calls() -> Steps[None]:
             for worker_id, worker_groups in groups.items():
@@ -95,6 +106,7 @@ class AttemptRunner:
                     incarnation=worker.incarnation,
                     groups=worker_groups,
                     selected_block_ids=selected_ids.get(worker_id),
+                    budget_seconds=budget_seconds,
                 )
                 if parameters.is_sweep:
                     is_repeated = worker_id in self._slow_sweepers
@@ -110,6 +122,10 @@ class AttemptRunner:
             while attempt.pending_workers:
                 await pool.changes.wait_for_notification(self._term.get_tick_seconds())
                 self._shards.require_live_servers()
+                if needs_revision and attempt.has_ready_majority():
+                    needs_revision = False
+                    revision = self._revise_budgets(attempt, parameters.is_sweep)
+                    tasks.append(asyncio.create_task(revision))
                 if pool.manifest.round == 0:
                     self._postpone_slow_sweeps(attempt, start_time)
                 self._exclude_late_workers(attempt, start_time)
@@ -153,6 +169,19 @@ class AttemptRunner:
         attempt.exclude_worker(worker_id)
         if not attempt.pending_workers:
             pool.changes.notify_waiters()
+
+    async def _revise_budgets(self, attempt: Attempt, is_sweep: bool) -> None:
+        """Give the pending workers a budget that follows from the times of the others."""
+
+        async def call_worker(worker_id: str) -> None:
+            if worker := self._workers.workers.get(worker_id):
+                with contextlib.suppress(DualgapError):  # The first budget and the deadline remain.
+                    await network.call(worker.address, request, attempt.deadline_seconds)
+
+        network = self._term.context.network
+        if seconds := [ready.phase_seconds["pass"] for ready in attempt.included.values()]:
+            request = ReviseBudget(attempt.attempt_id, compute_revised_budget(seconds, is_sweep))
+            await gather_results(map(call_worker, attempt.pending_workers))
 
     def _postpone_slow_sweeps(self, attempt: Attempt, start_time: float) -> None:
         """Close a job's first round without its stragglers, but let them keep their blocks.

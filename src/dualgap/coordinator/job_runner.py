@@ -6,6 +6,7 @@ import math
 from collections.abc import Sequence
 
 from dualgap.coordinator.attempt_runner import AttemptRunner
+from dualgap.coordinator.backup_evaluation import evaluate_with_backup, select_backup_workers
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
@@ -144,16 +145,31 @@ class JobRunner:
         bounds = self._evaluation.compute_bounds()
         best_dual = transitions.get_best_dual(self.job.evaluated_version)
         if bounds is None and self._evaluation.is_probably_certified(best_dual):
+            missing_blocks = self._evaluation.get_missing_blocks()
+            share = len(missing_blocks) / len(self._row_counts)
+            reports = await evaluate_with_backup(
+                self._term,
+                self.workers,
+                select_backup_workers(self.workers, attempt, share),
+                self._attempts.create_request(self.job.head, stamp, parameters, is_evaluation=True),
+                missing_blocks,
+                self._evaluate_missing_blocks(parameters, stamp),
+            )
+            for ready in reports:
+                self._evaluation.add_report(ready)
             return await self._complete_evaluation(parameters, stamp)
         return bounds
 
     async def _complete_evaluation(self, parameters: StepParameters, stamp: int) -> Bounds:
         while (bounds := self._evaluation.compute_bounds()) is None:
-            await self.workers.wait_for_owners(math.inf)
-            attempt = await self._run_evaluation(parameters, stamp)
+            attempt = await self._evaluate_missing_blocks(parameters, stamp)
             for ready in attempt.included.values():
                 self._evaluation.add_report(ready)
         return bounds
+
+    async def _evaluate_missing_blocks(self, parameters: StepParameters, stamp: int) -> Attempt:
+        await self.workers.wait_for_owners(math.inf)
+        return await self._run_evaluation(parameters, stamp)
 
     async def _run_evaluation(self, parameters: StepParameters, stamp: int) -> Attempt:
         missing_blocks = self._evaluation.get_missing_blocks()

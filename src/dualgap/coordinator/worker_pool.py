@@ -12,7 +12,7 @@ from dualgap.concurrency import Notifier, Steps, run_in_slices, start_shared_tas
 from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.errors import DualgapError, NotCertifiedError
 from dualgap.protocol.block_table import BlockTable
-from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.protocol.heartbeats import AttemptId, NodeIdentity
 from dualgap.protocol.manifest import DualGroup, GroupIndex, Manifest, Plan
 from dualgap.protocol.messages import LoadBlocks, ProbeServer
 from dualgap.protocol.pacing import Pacing, compute_load_timeout_factor
@@ -171,6 +171,11 @@ class WorkerPool:
         for worker_id, worker in self.workers.items():
             self._start_call(worker_id, batch, self._run_probe(worker, request, batch))
 
+    def create_load_request(self, load_id: AttemptId, block_ids: list[int]) -> LoadBlocks:
+        blocks = self._table.get_encoded_blocks(block_ids)
+        groups = self.group_index.select_groups(block_ids)
+        return LoadBlocks(load_id, self.manifest.plan, self._plan.problem, blocks, groups)
+
     async def wait_for_owners(self, max_wait_seconds: float) -> None:
         """Return when all blocks are loaded, or after max_wait_seconds when most are."""
         end_time = self._term.membership.time + max_wait_seconds
@@ -219,16 +224,14 @@ class WorkerPool:
 
         def start_loads() -> Steps[None]:
             self._unsent_loads = loads = yield from plan
-            load_id, problem = self._term.create_id(), self._plan.problem
+            load_id = self._term.create_id()
             batch = None
             if is_urgent:
                 time = self._term.membership.time
                 batch = CallBatch(time, len(loads), "loaded its blocks too slowly")
             while loads:
                 block_ids = loads.pop(worker_id := next(iter(loads)))
-                blocks = self._table.get_encoded_blocks(block_ids)
-                groups = self.group_index.select_groups(block_ids)
-                request = LoadBlocks(load_id, self.manifest.plan, problem, blocks, groups)
+                request = self.create_load_request(load_id, block_ids)
                 load = self._run_load(self.workers[worker_id], request, block_ids, batch)
                 self._start_call(worker_id, batch, load)
                 yield len(block_ids)

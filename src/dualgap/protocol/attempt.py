@@ -57,7 +57,7 @@ class Attempt:
         """Include the report unless it is late, a duplicate, or computed from another state."""
         if not (self.is_report_current(worker_id, ready) and self.has_base_duals(worker_id, ready)):
             return False
-        if not self._has_ready_majority():
+        if not self.has_ready_majority():
             # A worker is late only relative to its peers: when all are slow, nobody is evicted.
             self._min_wait_seconds = 2 * elapsed_seconds
             self.deadline_seconds = max(self.deadline_seconds, self._min_wait_seconds)
@@ -78,7 +78,7 @@ class Attempt:
     def is_worker_late(self, elapsed_seconds: float, running_attempt: AttemptId | None) -> bool:
         """Tell whether to give up on a pending worker whose heartbeat names running_attempt."""
         return elapsed_seconds > self.deadline_seconds and (
-            self._has_ready_majority() or running_attempt != self.attempt_id
+            self.has_ready_majority() or running_attempt != self.attempt_id
         )
 
     def has_only_stragglers(self, elapsed_seconds: float) -> bool:
@@ -88,12 +88,12 @@ class Attempt:
 
     def is_worker_stalled(self, transfer_seconds: float) -> bool:
         """Tell whether a worker has waited for servers half as long as an isolated one."""
-        return self._has_ready_majority() and transfer_seconds > self.deadline_seconds / 4
+        return self.has_ready_majority() and transfer_seconds > self.deadline_seconds / 4
 
     def is_worker_isolated(self, elapsed_seconds: float, transfer_seconds: float) -> bool:
         """Tell whether a worker that has waited transfer_seconds for servers cannot reach them."""
-        has_waited = self._has_ready_majority() and elapsed_seconds > self._min_wait_seconds
+        has_waited = self.has_ready_majority() and elapsed_seconds > self._min_wait_seconds
         return has_waited and transfer_seconds > self.deadline_seconds / 2
 
-    def _has_ready_majority(self) -> bool:
+    def has_ready_majority(self) -> bool:
         return len(self.included) >= 2 * len(self.pending_workers)

@@ -102,6 +102,20 @@ class RunAttempt(Request[Ready | TransferFailure], frozen=True):
     timeout: float
 
 
+class ReviseBudget(Request[None], frozen=True):
+    """Leader to worker: replace the budget of a running attempt, whose step is now measured."""
+
+    attempt_id: AttemptId
+    budget_seconds: float
+
+
+class EvaluateBlocks(Request[Ready | TransferFailure], frozen=True):
+    """Leader to worker: load other workers' blocks, run the evaluation attempt, and drop them."""
+
+    load: LoadBlocks
+    attempt: RunAttempt
+
+
 class FeatureListReference(msgspec.Struct, frozen=True, array_like=True):
     """content is sent once per server, and again if the server replies with None."""
 

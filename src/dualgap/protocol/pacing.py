@@ -23,6 +23,10 @@ FIRST_BUDGET_SWEEPS = 3
 # With two nonzeros per row it takes three times as long, because each row has a coordinate step.
 FIRST_BUDGET_ROW_SWEEPS = 6
 REPEATED_SWEEP_BUDGET_FACTOR = 1.7
+# Relative to the median of the workers that have finished. An interrupted sweep is lost, and an
+# interrupted first pass ends the opening, so both must tolerate a slower processor.
+REVISED_SWEEP_BUDGET_FACTOR = 2.6
+REVISED_PASS_BUDGET_FACTOR = 2.2
 # Transfers vary too, so a pass may be longer by this share of the rest of a round.
 BUDGET_OVERHEAD_SHARE = 0.2
 MIN_BUDGET_SHARE = 0.1
@@ -49,15 +53,20 @@ class PassBudget:
     """
 
     def __init__(self, budget_seconds: float) -> None:
-        self._budget_seconds = budget_seconds
+        self.seconds = budget_seconds
         self._previous_seconds = 0.0
         self._max_interval_seconds = 0.0
 
     def is_exhausted(self, seconds: float, progress: float) -> bool:
         interval_seconds, self._previous_seconds = seconds - self._previous_seconds, seconds
         self._max_interval_seconds = max(self._max_interval_seconds, interval_seconds)
-        limit = self._budget_seconds * max(MIN_BUDGET_SHARE, MAX_BUDGET_OVERRUN * progress)
-        return seconds > self._budget_seconds or seconds - self._max_interval_seconds > limit
+        limit = self.seconds * max(MIN_BUDGET_SHARE, MAX_BUDGET_OVERRUN * progress)
+        return seconds > self.seconds or seconds - self._max_interval_seconds > limit
+
+
+def compute_revised_budget(finished_seconds: Sequence[float], is_sweep: bool) -> float:
+    factor = REVISED_SWEEP_BUDGET_FACTOR if is_sweep else REVISED_PASS_BUDGET_FACTOR
+    return factor * statistics.median(finished_seconds) + NOISE_SECONDS
 
 
 def compute_load_timeout_factor(pending_fraction: float) -> float:
@@ -85,6 +94,10 @@ class Pacing:
         self._recent_speeds: dict[str, deque[float]] = {}
         self._pass_seconds = 0.0
         self._lost_seconds = 0.0
+
+    @property
+    def has_passes(self) -> bool:
+        return self._seconds_per_block is not None
 
     def get_deadline_seconds(self) -> float:
         round_seconds = self._get_round_seconds()

@@ -28,7 +28,7 @@ from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_mod
 from dualgap.solver.new_rows import NewRows
 from dualgap.solver.outliers import shift_outlier_weights
 from dualgap.solver.parameters import StepParameters, WorkerReport
-from dualgap.solver.pass_runner import PassRunner
+from dualgap.solver.pass_runner import PassRunner, split_poll_ranges
 from dualgap.solver.problem import Problem
 from dualgap.solver.sweep import ColumnSums
 from dualgap.solver.updates import encode_sweep_update, extract_section
@@ -246,10 +246,10 @@ class LocalProblem:
             problem, self.touched_feature_count, self._valued_count, self._large_slots
         )
         rows_per_poll = 1 + _NONZEROS_PER_POLL * rows.row_count // max(1, rows.nonzero_count)
-        for start in range(0, rows.row_count, rows_per_poll):
+        for start, stop in split_poll_ranges(rows.row_count, rows_per_poll):
             if start > 0 and should_stop(start / rows.row_count):
                 raise SweepInterruptedError(f"the sweep stopped at row {start} of {rows.row_count}")
-            sweep.add_rows(sums, slice(start, start + rows_per_poll))
+            sweep.add_rows(sums, slice(start, stop))
         self._new_rows = {_compute_checksum(sweep.duals): sweep.new_rows}
         return StepResult(
             duals=sweep.duals if is_selected.any() else None,

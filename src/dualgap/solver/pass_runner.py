@@ -1,6 +1,6 @@
 """The order in which a worker visits its rows, and how an interrupted pass stops and resumes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -12,11 +12,20 @@ from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
 
 # The share of the rows that an interrupted pass still visits.
-_STOPPING_SHARE = 0.04
+_STOPPING_SHARE = 0.08
 # Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
 # of a block are correlated, and the local model would follow one block at a time.
 _MAX_RUN_LENGTH = 64
 _MIN_RUN_COUNT = 8192
+
+
+def split_poll_ranges(count: int, max_size: int) -> Iterator[tuple[int, int]]:
+    """Yield the ranges between budget checks. The first are short, to detect a straggler."""
+    start = 0
+    while start < count:
+        size = max_size if count <= max_size else min(max_size, 1 + max(max_size // 16, start // 4))
+        yield start, start + size
+        start += size
 
 
 class PassRunner:
@@ -62,9 +71,9 @@ class PassRunner:
         runs_per_poll = 1 + nonzeros_per_poll * len(order) // max(1, rows.nonzero_count)
         row_progress = has_slopes / max(1, rows.row_count)
         totals = np.zeros(4)
-        for start in range(0, len(order), runs_per_poll):
+        for start, stop in split_poll_ranges(len(order), runs_per_poll):
             is_stopping = start > 0 and should_stop(start / len(order))
-            progress, stop = float(totals[0]) * row_progress, start + runs_per_poll
+            progress = float(totals[0]) * row_progress
             if is_stopping:
                 # The workers' slopes cancel only if each is added completely. A remainder would
                 # move the model of the frequent features far from the solution.

@@ -115,10 +115,14 @@ def _create_duals(
     labels: Floats,
     weights: Floats,
 ) -> Integers:
+    margin = label = matching_dual = np.nan
     for row in range(len(duals)):
         if duals[row] == UNSET_DUAL:
-            alpha = weights[row] * compute_matching_dual(loss, margins[row], labels[row])
-            dual = np.rint(alpha / (dual_unit * quantum)) * quantum
+            # All margins of a cold start are equal, so most rows need no exponential.
+            if (margins[row], labels[row]) != (margin, label):
+                margin, label = margins[row], labels[row]
+                matching_dual = compute_matching_dual(loss, margin, label)
+            dual = np.rint(weights[row] * matching_dual / (dual_unit * quantum)) * quantum
         else:
             dual = duals[row] * stored_scale
         lower, upper = compute_dual_limits(loss, labels[row], weights[row], limit_scale)

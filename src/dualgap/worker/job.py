@@ -1,6 +1,7 @@
 """A worker's part of an attempt: load, pull, solve, and stage the result."""
 
 import asyncio
+import math
 from collections.abc import Awaitable
 
 import numpy as np
@@ -13,7 +14,7 @@ from dualgap.node.duals import Duals, encode_duals
 from dualgap.node.phase_timer import PhaseTimer
 from dualgap.protocol.heartbeats import AttemptId
 from dualgap.protocol.manifest import DualGroup
-from dualgap.protocol.messages import Ready, RunAttempt, TransferFailure
+from dualgap.protocol.messages import Ready, ReviseBudget, RunAttempt, TransferFailure
 from dualgap.protocol.pacing import PassBudget
 from dualgap.solver.evaluation import encode_block_sums
 from dualgap.solver.local_problem import StepResult
@@ -38,12 +39,17 @@ class WorkerJob:
         self._lock = asyncio.Lock()
         self._transfer_timer: PhaseTimer | None = None
         self._attempt_id: AttemptId | None = None
+        self._budget = PassBudget(math.inf)
+
+    def revise_budget(self, request: ReviseBudget) -> None:
+        if request.attempt_id == self._attempt_id:
+            self._budget.seconds = request.budget_seconds
 
     def get_transfer_seconds(self) -> float:
         return self._transfer_timer.get_elapsed_seconds() if self._transfer_timer else 0.0
 
     async def run_attempt(self, request: RunAttempt) -> Ready | TransferFailure:
-        self._attempt_id = request.attempt_id
+        self._attempt_id, self._budget = request.attempt_id, PassBudget(request.budget_seconds)
         timer = PhaseTimer(self._context.get_monotonic_time)
         try:
             async with self._lock:
@@ -160,11 +166,9 @@ class WorkerJob:
         )
 
     def _start_step(self, request: RunAttempt, duals: Duals, timer: PhaseTimer) -> StepResult:
-        budget = PassBudget(request.budget_seconds)
-
         def should_stop(progress: float) -> bool:
             is_superseded = self._attempt_id != request.attempt_id
-            return is_superseded or budget.is_exhausted(timer.get_elapsed_seconds(), progress)
+            return is_superseded or self._budget.is_exhausted(timer.get_elapsed_seconds(), progress)
 
         # The seed depends on no node or job id, so equal assignments give equal models.
         seed = xxhash.xxh32_intdigest(f"{request.round}/{request.groups[0].block_ids[0]}".encode())

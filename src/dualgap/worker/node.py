@@ -9,7 +9,15 @@ from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.heartbeats import AttemptId, GetIdentity, NodeLoad
-from dualgap.protocol.messages import LoadBlocks, ProbeServer, Ready, RunAttempt, TransferFailure
+from dualgap.protocol.messages import (
+    EvaluateBlocks,
+    LoadBlocks,
+    ProbeServer,
+    Ready,
+    ReviseBudget,
+    RunAttempt,
+    TransferFailure,
+)
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.disk import Disk
 from dualgap.worker.block_set import BlockSet, RetainedMatrix
@@ -39,6 +47,8 @@ class Worker:
         context.router.add_handler(LoadBlocks, self._load_blocks)
         context.router.add_handler(ProbeServer, self._probe_server)
         context.router.add_handler(RunAttempt, self._run_attempt)
+        context.router.add_handler(ReviseBudget, self._revise_budget)
+        context.router.add_handler(EvaluateBlocks, self._evaluate_blocks)
         add_operation_handlers(context, self.blobs, self._block_cache)
 
     async def run(self) -> None:
@@ -84,6 +94,17 @@ class Worker:
             self._job = WorkerJob(self._context, self.blobs, request.plan, blocks)
         self._load_id = max(self._load_id, request.attempt_id)
         return await self._job.blocks.load_blocks(request)
+
+    async def _revise_budget(self, request: ReviseBudget) -> None:
+        if self._job is not None:
+            self._job.revise_budget(request)
+
+    async def _evaluate_blocks(self, request: EvaluateBlocks) -> Ready | TransferFailure:
+        """Use a temporary job, which leaves the worker's own matrix, model and momentum intact."""
+        blocks = BlockSet(request.load.problem, self.blobs, self._block_cache, None)
+        await blocks.load_blocks(request.load)
+        job = WorkerJob(self._context, self.blobs, request.load.plan, blocks)
+        return await job.run_attempt(request.attempt)
 
     async def _probe_server(self, request: ProbeServer) -> None:
         network, timeout = self._context.network, request.timeout
