@@ -16,7 +16,7 @@ from collections.abc import Iterator, MutableSequence, Sequence
 import psutil
 
 # A straggler waits five cycles for each reply, which must be short compared with a pass.
-SLOT_SECONDS = 0.001
+CYCLE_SECONDS = 0.01
 
 
 def set_affinity(pid: int, cores: Sequence[int]) -> None:
@@ -35,6 +35,7 @@ def prioritize_main_thread(pid: int) -> None:
 
 def rotate_slots(pids: Sequence[int], core_count: int, periods: Sequence[int]) -> None:
     slot_count, end_time = math.ceil(len(pids) / core_count), time.monotonic()
+    slot_seconds = CYCLE_SECONDS / slot_count
     for cycle in itertools.count():
         prioritize_main_thread(pids[cycle % len(pids)])
         for slot in range(slot_count):
@@ -44,7 +45,7 @@ def rotate_slots(pids: Sequence[int], core_count: int, periods: Sequence[int]) -
             ]
             for pid in running:
                 os.kill(pid, signal.SIGCONT)
-            end_time = max(end_time, time.monotonic() - SLOT_SECONDS / 2) + SLOT_SECONDS
+            end_time = max(end_time, time.monotonic() - slot_seconds / 2) + slot_seconds
             time.sleep(max(0.0, end_time - time.monotonic()))
             for pid in running:
                 os.kill(pid, signal.SIGSTOP)
