@@ -17,7 +17,7 @@ from dualgap.solver.failure_checks import require_finite_values, require_progres
 from dualgap.solver.intercept_feedback import choose_feedback
 from dualgap.solver.mixing import Mixing, has_few_blocks, observe_mixing
 from dualgap.solver.new_rows import merge_shifts
-from dualgap.solver.opening import get_opening_steps, is_opening_suitable
+from dualgap.solver.opening import get_scheduled_step, is_opening_suitable
 from dualgap.solver.parameters import (
     AnchorMode,
     InterceptFeedback,
@@ -49,12 +49,11 @@ from dualgap.solver.safeguard import (
 )
 from dualgap.solver.scaling import get_tuning
 from dualgap.solver.shard_settings import (
+    apply_schedule,
     choose_hold_share,
-    continue_opening,
     create_anchor_rule,
     create_metric,
 )
-from dualgap.solver.warm_schedule import apply_warm_step, get_warm_step
 
 _MAX_RHO_RANGE = 1e12
 _MIN_CURVATURE_SHARE = 0.02
@@ -85,8 +84,8 @@ def plan_step(
     relaxation = 1 - get_tuning(problem).curvature_factor
     pass_count = _count_passes(problem)
     curvature_factor = 1 - relaxation * get_acceleration(problem, controller) / pass_count
-    if controller.is_opening:
-        curvature_factor = get_opening_steps(problem)[controller.step_count].curvature_factor
+    if step := get_scheduled_step(problem, controller.is_opening, controller.step_count):
+        curvature_factor = step.curvature_factor or curvature_factor
     return StepParameters(
         is_sweep=False,
         reads_model=True,
@@ -167,16 +166,12 @@ def decide_step(
                 controller.safeguard, controller.safety_factor, reports, reductions
             ),
         )
-    warm_step = get_warm_step(problem, controller.step_count) if is_single_pass else None
-    if warm_step:
-        rho_scale = warm_step.rho_ratio * controller.initial_rho_scale
-        controller = replace(controller, rho_scale=rho_scale)
     metric = create_metric(problem, controller, reports, reductions, is_single_pass)
     rule = create_anchor_rule(problem, controller, hold_share)
-    if warm_step:
-        metric, rule = apply_warm_step(problem, warm_step, metric, rule)
-    if controller.is_opening:
-        controller, metric, mode = continue_opening(problem, controller, metric, reports)
+    if is_single_pass:
+        controller, metric, rule, mode = apply_schedule(
+            problem, controller, reports, metric, rule, mode
+        )
     feedback = InterceptFeedback()
     if controller.safeguard.acceleration == 1 and not controller.safeguard.damping:
         feedback = choose_feedback(problem, metric, base_sums)

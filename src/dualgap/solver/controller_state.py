@@ -17,7 +17,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     residual_imbalance and is_residual_stalled are the inputs of rho.py that need evaluated blocks.
     safety_factor is that of StepParameters for the anchored method.
     friction_factor estimates by how much H_j overstates the curvature of nearly separable rows.
-    While is_opening, the next step is get_opening_steps(problem)[step_count].
+    While is_opening, the next step is one of the opening; see opening.py.
     """
 
     step_count: int = 0

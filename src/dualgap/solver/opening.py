@@ -1,9 +1,15 @@
-"""A fixed schedule for the first steps of a logistic job on few, well-mixed workers.
+"""Fixed schedules for the first steps of a logistic job with one pass per round.
 
-A small rho moves the weights far but leaves the workers' duals in disagreement, and a rho near H_j
-does the opposite. The schedule alternates between them, like the shifts of the Peaceman-Rachford
-method. Every step restarts the anchor as a job's first step does (see create_anchor), which lets
-rho change by orders of magnitude. journal/opening.md records how the schedule was chosen.
+The opening is for few, well-mixed workers. A small rho moves the weights far but leaves the
+workers' duals in disagreement, and a rho near H_j does the opposite. The opening alternates between
+them, like the shifts of the Peaceman-Rachford method. Every step restarts the anchor as a job's
+first step does (see create_anchor), which lets rho change by orders of magnitude.
+journal/opening.md records how it was chosen.
+
+Other warm starts have a schedule too, because they end before the controller's signals could act.
+Their error is in the new rows, which the workers own in unequal numbers. The second step has a
+large rho, which resolves the workers' disagreement, and the third a small one, which removes the
+feature residual.
 """
 
 from collections.abc import Sequence
@@ -19,33 +25,48 @@ MAX_OPENING_WORKER_COUNT = 32
 MIN_OPENING_BLOCKS_PER_WORKER = 120
 
 
-class OpeningStep(NamedTuple):
-    """rho_ratio is relative to the initial rho_scale. See Metric and StepParameters."""
+class ScheduledStep(NamedTuple):
+    """rho_ratio is relative to the initial rho_scale of a cold start.
+
+    See Metric and StepParameters. Without a curvature_factor, the controller chooses it.
+    """
 
     rho_ratio: float
     hessian_share: float
-    curvature_factor: float
+    curvature_factor: float | None = None
 
 
 OPENING_STEPS = (
-    OpeningStep(0.031, 0.039, 0.53),
-    OpeningStep(0.019, 2.1, 0.71),
-    OpeningStep(0.056, 3.6, 0.96),
-    OpeningStep(0.0032, 0.0094, 0.53),
-    OpeningStep(0.0045, 0.00036, 0.53),
-    OpeningStep(0.01, 0.0, 0.6),
-    OpeningStep(0.01, 0.0, 0.6),
+    ScheduledStep(0.031, 0.039, 0.53),
+    ScheduledStep(0.019, 2.1, 0.71),
+    ScheduledStep(0.056, 3.6, 0.96),
+    ScheduledStep(0.0032, 0.0094, 0.53),
+    ScheduledStep(0.0045, 0.00036, 0.53),
+    ScheduledStep(0.01, 0.0, 0.6),
+    ScheduledStep(0.01, 0.0, 0.6),
 )
 _WARM_OPENING_STEPS = (
-    OpeningStep(0.02, 0.012, 0.55),
-    OpeningStep(0.01, 0.014, 0.55),
-    OpeningStep(0.013, 0.006, 0.64),
-    OpeningStep(0.04, 0.009, 0.66),
+    ScheduledStep(0.02, 0.012, 0.55),
+    ScheduledStep(0.01, 0.014, 0.55),
+    ScheduledStep(0.013, 0.006, 0.64),
+    ScheduledStep(0.04, 0.009, 0.66),
+)
+_WARM_STEPS = (
+    ScheduledStep(0.045, 0.006),
+    ScheduledStep(0.07, 0.02),
+    ScheduledStep(0.02, 0.006),
+    ScheduledStep(0.05, 0.003),
 )
 
 
-def get_opening_steps(problem: "Problem") -> Sequence[OpeningStep]:
-    return OPENING_STEPS if problem.previous_dual_unit is None else _WARM_OPENING_STEPS
+def get_scheduled_step(
+    problem: "Problem", is_opening: bool, step_count: int
+) -> ScheduledStep | None:
+    """Return the step after step_count solve steps, or None if it is not scheduled."""
+    steps: Sequence[ScheduledStep] = OPENING_STEPS if is_opening else ()
+    if problem.previous_dual_unit is not None and _has_schedules(problem):
+        steps = _WARM_OPENING_STEPS if is_opening else _WARM_STEPS
+    return steps[step_count] if step_count < len(steps) else None
 
 
 def is_opening_suitable(
@@ -53,10 +74,13 @@ def is_opening_suitable(
 ) -> bool:
     """reports are those of the step that completes the sweep."""
     return (
-        problem.method == "anchored"
-        and problem.objective.loss == "logistic"
+        _has_schedules(problem)
         and not (problem.is_constrained or problem.large_columns)
         and sum(report.row_count for report in reports) == problem.row_count
         and len(reports) <= MAX_OPENING_WORKER_COUNT
         and block_count >= MIN_OPENING_BLOCKS_PER_WORKER * len(reports)
     )
+
+
+def _has_schedules(problem: "Problem") -> bool:
+    return problem.method == "anchored" and problem.objective.loss == "logistic"

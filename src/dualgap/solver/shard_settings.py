@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from dualgap.solver.certificate import needs_feasible_duals
 from dualgap.solver.controller_state import ControllerState, get_acceleration, get_step_tuning
 from dualgap.solver.model_function import MAGNITUDE_RANGE
-from dualgap.solver.opening import get_opening_steps
+from dualgap.solver.opening import ScheduledStep, get_scheduled_step
 from dualgap.solver.parameters import (
     AnchorMode,
     AnchorRule,
@@ -26,6 +26,10 @@ from dualgap.solver.scaling import get_tuning
 _HOLD_EXPONENT = 3
 # Until the safeguard damps all features, a loss with rare_attraction damps the rare ones.
 _RARE_DAMPING_STEP, _RARE_DAMPING_SCALE, _MAX_RARE_DAMPING = 10, 14.0, 0.5
+# A warm start's intercept is near its optimum, and a small rho would keep the dual sums apart.
+_WARM_INTERCEPT_FACTOR = 0.6
+# A warm start's first step changes few duals besides the new ones; see safety_factors.py.
+_WARM_SCALE_OFFSET = 9.0
 
 
 def choose_hold_share(
@@ -111,30 +115,37 @@ def create_metric(
     )
 
 
-def continue_opening(
-    problem: Problem, controller: ControllerState, metric: Metric, reports: Sequence[WorkerReport]
-) -> tuple[ControllerState, Metric, AnchorMode]:
-    """Override the adaptive choices for the next step, or end the opening."""
-    if sum(report.row_count for report in reports) < problem.row_count:
-        # The missing rows' share of v, divided by a far smaller rho, would ruin the weights.
-        rho_ratio, hessian_share, mode = get_tuning(problem).warm_rho, 0.0, AnchorMode.ROLL_BACK
-    elif controller.step_count < len(steps := get_opening_steps(problem)):
-        rho_ratio, hessian_share, _ = steps[controller.step_count]
-        mode = AnchorMode.RESTART
-    else:
-        return replace(controller, is_opening=False), metric, AnchorMode.EXTRAPOLATE
-    rho_scale = rho_ratio * controller.initial_rho_scale
-    # The gap of these steps does not fall steadily, which the safeguard would take for a stall.
-    controller = replace(
-        controller,
-        rho_scale=rho_scale,
-        safeguard=Safeguard(),
-        is_opening=mode == AnchorMode.RESTART,
-    )
-    metric = metric._replace(
-        rho_scale=rho_scale, hessian_share=hessian_share, local_momentum=0.0, is_initial=1.0
-    )
-    return controller, metric, mode
+def apply_schedule(
+    problem: Problem,
+    controller: ControllerState,
+    reports: Sequence[WorkerReport],
+    metric: Metric,
+    rule: AnchorRule,
+    mode: AnchorMode,
+) -> tuple[ControllerState, Metric, AnchorRule, AnchorMode]:
+    """Override the adaptive choices if opening.py schedules the next step."""
+    step = get_scheduled_step(problem, controller.is_opening, controller.step_count)
+    if step and problem.previous_dual_unit is not None:
+        rule = rule._replace(base_momentum=0.0)
+        metric = metric._replace(intercept_factor=_WARM_INTERCEPT_FACTOR)
+        if controller.step_count == 0:
+            mean_weight = problem.weight_sum / problem.row_count
+            metric = metric._replace(scale_offset=_WARM_SCALE_OFFSET * mean_weight)
+    if controller.is_opening:
+        if sum(report.row_count for report in reports) < problem.row_count:
+            # The missing rows' share of v, divided by a far smaller rho, would ruin the weights.
+            step, mode = ScheduledStep(get_tuning(problem).warm_rho, 0.0), AnchorMode.ROLL_BACK
+        elif step:
+            mode = AnchorMode.RESTART
+        controller = replace(controller, is_opening=mode == AnchorMode.RESTART)
+        if step:
+            # The gap of these steps does not fall steadily, which the safeguard takes for a stall.
+            controller = replace(controller, safeguard=Safeguard())
+            metric = metric._replace(local_momentum=0.0, is_initial=1.0)
+    if step:
+        controller = replace(controller, rho_scale=step.rho_ratio * controller.initial_rho_scale)
+        metric = metric._replace(rho_scale=controller.rho_scale, hessian_share=step.hessian_share)
+    return controller, metric, rule, mode
 
 
 def _compute_ramp(controller: ControllerState, delay: float) -> float:
