@@ -46,6 +46,9 @@ def main() -> None:
         pids = [node.pid for node in cluster.nodes if node.role == "worker"]
         with share_cores(pids, cores[: arguments.worker_cores]) as periods:
             run_series(client, DATASET, arguments, partial(set_periods, periods))
+        for node in cluster.nodes if arguments.verbose else ():
+            lines = node.log_path.read_text().splitlines(keepends=True)
+            print(*(line for line in lines if "level=info" not in line), sep="", end="")
 
 
 if __name__ == "__main__":
