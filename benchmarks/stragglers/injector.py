@@ -13,24 +13,25 @@ import time
 
 from dualgap import Client
 from dualgap.protocol.api import JobStatus
+from dualgap.protocol.records import JobOptions
 
 SLOWDOWN = 5
 RUN_SECONDS = 0.004
 LOSS_ROUND = 5
 
 
-def select_state(scenario: str, round_count: int, rank: int, worker_count: int) -> str:
+def select_state(options: JobOptions, round_count: int, rank: int, worker_count: int) -> str:
     """Return "running", "slow" or "paused". All injectors draw the same sample of ranks."""
 
     def is_sampled(share: float, seed: int) -> bool:
         count = math.ceil(share * worker_count)
-        return rank in random.Random(seed).sample(range(worker_count), count)
+        return rank in random.Random(f"{options.job_id}/{seed}").sample(range(worker_count), count)
 
-    if scenario == "slow" and is_sampled(0.01, 0):
+    if options.model == "slow" and is_sampled(0.01, 0):
         return "slow"
-    if scenario == "rotating" and is_sampled(0.05, round_count):
+    if options.model == "rotating" and is_sampled(0.05, round_count):
         return "slow"
-    if scenario == "lost" and round_count >= LOSS_ROUND and is_sampled(0.3, 0):
+    if options.model == "lost" and round_count >= LOSS_ROUND and is_sampled(0.3, 0):
         return "paused"
     return "running"
 
@@ -46,7 +47,7 @@ def main() -> None:
     def update_state(status: JobStatus) -> None:
         nonlocal state
         job = status.job
-        state = select_state(job.options.model, job.round_count, arguments.rank, arguments.workers)
+        state = select_state(job.options, job.round_count, arguments.rank, arguments.workers)
 
     def throttle_worker() -> None:
         while True:

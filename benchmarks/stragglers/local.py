@@ -18,13 +18,14 @@ from benchmarks.stragglers.injector import SLOWDOWN, select_state
 from benchmarks.stragglers.series import add_series_arguments, run_series
 from benchmarks.stragglers.time_slots import set_affinity, share_cores
 from dualgap.cluster import local
+from dualgap.protocol.records import JobOptions
 
 PERIODS = {"running": 1, "slow": SLOWDOWN, "paused": 0}
 
 
-def set_periods(periods, scenario: str, round_count: int) -> None:
+def set_periods(periods, options: JobOptions, round_count: int) -> None:
     for rank in range(len(periods)):
-        periods[rank] = PERIODS[select_state(scenario, round_count, rank, len(periods))]
+        periods[rank] = PERIODS[select_state(options, round_count, rank, len(periods))]
 
 
 def main() -> None:

@@ -9,13 +9,16 @@ import statistics
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from dualgap import Client
 from dualgap.client.jobs import create_job_options
 from dualgap.protocol.api import JobStatus
+from dualgap.protocol.records import JobOptions
 
-SCENARIOS = ["none", "slow", "rotating", "lost"]
-# Receives the scenario and the number of committed rounds.
-RoundCallback = Callable[[str, int], None]
+SCENARIOS = ["none", "rotating", "slow", "lost"]
+# Receives the job, whose model name is the scenario, and the number of committed rounds.
+RoundCallback = Callable[[JobOptions, int], None]
 
 
 def add_series_arguments(parser: argparse.ArgumentParser) -> None:
@@ -34,10 +37,10 @@ def run_job(
 ) -> JobStatus:
     wait_for_readmission(client)
     options = create_job_options(scenario, dataset, l2="10/n", timeout=300, max_rounds=max_rounds)
-    on_round(scenario, 0)
+    on_round(options, 0)
     client.submit_job(options)
-    client.wait_for_job(options.job_id, lambda status: on_round(scenario, status.job.round_count))
-    on_round("none", 0)
+    client.wait_for_job(options.job_id, lambda status: on_round(options, status.job.round_count))
+    on_round(replace(options, model="none"), 0)
     return client.get_job(options.job_id)
 
 
@@ -55,7 +58,7 @@ def run_series(
 ) -> None:
     seconds: dict[str, list[float]] = {scenario: [] for scenario in arguments.scenarios}
     for scenario in arguments.scenarios * arguments.repeats:
-        # Every timed job starts with balanced rows in memory, whatever the last scenario moved.
+        # Every timed job starts with its rows in memory, whatever the last scenario moved.
         run_job(client, dataset, "none", 1, on_round)
         status = run_job(client, dataset, scenario, 200, on_round)
         job = status.job

@@ -17,7 +17,7 @@ from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import AttemptId, NodeIdentity
 from dualgap.protocol.manifest import DualGroup, GroupIndex, is_assignment_unchanged
 from dualgap.protocol.messages import ReviseBudget, RunAttempt, TransferFailure
-from dualgap.protocol.pacing import Pacing, compute_revised_budget
+from dualgap.protocol.pacing import DISPENSABLE_WORKER_SHARE, Pacing, compute_revised_budget
 from dualgap.solver.local_problem import SweepInterruptedError
 from dualgap.solver.parameters import StepParameters
 from dualgap.storage.digests import Digest
@@ -198,9 +198,10 @@ class AttemptRunner:
                     self._slow_sweepers.add(worker_id)
 
     def _evict_slow_sweepers(self, attempt: Attempt) -> None:
-        """If most stragglers have recovered, the others probably will, and get another round."""
+        """Stragglers get another round, unless they are dispensable or most have stayed slow."""
         slow_ids = sorted(self._slow_sweepers.intersection(attempt.groups))
-        if len(slow_ids) >= len(attempt.included):
+        are_dispensable = len(slow_ids) <= DISPENSABLE_WORKER_SHARE * len(attempt.groups)
+        if are_dispensable or len(slow_ids) >= len(attempt.included):
             for worker_id in slow_ids:
                 self._slow_sweepers.remove(worker_id)
                 self._workers.evict_worker(worker_id, "too slow in consecutive sweeps")

@@ -89,6 +89,7 @@ class WorkerPool:
         self._imbalance: float | None = None  # None until it is computed again.
         self._error_counts: dict[str, int] = {}
         self._admit_workers(term.membership.list_available_nodes("worker"))
+        self.scheduler.postpone_uncached_workers()
 
     def close(self) -> None:
         if self._planner is not None:

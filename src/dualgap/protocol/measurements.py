@@ -40,6 +40,8 @@ def update_pacing(pacing: Pacing, attempt: Attempt, is_sweep: bool) -> list[str]
     pacing.rebuild_seconds = max(pacing.rebuild_seconds, statistics.median(load_seconds))
     if not is_sweep:
         pacing.record_passes(pass_seconds, attempt.compute_blocks_per_worker())
+    elif pacing.sweep_seconds:
+        return []  # A repeated sweep has too few complete passes to compare.
     elif pass_seconds:
         pacing.sweep_seconds = statistics.median(pass_seconds.values())
     return pacing.update_speeds(pass_seconds, loads, is_sweep)

@@ -43,6 +43,8 @@ MAX_IMBALANCED_ROUNDS = 30
 MIN_USEFUL_SPEED = 1 / 3
 # If more workers are that slow, they keep working with smaller shares.
 MAX_STRAGGLER_FRACTION = 0.1
+# Without this share of the workers, a job of 15 rounds takes a third of a round longer.
+DISPENSABLE_WORKER_SHARE = 0.02
 
 
 class PassBudget:

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from dualgap.concurrency import SLICE_WORK, Steps
+from dualgap.protocol.pacing import DISPENSABLE_WORKER_SHARE
 
 Loads = dict[str, list[int]]
 # Blocks move only when a worker's share of the work is outside these multiples of the mean.
@@ -74,6 +75,17 @@ class BlockScheduler:
         self.owned_blocks[worker_id], self._owned_costs[worker_id] = (), 0
         self._loading_blocks[worker_id] = np.empty(0, np.int64)
 
+    def postpone_uncached_workers(self) -> None:
+        """Treat a few workers without cached blocks as readmitted, if most blocks are cached.
+
+        The others start at once, and would lose more by waiting for a whole load than it gains.
+        """
+        cached_ids = self._previous_owners[self._previous_owners.astype(bool)]
+        uncached_ids = self.owned_blocks.keys() - cached_ids.tolist()
+        is_few = len(uncached_ids) <= DISPENSABLE_WORKER_SHARE * len(self.owned_blocks)
+        if is_few and 2 * len(cached_ids) > len(self._costs):
+            self._failed_workers.update(uncached_ids)
+
     def remove_worker(self, worker_id: str) -> None:
         self._failed_workers.add(worker_id)
         del self._owned_costs[worker_id]
@@ -110,9 +122,8 @@ class BlockScheduler:
             return {}
         shares, scales = self._compute_shares(), self._compute_share_scales()
         if 2 * len(self._failed_workers.intersection(shares)) < len(shares):
-            shares = {
-                key: share for key, share in shares.items() if key not in self._failed_workers
-            }
+            scales = self._compute_share_scales(self._failed_workers)
+            shares = {key: self.get_load(key) * scale for key, scale in scales.items()}
         is_pending, self._is_unplanned = self._is_unplanned, np.zeros_like(self._is_unplanned)
         for worker_id in shares:
             is_pending[self._loading_blocks[worker_id]] = False
@@ -238,9 +249,10 @@ class BlockScheduler:
         self._sequence_positions[worker_id] = (position + GOLDEN_RATIO) % 1
         return int(position * count)
 
-    def _compute_share_scales(self) -> dict[str, float]:
+    def _compute_share_scales(self, excluded_ids: Collection[str] = ()) -> dict[str, float]:
         """Return each worker's pass time per unit of cost, where a balanced pass takes 1."""
-        speeds = {worker: self._speeds.get(worker, 1.0) for worker in sorted(self.owned_blocks)}
+        worker_ids = sorted(self.owned_blocks.keys() - excluded_ids)
+        speeds = {worker_id: self._speeds.get(worker_id, 1.0) for worker_id in worker_ids}
         balanced_time = self._total_cost / sum(speeds.values())
         return {worker_id: 1 / (speed * balanced_time) for worker_id, speed in speeds.items()}
 
