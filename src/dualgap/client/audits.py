@@ -82,6 +82,9 @@ async def _compare_version(connection: Connection, version: Version, served: Mod
     result = await _recompute_state(connection, state)
     mismatches += result.mismatches
     bounds, plan_digest = result.bounds, state.manifest.plan
+    if result.objective is not None and version.primal is not None:
+        # Where huge terms cancel, the rounding errors of the margins are not reproducible.
+        bounds = Bounds(max(result.objective, version.primal), bounds.dual)
     if version.dual_manifest is not None and version.dual_manifest != version.manifest:
         del state  # Only one set of shards is in memory at a time.
         state = await _read_state(connection.blobs, version.dual_manifest)

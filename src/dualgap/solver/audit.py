@@ -1,5 +1,6 @@
 """Recompute a model version and its bounds from rows and committed duals."""
 
+import math
 import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -18,8 +19,11 @@ from dualgap.solver.certificate import (
 )
 from dualgap.solver.controller_state import ControllerState
 from dualgap.solver.evaluation import compute_block_sums, count_sums
+from dualgap.solver.exact_objective import sum_exact_losses
 from dualgap.solver.fixed_point import LIMB_COUNT
 from dualgap.solver.large_columns import assign_slots
+from dualgap.solver.losses import LOSS_CODES
+from dualgap.solver.newton_audit import NewtonAuditor
 from dualgap.solver.parameters import ShardStep
 from dualgap.solver.pivots import convert_user_weights
 from dualgap.solver.problem import Problem
@@ -36,10 +40,14 @@ from dualgap.solver.sweep import (
 
 @dataclass(frozen=True)
 class AuditResult:
-    """bounds are true only if mismatches is empty."""
+    """bounds are true only if mismatches is empty.
+
+    objective is P(w) from the original rows and the exported weights, in a job with large columns.
+    """
 
     mismatches: list[str]
     bounds: Bounds
+    objective: float | None = None
 
 
 class Auditor:
@@ -52,7 +60,8 @@ class Auditor:
         self._shards = [shard for shard in shards if isinstance(shard, ModelState)]
         if len(self._shards) != problem.shard_count:
             raise InvalidInputError("the audited state is not a model version")
-        weights, _ = assemble_weights(problem, [shard.get_weights() for shard in shards])
+        self._user_model = assemble_weights(problem, [shard.get_weights() for shard in shards])
+        weights, _ = self._user_model
         self._model = convert_user_weights(problem, weights), float(shards[0].get_weights()[0])
         self._repair = choose_dual_repair(problem, [shard.summary for shard in shards])
         # Indexed by feature, with the intercept last: rolling by one gives column order.
@@ -64,7 +73,10 @@ class Auditor:
         self._total_lock = threading.Lock()
         self._sums = np.zeros(count_sums(problem))
         self._row_count = 0
+        self._exact_loss_sum = 0.0
         self._mismatches: list[str] = []
+        search = controller.newton_search
+        self._newton = None if search is None else NewtonAuditor(problem, search)
 
     def add_block(self, rows: Rows, duals: Integers) -> None:
         problem = self._problem
@@ -73,8 +85,36 @@ class Auditor:
         if (cause := self._find_invalid_input(rows, labels, duals)) is not None:
             self._mismatches.append(cause)
             return
-        rows, duals = center_rows(problem, rows), duals.copy()
-        matrix = Matrix(
+        centered_rows, duals = center_rows(problem, rows), duals.copy()
+        matrix = self._create_matrix(centered_rows)
+        original_matrix = matrix if centered_rows is rows else self._create_matrix(rows)
+        loss_sum = 0.0
+        if problem.large_columns:
+            loss = LOSS_CODES[problem.objective.loss]
+            loss_sum = sum_exact_losses(loss, original_matrix, labels, weights, *self._user_model)
+        if self._newton:
+            block_sums, duals = self._newton.add_block(original_matrix, labels, weights, duals)
+        else:
+            (block_sums,) = compute_block_sums(
+                problem,
+                self._repair,
+                matrix,
+                self._large_slots,
+                labels,
+                weights,
+                duals,
+                compute_margins(centered_rows, *self._model),
+                *np.array([[0], [rows.row_count]]),
+            )
+        with self._column_lock:
+            self._column_sums.add_rows(matrix, np.ones(len(duals), bool), duals, labels, weights)
+        with self._total_lock:
+            self._sums += block_sums
+            self._exact_loss_sum += loss_sum
+            self._row_count += rows.row_count
+
+    def _create_matrix(self, rows: Rows) -> Matrix:
+        return Matrix(
             rows.binary_offsets.astype(np.uint64),
             rows.binary_indices.astype(np.uint32),
             rows.valued_offsets.astype(np.uint64),
@@ -82,25 +122,6 @@ class Auditor:
             rows.values.copy(),
             self._intercept_index,
         )
-        with self._column_lock:
-            self._column_sums.add_rows(matrix, np.ones(len(duals), bool), duals, labels, weights)
-        margins = compute_margins(rows, *self._model)
-        starts, stops = np.array([[0], [rows.row_count]])
-        (block_sums,) = compute_block_sums(
-            problem,
-            self._repair,
-            matrix,
-            self._large_slots,
-            labels,
-            weights,
-            duals,
-            margins,
-            starts,
-            stops,
-        )
-        with self._total_lock:
-            self._sums += block_sums
-            self._row_count += rows.row_count
 
     def _find_invalid_input(self, rows: Rows, labels: Floats, duals: Integers) -> str | None:
         if len(duals) != rows.row_count:
@@ -108,6 +129,8 @@ class Auditor:
         max_index = rows.find_max_index()
         if max_index >= self._problem.feature_count:
             return f"a block has feature index {max_index}, outside the model"
+        if self._newton:
+            return None  # NewtonAuditor decodes and checks the duals.
         lower, upper = compute_dual_range(self._problem, labels, rows.weights)
         if infeasible_count := np.count_nonzero((duals < lower) | (duals > upper)):
             return f"a block has {infeasible_count} duals outside their feasible range"
@@ -116,6 +139,8 @@ class Auditor:
     def finish_audit(self) -> AuditResult:
         problem = self._problem
         mismatches = sorted(self._mismatches)
+        if self._newton:
+            mismatches += self._newton.list_mismatches()
         if self._row_count != problem.row_count:
             mismatches.append(f"{self._row_count} rows were audited; expected {problem.row_count}")
         for stored in self._shards:
@@ -124,7 +149,11 @@ class Auditor:
                 for name in self._compare_shard(stored)
             ]
         summaries = [shard.summary for shard in self._shards]
-        return AuditResult(mismatches, compute_bounds(problem, summaries, self._sums))
+        objective = None
+        if problem.large_columns:
+            penalty = math.fsum(summary.penalty for summary in summaries)
+            objective = (self._exact_loss_sum + penalty) / problem.weight_sum
+        return AuditResult(mismatches, compute_bounds(problem, summaries, self._sums), objective)
 
     def _compare_shard(self, stored: ModelState) -> list[str]:
         """Return the names of the values that differ."""
@@ -148,7 +177,10 @@ class Auditor:
             stored.drifts,
             stored.metric,
             choose_intercept_repair(problem, *intercept_sums.tolist()),
+            stored.summary if self._newton else None,
         )
+        if self._newton:
+            expected = expected.create_successor(expected.limbs, self._newton.step)
         comparisons = {
             "the set of empty columns": np.count_nonzero(limbs) == nonzero_count,
             "v": np.array_equal(expected.limbs, stored.limbs),
@@ -164,6 +196,9 @@ def verify_step(previous: ShardState, current: ShardState, step: ShardStep) -> b
     if not (isinstance(previous, ModelState) and isinstance(current, ModelState)):
         return False
     if step.metric != current.metric:
+        return False
+    old, new = previous.summary.newton, current.summary.newton
+    if old and not (new and new.anchor_checksum in (old.anchor_checksum, old.iterate_checksum)):
         return False
     expected = previous.create_successor(current.limbs, step)
     return expected.summary == current.summary and _have_equal_bits(

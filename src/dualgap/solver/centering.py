@@ -24,6 +24,7 @@ from dualgap.data.column_profile import extract_columns
 from dualgap.data.rows import Rows
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Codes, Floats, Integers
+from dualgap.solver.double_double import add_exactly
 from dualgap.solver.fixed_point import EPSILON
 from dualgap.solver.intrinsics import cast_to_float, fuse_multiply_add
 from dualgap.solver.model_function import compute_column_metric, compute_weight
@@ -53,11 +54,16 @@ class VirtualRowSums(NamedTuple):
     pivot_solution: PivotSolution | None
 
 
+def list_changed_features(problem: Problem) -> list[int]:
+    reduced = (feature for feature, _, _ in list_pivot_terms(problem))
+    return sorted({*dict(problem.offsets), *reduced})
+
+
 def center_rows(problem: Problem, rows: Rows) -> Rows:
     """Return the solver's rows. Each gets a valued entry in every centered or reduced column."""
     offsets = dict(problem.offsets)
     terms = list_pivot_terms(problem)
-    changed = sorted({*offsets, *(feature for feature, _, _ in terms)})
+    changed = list_changed_features(problem)
     if not changed:
         return rows
     features = sorted({*changed, *(pivot for _, pivot, _ in terms)})
@@ -200,23 +206,15 @@ def _transform_columns(
     results, errors = columns - offsets, np.empty(len(offsets))
     for row in range(len(columns) if len(pairs) else 0):
         for column in range(len(offsets)):
-            _, errors[column] = _add_exactly(columns[row, column], -offsets[column])
+            _, errors[column] = add_exactly(columns[row, column], -offsets[column])
         for index in range(len(pairs)):
             column, value = pairs[index, 0], -columns[row, pairs[index, 1]]
             product = coefficients[index] * value
-            results[row, column], error = _add_exactly(results[row, column], product)
+            results[row, column], error = add_exactly(results[row, column], product)
             errors[column] += error + fuse_multiply_add(coefficients[index], value, -product)
         for column in range(len(offsets)):
             results[row, column] += errors[column]
     return results
-
-
-@compile_kernel(forceinline=True)
-def _add_exactly(left: float, right: float) -> tuple[float, float]:
-    """Return the rounded sum and its rounding error (Knuth's TwoSum)."""
-    total = left + right
-    part = total - left
-    return total, (left - (total - part)) + (right - part)
 
 
 @compile_kernel()

@@ -14,6 +14,7 @@ from dualgap.solver.feature_lists import decode_feature_list
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.model_function import compute_column_metric
+from dualgap.solver.newton import MIN_STEP_COUNT, start_search
 from dualgap.solver.outliers import measure_outliers
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard import create_shard_state, decode_shard_state
@@ -43,22 +44,37 @@ def load_kernels() -> None:
     features = decode_feature_list(problem, 0, local.feature_lists[0])
     controller, shard = ControllerState(), create_shard_state(problem, 0, None)
     duals = np.full(rows.row_count, UNSET_DUAL, np.int64)
-    for _ in ("sweep", "solve"):
+    for kind in ("sweep", "solve", "newton"):
+        if kind == "newton":
+            search = start_search(
+                problem, 2 * MIN_STEP_COUNT + 4, dict.fromkeys(range(4), 1e-6), 0.0
+            )
+            controller = ControllerState(newton_search=search)
         summaries = [shard.summary]
         parameters = plan_step(problem, controller, summaries, 1)
         result = local.run_step(parameters, duals, None, 0, lambda _: False)
         total = UpdateSum(problem, 0, parameters)
         total.add_update(features, result.updates[0], 1)
         reductions = [shard.reduce_updates(parameters, total)]
-        sums = np.zeros(SUM_COUNT)
+        sums, reports = np.zeros(SUM_COUNT), [result.report] * (kind == "newton")
+        row_count = rows.row_count * len(reports)
         controller, step = decide_step(
-            problem, controller, parameters, summaries, [], reductions, sums, 0, True, 1
+            problem,
+            controller,
+            parameters,
+            summaries,
+            reports,
+            reductions,
+            sums,
+            row_count,
+            True,
+            1,
         )
         previous = shard
         shard = decode_shard_state(problem, 0, shard.apply_step(total, step).encode_parts())
         local.apply_model(0, shard.encode_model(features, previous))
         duals = duals if result.duals is None else result.duals
-    local.evaluate_blocks(parameters, duals, [0])
+        local.evaluate_blocks(parameters, duals, [0])
     measure_outliers(problem, LocalMatrix(problem).matrix, np.zeros(0, np.uint16), np.zeros(0))
     compute_column_metric(shard.metric, shard.codes[0], False)
     measure_shared_movement(shard.metric, shard.codes, False, np.zeros(0))
