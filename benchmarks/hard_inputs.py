@@ -109,6 +109,14 @@ def generate_events(seed: int, unit: float, has_duration: bool, row_count: int =
     return create_rows(matrix, draw_labels(generator, np.c_[small, created, duration]))
 
 
+def generate_event_pairs(seed: int, pair_count: int, row_count: int = 800) -> Rows:
+    """Return independent pairs of start and end times in seconds. Each pair needs a pivot."""
+    generator = np.random.default_rng(seed)
+    starts = 1.7e9 + generator.integers(30 * 86400, size=(row_count, pair_count))
+    durations = generator.exponential(600, starts.shape).round()
+    return create_rows(np.c_[starts, starts + durations], draw_labels(generator, durations))
+
+
 def generate_sentinels(seed: int, sentinel: float, pattern: str, row_count: int = 800) -> Rows:
     """Replace 5% of 4 columns: "independent" cells, the "same rows", or cells of "one class"."""
     generator = np.random.default_rng(seed)
@@ -204,6 +212,7 @@ HARD_INPUTS = BASIC_INPUTS | {
         seed, -9999, (0.9, 0.01), 0.9
     ),
     "start, end and duration in nanoseconds": lambda seed, _: generate_events(seed, 1e9, True),
+    "30 pairs of timestamps": lambda seed, _: generate_event_pairs(seed, 30),
     "1e15 in the same rows": lambda seed, _: generate_sentinels(seed, 1e15, "same rows"),
 }
 

@@ -49,8 +49,9 @@ from dualgap.solver.penalty import sum_penalties
 from dualgap.solver.pivots import convert_user_weights
 from dualgap.solver.problem import Problem
 
-# Newton rounds start after this many steps plus one per column, because their cost grows faster.
-MIN_STEP_COUNT = 200
+# Newton rounds start after this many steps plus one per this many elements of G. The steps before
+# them then take about as long as they do.
+MIN_STEP_COUNT, _ELEMENTS_PER_STEP = 200, 1024
 # The leader receives one triangle of G from every worker.
 _MAX_GRAM_BYTES = 2**27
 _MIN_CLASSIFICATION_GAP = 1e-11
@@ -114,7 +115,7 @@ def start_search(
     problem: Problem, step_count: int, by_column: dict[int, float], primal: float
 ) -> NewtonSearch | None:
     """Return None unless Newton rounds are due. primal estimates the objective of by_column."""
-    if step_count < MIN_STEP_COUNT + len(by_column):
+    if step_count < MIN_STEP_COUNT + len(by_column) ** 2 // _ELEMENTS_PER_STEP:
         return None
     columns, weights = tuple(sorted(by_column)), np.zeros(len(by_column))
     weights[0] = problem.constant_margin

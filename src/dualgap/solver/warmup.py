@@ -46,9 +46,7 @@ def load_kernels() -> None:
     duals = np.full(rows.row_count, UNSET_DUAL, np.int64)
     for kind in ("sweep", "solve", "newton"):
         if kind == "newton":
-            search = start_search(
-                problem, 2 * MIN_STEP_COUNT + 4, dict.fromkeys(range(4), 1e-6), 0.0
-            )
+            search = start_search(problem, MIN_STEP_COUNT, dict.fromkeys(range(4), 1e-6), 0.0)
             controller = ControllerState(newton_search=search)
         summaries = [shard.summary]
         parameters = plan_step(problem, controller, summaries, 1)
