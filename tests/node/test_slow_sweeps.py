@@ -21,6 +21,10 @@ WORKER_COUNT = 40
 def test_slow_worker_loses_its_blocks_only_if_it_stays_slow(
     slow_counts, expected_sweeper_counts, expected_worker_count
 ):
+    check_sweeps(slow_counts, expected_sweeper_counts, expected_worker_count)
+
+
+def check_sweeps(slow_counts, expected_sweeper_counts, expected_worker_count):
     """slow_counts has the number of slow workers in each round. Its last element repeats."""
     scenario = Scenario(
         0,
@@ -52,3 +56,9 @@ def test_slow_worker_loses_its_blocks_only_if_it_stays_slow(
 
     cluster.bus.send_observers.append(change_speeds)
     simulation.run_scenario(check_rounds)
+
+
+def test_dispensable_slow_worker_gets_no_second_sweep(monkeypatch):
+    share = 1 / WORKER_COUNT
+    monkeypatch.setattr("dualgap.coordinator.attempt_runner.DISPENSABLE_WORKER_SHARE", share)
+    check_sweeps([1, 0], [39, 1], 39)

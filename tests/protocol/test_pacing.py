@@ -25,6 +25,13 @@ def test_deadline_is_three_median_rounds_and_at_least_one_second():
     assert pacing.get_absence_seconds() == 2.25
 
 
+def test_only_the_first_round_has_a_longer_minimum_deadline():
+    pacing = Pacing(0.0, is_first_round=True)
+    assert pacing.get_absence_seconds() == 1.5
+    pacing.record_round(0.1)
+    assert pacing.get_absence_seconds() == 0.5
+
+
 def test_deadline_covers_the_reload_of_thirty_percent():
     pacing = Pacing(0.0)
     pacing.load_seconds = 70.0

@@ -196,3 +196,18 @@ def test_new_partition_is_mixed_although_one_worker_caches_nothing(first_new_id)
     scheduler = create_scheduler(worker_ids, previous_owners, costs=[10] * 3000)
     counts = [len(new_ids.intersection(blocks)) for blocks in scheduler.owned_blocks.values()]
     assert counts == pytest.approx([6] * 20, abs=1)
+
+
+@pytest.mark.parametrize(("uncached_count", "expected_loader_count"), [(1, 50), (2, 52)])
+def test_job_starts_without_very_few_uncached_workers(uncached_count, expected_loader_count):
+    cached = {str(index): list(range(index, 5000, 50)) for index in range(50)}
+    scheduler = BlockScheduler([10] * 5000, cached.items(), {})
+    for index in range(50 + uncached_count):
+        scheduler.add_worker(str(index))
+    scheduler.postpone_uncached_workers()
+    loads = run_steps(scheduler.plan_unowned_blocks())
+    assert len(loads) == expected_loader_count
+    assert (loads == cached) == (expected_loader_count == 50)
+    confirm_loads(scheduler, loads)
+    confirm_loads(scheduler, run_steps(scheduler.plan_rebalance()))
+    assert all(scheduler.owned_blocks.values())

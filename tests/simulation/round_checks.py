@@ -9,7 +9,7 @@ import numpy as np
 
 from dualgap.node.duals import DualIndex, split_duals
 from dualgap.protocol.manifest import Manifest, Plan, enumerate_blocks
-from dualgap.protocol.messages import Ready
+from dualgap.protocol.messages import Ready, RunAttempt
 from dualgap.protocol.records import BlockList
 from dualgap.solver.audit import Auditor, verify_step
 from dualgap.solver.certificate import Bounds
@@ -46,7 +46,11 @@ class RoundChecker:
         self._dual_links = {}
 
     def record_reply(self, address, request, reply):
-        if isinstance(reply, Ready) and not request.is_evaluation:
+        if (
+            isinstance(request, RunAttempt)
+            and isinstance(reply, Ready)
+            and not request.is_evaluation
+        ):
             worker_id = address[address.index("worker") :]  # A duplicate's address has a prefix.
             self._reports[request.base][request.attempt_id][worker_id] = reply
 

@@ -60,7 +60,8 @@ class JobRunner:
         self._term = term
         self._problem = plan.problem
         self._row_counts = table.row_counts
-        self._pacing = Pacing(job.recent_rounds[-1].deadline_seconds if job.recent_rounds else 0.0)
+        deadline_seconds = job.recent_rounds[-1].deadline_seconds if job.recent_rounds else 0.0
+        self._pacing = Pacing(deadline_seconds, is_first_round=manifest.round == 0)
         self._pacing.nonzeros_per_row = plan.problem.nonzero_count / plan.problem.row_count
         self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._pacing)
         self._shards = ShardPool(term, self._pacing, plan.problem.shard_count)

@@ -6,6 +6,8 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 
 MIN_DEADLINE_SECONDS = 1.0
+# Nothing is measured before a job's first round, whose page faults can delay heartbeats.
+FIRST_DEADLINE_SECONDS = 3.0
 # A node is absent after half a deadline, which must span several heartbeats.
 HEARTBEATS_PER_DEADLINE = 6
 # Heartbeats continue during a pass, so long rounds do not need a longer timeout than this.
@@ -82,7 +84,8 @@ def compute_load_timeout_factor(pending_fraction: float) -> float:
 class Pacing:
     """speeds holds each worker's throughput relative to the median; the default is 1."""
 
-    def __init__(self, initial_deadline_seconds: float) -> None:
+    def __init__(self, initial_deadline_seconds: float, is_first_round: bool = False) -> None:
+        self._is_first_round = is_first_round
         self.speeds: dict[str, float] = {}
         self.heartbeat_seconds = 0.0
         self.load_seconds = 0.0
@@ -105,7 +108,7 @@ class Pacing:
         round_seconds = self._get_round_seconds()
         reload_seconds = RELOAD_FRACTION * self.load_seconds + 2 * self.rebuild_seconds
         return max(
-            MIN_DEADLINE_SECONDS,
+            FIRST_DEADLINE_SECONDS if self._is_first_round else MIN_DEADLINE_SECONDS,
             HEARTBEATS_PER_DEADLINE * self.heartbeat_seconds,
             3 * round_seconds,
             reload_seconds + round_seconds,
@@ -142,6 +145,7 @@ class Pacing:
 
     def record_round(self, seconds: float) -> None:
         """Clipping keeps a first round that a fault delayed from inflating every timeout."""
+        self._is_first_round = False
         self._round_seconds.append(min(seconds, 2 * self.get_deadline_seconds()))
         self._timeout_factor = 1
         self._abort_count = 0
