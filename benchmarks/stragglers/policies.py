@@ -1,6 +1,6 @@
 """The launcher of a local cluster with a simpler straggler policy, named by POLICY_VARIABLE.
 
-wait: every worker completes its pass. fixed: the solve budget stays at its first measured value.
+wait: every worker completes its pass. fixed: every worker stops at the first measured budget.
 Neither moves blocks away from slow workers; both still reassign the blocks of absent ones.
 """
 
@@ -27,6 +27,7 @@ NO_REBALANCING = [
     patch.object(Pacing, "update_speeds", lambda *_: []),
     patch.object(Attempt, "has_only_stragglers", lambda *_: False),
     patch.object(attempt_runner, "compute_revised_budget", lambda *_: math.inf),
+    patch("dualgap.coordinator.backup_evaluation.MAX_BACKUP_SHARE", 0.0),
     patch.object(worker_pool, "compute_load_timeout_factor", lambda _: math.inf),
 ]
 POLICIES = {
@@ -36,7 +37,11 @@ POLICIES = {
         patch.object(Pacing, "get_budget_seconds", lambda *_: math.inf),
         patch.object(Attempt, "is_worker_late", lambda *_: False),
     ],
-    "fixed": [*NO_REBALANCING, patch.object(Pacing, "record_passes", record_first_passes)],
+    "fixed": [
+        *NO_REBALANCING,
+        patch.object(Pacing, "record_passes", record_first_passes),
+        patch("dualgap.protocol.pacing.MIN_BUDGET_SHARE", 1.0),
+    ],
 }
 
 if __name__ == "__main__":

@@ -24,6 +24,9 @@ RoundCallback = Callable[[JobOptions, int], None]
 def add_series_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument(
+        "--no-preload", action="store_true", help="omit the untimed job that loads the rows"
+    )
     parser.add_argument("--verbose", action="store_true", help="print the phases of each round")
 
 
@@ -58,8 +61,8 @@ def run_series(
 ) -> None:
     seconds: dict[str, list[float]] = {scenario: [] for scenario in arguments.scenarios}
     for scenario in arguments.scenarios * arguments.repeats:
-        # Every timed job starts with its rows in memory, whatever the last scenario moved.
-        run_job(client, dataset, "none", 1, on_round)
+        if not arguments.no_preload:
+            run_job(client, dataset, "none", 1, on_round)
         status = run_job(client, dataset, scenario, 200, on_round)
         job = status.job
         seconds[scenario].append(job.elapsed_seconds)
