@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks import round_table
 from benchmarks.hard_inputs import (
@@ -14,13 +15,15 @@ from benchmarks.hard_inputs import (
     transform_rows,
 )
 from benchmarks.matrices import convert_to_csr
-from benchmarks.simulation import Simulation
+from benchmarks.simulation import Simulation, generate_partitions
+from dualgap.data.generator import GeneratorSettings
 from dualgap.data.matrices import create_rows
-from dualgap.data.objective import LOSSES
-from dualgap.data.rows import Rows
+from dualgap.data.objective import LOSSES, Objective
+from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.errors import NotCertifiedError
 from dualgap.solver import controller, safeguard
 from dualgap.solver.audit import verify_step
+from dualgap.solver.model_function import compute_column_metric
 from dualgap.solver.parameters import AnchorMode
 from dualgap.solver.shard import decode_shard_state
 from dualgap.solver.tuning import TUNINGS
@@ -110,19 +113,34 @@ def test_fallback_alone_certifies_and_passes_the_audit(monkeypatch, loss, penalt
     monkeypatch.setattr(
         safeguard.Safeguard, "is_fallback", property(lambda state: state.step_count > 6)
     )
+    monkeypatch.setattr(
+        safeguard.Safeguard,
+        "step_share",
+        property(lambda state: 20 / max(20, state.step_count + 14)),
+    )
     rows = generate_rows(loss)
-    # With 3 workers, one pass solves each anchored problem of the squared loss, and none is held.
+    # With 3 workers, one pass solves each anchored problem of the squared loss.
     worker_count = 24 if loss == "squared" else 3
     objective = create_objective(rows, loss, penalty)
     simulation = create_simulation(rows, objective, worker_count, target_gap=1e-3)
-    modes = set()
     for record in simulation.run_rounds(5000):
-        modes.add(record.step.mode)
         if not record.parameters.is_sweep:
             assert verify_step(record.base[0], simulation.shards[0], record.step)
     assert record.gap <= 1e-3
-    assert modes == {AnchorMode.EXTRAPOLATE, AnchorMode.HOLD, AnchorMode.MOVE_TO_BASE}
+    assert record.step.rule.relaxation < 1 and record.step.rule.base_momentum == 0
     assert simulation.audit_state().mismatches == []
+
+
+@pytest.mark.parametrize("mode", [AnchorMode.HOLD, AnchorMode.MOVE_TO_BASE])
+def test_anchor_modes_of_earlier_releases_replay(mode):
+    rows = generate_rows("hinge")
+    simulation = create_simulation(rows, create_objective(rows, "hinge", "l2"))
+    *_, record = simulation.run_rounds(5)
+    base, step = record.base[0], replace(record.step, mode=mode)
+    successor = base.create_successor(simulation.shards[0].limbs, step)
+    expected = base.anchor.center if mode == AnchorMode.HOLD else base.weights
+    assert np.array_equal(successor.anchor.center, expected)
+    assert verify_step(base, successor, step)
 
 
 @pytest.mark.usefixtures("single_pass")
@@ -155,25 +173,89 @@ def test_stall_reduces_acceleration_then_starts_the_fallback_until_the_gap_impro
     for step in range(100):
         state = safeguard.observe_progress(state, 0.95**step, 1.0, 1.0)
     assert state.acceleration == 1 and not state.is_fallback
-    for _ in range(4400):
+    gap_step = state.gap_step
+    while state.step_count < 4500:
         state = safeguard.observe_progress(state, 0.95**100, 1.0, 1.0)
-    assert state.acceleration < 0.01 and state.is_fallback
-    assert not safeguard.observe_progress(state, 0.95**104, 1.0, 1.0).is_fallback
-
-
-def test_repeated_stalls_are_a_limit_cycle_from_step_751_even_if_progress_resumes():
-    state = safeguard.Safeguard()
-    for step in range(1, 2000):
-        state = safeguard.observe_progress(state, 0.95 ** max(0, step - 800), 1.0, 1.0)
-        assert state.is_cycling == (step > 750)
+        assert state.is_fallback == (state.step_count > 200 + 2 * gap_step)
+    assert state.acceleration < 0.01
+    assert state.relaxation == 4 * (200 + gap_step) / (4500 - gap_step)
     assert safeguard.adapt_safety_factor(state, 0.5, [], []) == 1
+    state = safeguard.observe_progress(state, 0.95**104, 1.0, 1.0)
+    assert state.is_fallback and state.relaxation == 1
+    state = safeguard.observe_progress(state, 0.95**150, 1.0, 1.0)
+    assert not state.is_fallback and state.relaxation > 1
+
+
+@pytest.mark.parametrize(
+    ("changes", "row_residual", "is_diverging"),
+    [
+        ({}, 0.05, True),
+        ({}, 0.03, False),
+        ({"gap": 100.0}, 0.6, True),
+        ({"gap": 100.0}, 0.4, False),
+        ({"acceleration": 1.0}, 0.6, False),
+        ({"incomplete_step": 18}, 0.6, False),
+    ],
+)
+def test_divergence_starts_the_damping_at_once(changes, row_residual, is_diverging):
+    state = replace(safeguard.Safeguard(acceleration=0.7, step_count=20, gap=0.01), **changes)
+    state = safeguard.detect_divergence(state, row_residual, constant_loss=0.5)
+    assert state.is_conservative == is_diverging
+    state = safeguard.observe_progress(state, 0.001, 1.0, 1.0)
+    assert (state.damping > 0) == is_diverging and not state.is_conservative
+
+
+@pytest.mark.usefixtures("single_pass")
+def test_model_of_unmixed_rows_is_better_than_the_constant_one_from_round_40():
+    rows = concatenate_rows(generate_partitions(GeneratorSettings(50_000, 600, 40)))
+    objective = Objective("logistic", 0.0, 10 / rows.row_count, True)
+    simulation = create_simulation(rows, objective, 40, is_mixed=False)
+    for record in simulation.run_rounds(100):
+        assert record.index < 40 or record.bounds.primal < simulation.problem.constant_loss
+    assert record.gap <= 1e-4
+
+
+@pytest.mark.usefixtures("single_pass")
+def test_hinge_loss_certifies_a_small_gap():
+    rows = generate_rows("hinge")
+    simulation = create_simulation(rows, create_objective(rows, "hinge", "l2"), target_gap=1e-9)
+    assert_certified(simulation, rows, 1500)
+
+
+def test_revisits_keep_the_duals_feasible_and_raise_the_dual_objective():
+    rows = generate_rows("hinge")
+    simulation = create_simulation(rows, create_objective(rows, "hinge", "l2"), 1, shard_count=1)
+    *_, record = simulation.run_rounds(10)
+    (worker,), (shard,), problem = simulation.workers, simulation.shards, simulation.problem
+    worker.pull_model(simulation.shards)
+    matrix = np.c_[np.ones(rows.row_count), convert_to_csr(rows, 30).toarray()]
+    columns = [
+        compute_column_metric(shard.metric, code, not index)
+        for index, code in enumerate(shard.codes)
+    ]
+    rho, strength = np.array([(column.rho, column.strength) for column in columns]).T
+    values = []
+    for pass_count in (1, 4):
+        parameters = replace(
+            record.parameters,
+            pass_count=pass_count,
+            revisits_changed_rows=pass_count > 1,
+            uses_local_momentum=False,
+        )
+        duals = worker.local.run_step(parameters, worker.duals, None, 0, lambda _: False).duals
+        assert np.count_nonzero(duals != worker.duals) < 64, "a batch must span several revisits"
+        magnitudes = duals * (2 * rows.labels - 1) * problem.dual_unit
+        assert (magnitudes >= 0).all() and (magnitudes <= rows.weights).all()
+        shifted = problem.dual_unit * duals @ matrix + rho * shard.anchor.center
+        values.append(magnitudes.sum() - (shifted**2 / strength).sum() / 2)
+    assert values[1] > values[0]
 
 
 def test_slow_progress_is_not_a_limit_cycle():
     state = safeguard.Safeguard()
     for step in range(1, 10_000):
         state = safeguard.observe_progress(state, 1 / max(step, 50), 1.0, 1.0)
-    assert state.acceleration < 1 and not state.is_cycling
+    assert state.acceleration < 1 and not state.is_fallback
 
 
 @pytest.mark.parametrize("worker_count", [1, 4])
@@ -188,7 +270,7 @@ def test_job_in_a_limit_cycle_certifies(worker_count):
         is_single_pass=True,
         seed=1001,
     )
-    assert count_rounds(case, 5000) <= 5000
+    assert count_rounds(case, 1200) <= 1200
 
 
 @pytest.mark.usefixtures("single_pass")

@@ -73,20 +73,18 @@ def measure_step(
     codes: Codes,
     has_intercept: bool,
     anchor: Anchor,
-    base_weights: Floats,
     solution: Floats,
-) -> tuple[float, float, float, float]:
-    """Return movement, margin_norm, anchor_distance and slack_cost of ShardReduction."""
-    movement = margin_norm = anchor_distance = slack_cost = 0.0
+) -> tuple[float, float, float]:
+    """Return movement, margin_norm and slack_cost of ShardReduction."""
+    movement = margin_norm = slack_cost = 0.0
     for position in range(len(solution)):
         is_intercept = has_intercept and position == 0
         rho = compute_column_metric(metric, codes[position], is_intercept).rho
         movement += rho * (solution[position] - anchor.solution[position]) ** 2
         margin_norm += 0.0 if is_intercept else np.sqrt(rho) * abs(solution[position])
-        anchor_distance += rho * (base_weights[position] - anchor.center[position]) ** 2
         shrinkage = (anchor.center[position] - solution[position]) * solution[position]
         slack_cost += 0.0 if is_intercept else rho * max(0.0, shrinkage)
-    return movement, margin_norm, anchor_distance, slack_cost
+    return movement, margin_norm, slack_cost
 
 
 @compile_kernel()
@@ -129,6 +127,8 @@ def move_anchor(
         if has_intercept and position == 0:
             momentum = rule.intercept_momentum
         center[position] = weight + momentum * change * keeps_direction
+        if rule.relaxation != 1.0:
+            center[position] += (rule.relaxation - 1.0) * (weight - anchor.center[position])
         streaks[position] = streak
         is_shrinking = (anchor.center[position] - weight) * weight > 0
         if rule.hold_share and is_shrinking and not (has_intercept and position == 0):

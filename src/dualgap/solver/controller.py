@@ -55,6 +55,7 @@ from dualgap.solver.rho import (
 )
 from dualgap.solver.safeguard import (
     adapt_safety_factor,
+    detect_divergence,
     detect_instability,
     observe_processed_rows,
     observe_progress,
@@ -108,6 +109,7 @@ def plan_step(
         safety_factor=safety_factor,
         curvature_factor=curvature_factor,
         pass_count=pass_count,
+        revisits_changed_rows=controller.safeguard.damping > 0,
         repair=choose_dual_repair(problem, summaries),
         feedback=controller.feedback,
         new_row_shift=controller.new_row_shift.value,
@@ -176,14 +178,9 @@ def decide_step(
             )
         if not newton_weights:
             require_progress(problem, controller.safeguard, controller.precision)
-        if controller.safeguard.is_fallback:
-            # The row residual is the gap of the anchored problem.
-            distance = math.fsum(reduction.anchor_distance for reduction in reductions)
-            mode = AnchorMode.MOVE_TO_BASE if 4 * row_residual <= distance else AnchorMode.HOLD
-        else:
-            controller = _adapt_rho(problem, controller, reports, dual_movement, primal_movement)
-            if not controller.safeguard.is_cycling:
-                hold_share = choose_hold_share(problem, summaries, reductions)
+        controller = _adapt_rho(problem, controller, reports, dual_movement, primal_movement)
+        if not controller.safeguard.is_conservative:
+            hold_share = choose_hold_share(problem, summaries, reductions)
         controller = replace(
             controller,
             step_count=controller.step_count + 1,
@@ -251,6 +248,7 @@ def _observe_gap(
     min_residual = _MIN_UNSTABLE_RESIDUAL_SHARE * min(gap, problem.constant_loss)
     if is_smooth and row_residual > max(problem.target_gap, min_residual):
         safeguard = detect_instability(safeguard, gap, movement)
+    safeguard = detect_divergence(safeguard, row_residual, problem.constant_loss)
     return replace(
         controller,
         is_residual_stalled=is_smooth

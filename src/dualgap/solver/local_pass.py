@@ -64,7 +64,8 @@ class PassSettings(NamedTuple):
     """The pass visits runs of run_length consecutive rows. quantum is in units of dual_unit.
 
     Without takes_steps, the pass only computes the base margins. progress starts at
-    initial_progress and rises by row_progress with each row.
+    initial_progress and rises by row_progress with each row. The runs form pass_count passes of
+    equal length, none of which repeats a row.
     """
 
     loss: int
@@ -79,6 +80,7 @@ class PassSettings(NamedTuple):
     dual_unit: float
     limit_scale: float
     product_scales: ProductScales
+    pass_count: int = 1
 
 
 @compile_kernel()
@@ -100,8 +102,10 @@ def run_pass(
     order, row_count = _expand_runs(run_starts, settings.run_length, len(duals))
     batch = np.empty(_FIELD_COUNT * _BATCH_SIZE)
     nonzero_count, rounding_residual, movement = 0, 0.0, 0.0
-    for start in range(0, row_count, _BATCH_SIZE):
-        rows, size = order[start:], min(_BATCH_SIZE, row_count - start)
+    start, pass_length = 0, row_count // settings.pass_count
+    while start < row_count:
+        # A batch loads its duals first, so it must end with the pass, before a row can repeat.
+        rows, size = order[start:], min(_BATCH_SIZE, pass_length - start % pass_length)
         _load_batch(settings, rows, size, labels, weights, duals, batch)
         progress = settings.initial_progress + start * settings.row_progress
         nonzero_count += _solve_batch(
@@ -110,6 +114,7 @@ def run_pass(
         _measure_steps(settings.loss, size, batch)
         rounding_residual += sum_elements(batch, _RESIDUAL, size)
         movement += sum_elements(batch, _MOVEMENT, size)
+        start += size
     return row_count, nonzero_count, rounding_residual, movement / settings.curvature_factor
 
 

@@ -41,7 +41,9 @@ class Metric(NamedTuple):
 
 
 class AnchorMode(enum.IntEnum):
-    """HOLD and MOVE_TO_BASE (the base's weights) are the steps of the proximal point method.
+    """EXTRAPOLATE applies the AnchorRule.
+
+    HOLD and MOVE_TO_BASE (the base's weights) occur only in steps that earlier releases stored.
 
     RESTART continues from the new solution as from a job's starting weights, and ROLL_BACK does so
     from the previous solution. Both keep the new duals.
@@ -70,6 +72,8 @@ class AnchorRule(NamedTuple):
     Slow problems, above all linear programs, rotate around their solution. A running average of
     the weights moves by the share damping in each step, and attracts the anchor by that share.
     If rare_attraction is not 0, the attraction is multiplied by it and by f_j / (1 + f_j).
+
+    Without these terms, the anchor c moves by relaxation * (z - c).
     """
 
     initial_damping: float = 0.0
@@ -82,6 +86,7 @@ class AnchorRule(NamedTuple):
     damping: float = 0.0
     streak_friction: float = 0.0
     rare_attraction: float = 0.0
+    relaxation: float = 1.0
 
 
 class DualRepair(NamedTuple):
@@ -147,6 +152,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     safety_factor multiplies the per-feature factors; it is sigma' in textbook CoCoA+.
     curvature_factor in (0.5, 1] over-relaxes the coordinate steps, which remain ascent steps.
     uses_local_momentum is false if any worker has lost its own, because they cancel only together.
+    With revisits_changed_rows, all passes but the first visit only the rows whose dual it changed.
     With reports_weights, shards set ShardReduction.weights.
     """
 
@@ -160,6 +166,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     feedback: InterceptFeedback = InterceptFeedback()
     uses_local_momentum: bool = True
     new_row_shift: float = 0.0
+    revisits_changed_rows: bool = False
     reports_weights: bool = False
     newton_point: NewtonPoint | None = None
 
@@ -195,8 +202,7 @@ class ShardReduction(msgspec.Struct, frozen=True):
 
     intercept_sums is v and the two class sums of the intercept column; it is 0 on other shards.
     For the weights z before the anchor moves, movement is sum_j rho_j * (change of z_j)^2, and
-    margin_norm is sum_j sqrt(rho_j) * |z_j|. anchor_distance is the base's
-    sum_j rho_j * (w_j - c_j)^2. slack_cost is sum_j slack_j * |z_j| (see AnchorRule).
+    margin_norm is sum_j sqrt(rho_j) * |z_j|. slack_cost is sum_j slack_j * |z_j| (see AnchorRule).
     shared_movement is sum_j (change of v_j)^2 / (l2 + rho_j) in a damped job, and otherwise 0.
     weights lists the base's nonempty columns, unless they exceed MAX_NEWTON_COLUMN_COUNT.
     """
@@ -205,7 +211,6 @@ class ShardReduction(msgspec.Struct, frozen=True):
     intercept_sums: tuple[float, float, float]
     movement: float = 0.0
     margin_norm: float = 0.0
-    anchor_distance: float = 0.0
     slack_cost: float = 0.0
     shared_movement: float = 0.0
     weights: ColumnWeights | None = None

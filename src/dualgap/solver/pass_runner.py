@@ -17,6 +17,8 @@ _STOPPING_SHARE = 0.08
 # of a block are correlated, and the local model would follow one block at a time.
 _MAX_RUN_LENGTH = 64
 _MIN_RUN_COUNT = 8192
+# Revisits exceed the planned passes by at most this share, and this many visits of a row per pass.
+_REVISIT_SHARE, _MAX_REVISIT_COUNT = 0.25, 16
 
 
 def split_poll_ranges(count: int, max_size: int) -> Iterator[tuple[int, int]]:
@@ -71,6 +73,7 @@ class PassRunner:
         runs_per_poll = 1 + nonzeros_per_poll * len(order) // max(1, rows.nonzero_count)
         row_progress = has_slopes / max(1, rows.row_count)
         totals = np.zeros(4)
+        base_duals = duals.copy() if parameters.revisits_changed_rows else None
         for start, stop in split_poll_ranges(len(order), runs_per_poll):
             is_stopping = start > 0 and should_stop(start / len(order))
             progress = float(totals[0]) * row_progress
@@ -85,15 +88,35 @@ class PassRunner:
             if is_stopping:
                 self._resumed_order = np.roll(order, -stop)
                 break
-        # Only jobs far smaller than nonzeros_per_poll have several passes.
-        for _ in range(1, parameters.pass_count):
-            generator.shuffle(order)
-            totals[:] = self._run_pass(parameters, order, duals, True, float(has_slopes))
+        if base_duals is None:
+            # Only jobs far smaller than nonzeros_per_poll have several passes.
+            for _ in range(1, parameters.pass_count):
+                generator.shuffle(order)
+                totals[:] = self._run_pass(parameters, order, duals, True, float(has_slopes))
+        elif self._resumed_order is None:
+            changed_rows = np.flatnonzero(duals != base_duals)
+            self._revisit_rows(parameters, changed_rows, duals, float(has_slopes), generator)
         row_count, nonzero_count, rounding_residual, row_movement = totals.tolist()
         if self._problem.has_outliers:
             rounding_residual = 0.0  # The grid is the finest, and outliers would dominate the sum.
         report = WorkerReport(rows.row_count, int(row_count), rounding_residual, row_movement)
         return report, int(nonzero_count)
+
+    def _revisit_rows(
+        self,
+        parameters: StepParameters,
+        rows: Integers,
+        duals: Integers,
+        progress: float,
+        generator: np.random.Generator,
+    ) -> None:
+        """Most duals of hinge loss stay at a limit, so solving for the others costs little."""
+        max_visit_count = int((parameters.pass_count * (1 + _REVISIT_SHARE) - 1) * len(duals))
+        max_pass_count = _MAX_REVISIT_COUNT * parameters.pass_count
+        if 0 < len(rows) <= max_visit_count:
+            pass_count = min(max_pass_count, max_visit_count // len(rows))
+            order = generator.permuted(np.tile(rows, (pass_count, 1)), axis=1).ravel()
+            self._run_pass(parameters, order, duals, True, progress, revisit_count=pass_count)
 
     def _run_pass(
         self,
@@ -103,11 +126,12 @@ class PassRunner:
         takes_steps: bool,
         initial_progress: float = 0.0,
         row_progress: float = 0.0,
+        revisit_count: int = 0,
     ) -> tuple[int, int, float, float]:
         problem, rows = self._problem, self._local.rows
         settings = PassSettings(
             loss=LOSS_CODES[problem.objective.loss],
-            run_length=self._run_length,
+            run_length=1 if revisit_count else self._run_length,
             takes_steps=takes_steps,
             has_thresholds=problem.l1 > 0,
             quantum=float(parameters.quantum),
@@ -118,6 +142,7 @@ class PassRunner:
             dual_unit=problem.dual_unit,
             limit_scale=problem.limit_scale,
             product_scales=problem.product_scales,
+            pass_count=max(1, revisit_count),
         )
         return run_pass(
             settings,

@@ -26,13 +26,12 @@ _STALLED_MOVEMENT_RATIO, _MAX_STALLED_LOSS_SHARE = 5.0, 0.05
 # rho that follows the rotation of the iterates amplifies it.
 _DAMPED_TUNING = {
     "movement_ratio": 1.5,
-    "column_weight": 0.07,
     "residual_weight": 0.35,
     "finish_share": 0.3,
     "finish_bias": 2.0,
 }
-_DAMPED_GAIN_SHARE, _MAX_DAMPED_IMBALANCE = 0.3, 3.0
-_DAMPED_MULTIPASS_COLUMN_WEIGHT = 0.5
+_DAMPED_GAIN_SHARE, _MAX_DAMPED_IMBALANCE = 0.45, 3.0
+_DAMPED_COLUMN_WEIGHT = 0.9
 # In a rotation the movements are balanced at any rho, so a dominant row residual counts more.
 _DOMINANT_LOG_RATIO, _DOMINANT_WEIGHT = 1.5, 2.0
 
@@ -44,14 +43,18 @@ def sum_dual_movements(
     reports: Sequence[WorkerReport],
 ) -> float:
     tuning = _get_tuning(problem, safeguard)
-    weight = tuning.column_weight
-    if parameters.pass_count > 1:
-        # The rows' movement covers only the last pass.
-        weight = _DAMPED_MULTIPASS_COLUMN_WEIGHT if safeguard.damping else tuning.movement_ratio
+    row_weight, weight = 1.0, tuning.column_weight
+    # The rows' movement covers only one pass.
+    if parameters.revisits_changed_rows:
+        row_weight, weight = 0.0, _DAMPED_COLUMN_WEIGHT
+    elif parameters.pass_count > 1:
+        weight = tuning.movement_ratio
     weight /= parameters.safety_factor  # The columns' movement contains its square.
     # Rounding suppresses steps. Without its term, a coarse quantum would drive rho to 0.
     return sum(
-        report.row_movement + weight * report.column_movement + report.rounding_residual
+        row_weight * report.row_movement
+        + weight * report.column_movement
+        + report.rounding_residual
         for report in reports
     )
 
@@ -84,9 +87,11 @@ def compute_rho_change(
         - math.log(tuning.movement_ratio * primal_movement + min_movement)
         + residual_imbalance
     )
-    if safeguard.is_cycling:
-        # The primal movement of a limit cycle grows as rho falls, which would keep rho too small.
-        imbalance = residual_imbalance
+    # The primal movement of a limit cycle grows as rho falls, which would keep rho too small.
+    if safeguard.is_diverging:
+        imbalance = _MAX_DAMPED_IMBALANCE
+    elif safeguard.is_fallback:
+        imbalance = max(imbalance, residual_imbalance)
     if safeguard.damping:
         imbalance = min(_MAX_DAMPED_IMBALANCE, max(-_MAX_DAMPED_IMBALANCE, imbalance))
         return _DAMPED_GAIN_SHARE * safeguard.damping * imbalance

@@ -1,10 +1,9 @@
 """Stall detection, which makes the accelerated method converge.
 
 Momentum and the adaptation of rho can sustain an oscillation, so a short stall reduces both, and
-a slow job is damped. Repeated stalls indicate a limit cycle: the job then uses the full sigma,
-holds no slack, and adapts rho to the residuals only. A long stall starts the fallback, the proximal
-point method, which provably drives the gap to 0 and runs until the gap has improved. The best gap
-therefore falls by _MIN_PROGRESS infinitely often.
+a slow or diverging job is damped. A long stall starts the fallback, whose diminishing anchor steps
+provably drive the gap to 0 (docs/algorithm.md). The best gap therefore falls by _MIN_PROGRESS
+infinitely often.
 """
 
 import math
@@ -20,17 +19,20 @@ _MIN_RHO_PROGRESS = 0.5
 _ACCELERATION_FACTOR = 0.7
 # A timeout is a constant number of steps plus a share of the steps so far.
 _ACCELERATION_TIMEOUT, _ACCELERATION_TIMEOUT_SHARE = 8, 0.1
-_FALLBACK_TIMEOUT, _FALLBACK_TIMEOUT_SHARE = 1000, 0.75
+_FALLBACK_TIMEOUT, _DIMINISHING_TIMEOUT_FACTOR = 200, 4
+# A shorter fallback would let the limit cycle that it has ended start again.
+_FALLBACK_GAP_SHARE = 0.1
 # Damping starts after this many steps, if the job has stalled never, once or more often.
 _DAMPING_STEPS = 250, 100, 60
-_DAMPING_SCALE = 10.0
+_DAMPING_SCALE, _MAX_DAMPING = 10.0, 0.25
+# ADMM is stable up to a relaxation of 1.618. Momentum lowers that limit.
+_MAX_RELAXATION, _RELAXATION_PER_ACCELERATION = 1.55, 0.3
+_DIVERGENCE_RATIO = 4.0
 # Poorly mixed workers make a smooth job unstable within its first steps. Absent rows cause similar
 # jumps, so this timeout applies only after _MIN_COMPLETE_STEP_COUNT steps with nearly all rows.
 _INSTABILITY_TIMEOUT, _MAX_INSTABILITY_STEP = 2, 30
 _MIN_COMPLETE_STEP_COUNT, _MIN_COMPLETE_SHARE = 6, 0.9
 _PLATEAU_TIMEOUT = 3
-# A job is in a limit cycle once it has run this many steps and has stalled 10 times.
-_MIN_CYCLE_STEP_COUNT, _MAX_CYCLE_ACCELERATION = 750, 0.03
 _SAFETY_MARGIN, _SAFETY_DECAY = 2.0, 0.98
 
 
@@ -41,7 +43,8 @@ class Safeguard(msgspec.Struct, frozen=True):
     counts, because the gap is flat and the movement grows while rho is far too large. gap_step is
     the step of the gap's last progress, and progress_step that of any value's. Only steps with an
     estimate are counted. halved_gap and halved_step record when the gap last halved, and
-    incomplete_step when a step last missed many rows.
+    incomplete_step when a step last missed many rows. divergence_step is the last step at which
+    the job diverged, or 0. The fallback runs while gap exceeds fallback_gap.
     """
 
     acceleration: float = 1.0
@@ -54,6 +57,8 @@ class Safeguard(msgspec.Struct, frozen=True):
     halved_gap: float = math.inf
     halved_step: int = 0
     incomplete_step: int = 0
+    divergence_step: int = 0
+    fallback_gap: float = math.inf
 
     @property
     def is_plateau(self) -> bool:
@@ -63,19 +68,39 @@ class Safeguard(msgspec.Struct, frozen=True):
     def damping(self) -> float:
         """See AnchorRule. Falling as 1 / t, it reaches ever slower rotations."""
         start = _DAMPING_STEPS[(self.acceleration < 1) + (self.acceleration < _ACCELERATION_FACTOR)]
-        return _DAMPING_SCALE / self.step_count if self.step_count > start else 0.0
+        if self.step_count <= start and not self.divergence_step:
+            return 0.0
+        return self.step_share * min(_MAX_DAMPING, _DAMPING_SCALE / self.step_count)
 
     @property
-    def is_cycling(self) -> bool:
-        """Stays true, because restoring the settings that caused a limit cycle restarts it."""
-        return (
-            self.step_count > _MIN_CYCLE_STEP_COUNT and self.acceleration < _MAX_CYCLE_ACCELERATION
-        )
+    def relaxation(self) -> float:
+        """See AnchorRule."""
+        if self.is_conservative or not self.damping:
+            return self.step_share
+        return _MAX_RELAXATION - _RELAXATION_PER_ACCELERATION * self.acceleration
+
+    @property
+    def step_share(self) -> float:
+        """Falls as 1 / t late in a stall: its sum diverges, and that of its square does not."""
+        timeout = _DIMINISHING_TIMEOUT_FACTOR * self.fallback_timeout
+        return timeout / max(timeout, self.step_count - self.gap_step)
+
+    @property
+    def fallback_timeout(self) -> int:
+        return _FALLBACK_TIMEOUT + self.gap_step
+
+    @property
+    def is_diverging(self) -> bool:
+        return 0 < self.divergence_step == self.step_count
 
     @property
     def is_fallback(self) -> bool:
-        timeout = _FALLBACK_TIMEOUT + _FALLBACK_TIMEOUT_SHARE * self.step_count
-        return self.step_count - self.gap_step > timeout
+        return self.gap > self.fallback_gap
+
+    @property
+    def is_conservative(self) -> bool:
+        """Whether the next step has the full sigma, and neither holds slack nor over-relaxes."""
+        return self.is_fallback or self.is_diverging
 
 
 def observe_progress(state: Safeguard, gap: float, movement: float, rho_scale: float) -> Safeguard:
@@ -91,6 +116,8 @@ def observe_progress(state: Safeguard, gap: float, movement: float, rho_scale: f
         state = replace(state, rho_scale=rho_scale, progress_step=step)
     if step - state.progress_step > _ACCELERATION_TIMEOUT + _ACCELERATION_TIMEOUT_SHARE * step:
         state = _reduce_acceleration(state, movement)
+    if step - state.gap_step > state.fallback_timeout:
+        state = replace(state, fallback_gap=_FALLBACK_GAP_SHARE * state.gap)
     return state
 
 
@@ -104,13 +131,24 @@ def detect_instability(state: Safeguard, gap: float, movement: float) -> Safegua
     """Reduce the acceleration once if the values grow early. Follows observe_progress."""
     is_unstable = (
         state.acceleration == 1
-        and state.incomplete_step + _MIN_COMPLETE_STEP_COUNT
-        < state.step_count
-        <= _MAX_INSTABILITY_STEP
+        and _has_complete_steps(state)
+        and state.step_count <= _MAX_INSTABILITY_STEP
         and state.step_count - state.progress_step >= _INSTABILITY_TIMEOUT
         and (gap > state.gap or movement > state.movement)
     )
     return _reduce_acceleration(state, movement) if is_unstable else state
+
+
+def detect_divergence(state: Safeguard, row_residual: float, constant_loss: float) -> Safeguard:
+    """Record whether a job that has stalled is worse than the constant model, or far from its best.
+
+    The row residual is the signal, because a larger rho reduces it. Follows observe_progress.
+    """
+    max_residual = min(_DIVERGENCE_RATIO * state.gap, constant_loss)
+    if state.acceleration == 1 or row_residual <= max_residual or not _has_complete_steps(state):
+        return state
+    acceleration = min(state.acceleration, _ACCELERATION_FACTOR**2)
+    return replace(state, divergence_step=state.step_count, acceleration=acceleration)
 
 
 def adapt_safety_factor(
@@ -123,13 +161,17 @@ def adapt_safety_factor(
 
     sigma assumes parallel updates. When few rows still move, the updates are nearly orthogonal.
     """
-    if not state.damping or state.is_cycling or state.is_fallback:
+    if not state.damping or state.is_conservative:
         return 1.0
     bound = sum(report.column_movement for report in reports) / factor**2
     if not bound > 0:
         return factor
     required = math.fsum(reduction.shared_movement for reduction in reductions) / bound
     return min(1.0, max(_SAFETY_MARGIN * required, _SAFETY_DECAY * factor, 1 / len(reports)))
+
+
+def _has_complete_steps(state: Safeguard) -> bool:
+    return state.step_count > state.incomplete_step + _MIN_COMPLETE_STEP_COUNT
 
 
 def _reduce_acceleration(state: Safeguard, movement: float) -> Safeguard:

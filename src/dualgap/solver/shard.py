@@ -279,19 +279,17 @@ class ModelState(ShardState):
     def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:
         if parameters.newton_point is not None:
             return super().reduce_updates(parameters, total)
-        movement, margin_norm, anchor_distance, slack_cost = measure_step(
+        movement, margin_norm, slack_cost = measure_step(
             self.metric,
             self.codes,
             self.shard_index == 0,
             self.anchor,
-            self.weights,
             self._compute_solution(self.limbs + self.retained.select_elements(total.limbs)),
         )
         return msgspec.structs.replace(
             super().reduce_updates(parameters, total),
             movement=movement,
             margin_norm=margin_norm,
-            anchor_distance=anchor_distance,
             slack_cost=slack_cost,
             shared_movement=self._measure_shared_movement(total),
             weights=self._list_nonempty_weights() if parameters.reports_weights else None,

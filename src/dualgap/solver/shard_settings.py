@@ -66,6 +66,7 @@ def create_anchor_rule(
         intercept_momentum=acceleration * tuning.intercept_momentum,
         hold_share=hold_share,
         damping=damping,
+        relaxation=controller.safeguard.relaxation,
         rare_attraction=rare_attraction,
     )
 
@@ -86,12 +87,16 @@ def create_metric(
     tuning = get_step_tuning(problem, controller)
     l1_margin = 0.0
     margin_norm = math.fsum(reduction.margin_norm for reduction in reductions)
-    if margin_norm and not controller.safeguard.is_fallback:
+    if margin_norm:
         l1_margin = tuning.margin_share * problem.target_gap * problem.weight_sum / margin_norm
+        l1_margin *= controller.safeguard.step_share
     scale_offset = 0.0
     if controller.step_count and is_single_pass and not controller.safeguard.damping:
         scale_offset = get_acceleration(problem, controller) * choose_scale_offset(problem, reports)
     primal_resolution, dual_resolution = choose_resolutions(problem, controller.precision)
+    if controller.safeguard.damping and problem.objective.loss == "hinge":
+        # Rounding the weights raises this loss by a term that is linear in the grid's spacing.
+        primal_resolution *= math.sqrt(controller.precision.error)
     return Metric(
         l1=problem.l1,
         l2=problem.l2,
