@@ -9,9 +9,19 @@ from dualgap.data.normalization import normalize_rows
 from dualgap.data.objective import Objective
 from dualgap.solver import mixing
 from dualgap.solver.anchor import Anchor, move_anchor, solve_anchored_problem
+from dualgap.solver.arrays import RECORD_TYPE
 from dualgap.solver.audit import verify_step
-from dualgap.solver.model_function import decode_magnitude, encode_columns, encode_scales
+from dualgap.solver.codecs import MAX_VARINT_SIZE, write_varint
+from dualgap.solver.controller_state import ControllerState
+from dualgap.solver.model_function import (
+    compute_column_metric,
+    decode_magnitude,
+    encode_columns,
+    encode_scales,
+)
+from dualgap.solver.model_transfer import apply_differences
 from dualgap.solver.parameters import AnchorRule, Metric, WorkerReport
+from dualgap.solver.rho import compute_rho_change
 from dualgap.solver.safety_factors import choose_scale_offset, compute_safety_factor
 from dualgap.solver.shard import decode_shard_state
 from tests.solver.problems import create_simulation, generate_rows
@@ -103,3 +113,47 @@ def test_scale_offset_is_zero_if_all_duals_change_and_bounded_if_none_does():
 
     assert choose_offset(row_count) == choose_scale_offset(problem, []) == 0
     assert 0 < choose_offset(10) < choose_offset(0) < problem.weight_sum / 4
+
+
+def compute_continued_share(row_count, scale_offset):
+    """Return the share of its last offset that one of 64 workers adds again as its slope."""
+    metric = Metric(local_momentum=0.5, scale_offset=scale_offset, min_resolution=1e-3)
+    counts = np.array([float(row_count)])
+    codes = encode_columns(counts, counts), encode_scales(counts / 64, rounds_up=False)
+    records = np.zeros(1, RECORD_TYPE)
+    records["slope"] = 1.0
+    content = np.zeros(2 * MAX_VARINT_SIZE, np.uint8)
+    size = write_varint(content, write_varint(content, 0, 0), 1)  # 1 encodes a drift of 0.
+    flags = False, True, True, False, True
+    indices = np.zeros(1, np.uint32)
+    assert apply_differences(content, metric, *flags, *codes, indices, records) == size
+    return -records["slope"][0] / records["gain"][0]
+
+
+def test_local_momentum_does_not_amplify_the_last_change_with_a_smaller_safety_factor():
+    assert compute_continued_share(64, 0.0) == pytest.approx(0.5)
+    assert compute_continued_share(2**20, 8.0) == pytest.approx(0.5, rel=1e-3)
+    assert compute_continued_share(64, 8.0) == pytest.approx(1.0)
+
+
+def test_l1_margins_are_proportional_to_the_column_norms_and_cost_a_share_of_the_target_gap():
+    simulation = create_simulation(
+        generate_rows("squared"), Objective("squared", 0.01, 0.0, True), shard_count=1
+    )
+    *_, record = simulation.run_rounds(1000)
+    problem, (shard,) = simulation.problem, record.base
+    columns = [compute_column_metric(shard.metric, code, False) for code in shard.codes[1:]]
+    margins = np.array([problem.l1 - column.l1 for column in columns])
+    ratios = margins / np.sqrt(shard.statistics.columns.square_sums[1:])
+    assert ratios == pytest.approx(ratios[0], rel=1e-3)
+    cost = margins @ abs(shard.weights[1:]) / problem.weight_sum
+    assert cost == pytest.approx(0.4 * problem.target_gap, rel=0.01)
+
+
+@pytest.mark.parametrize("is_finishing", [False, True])
+def test_rho_does_not_rise_once_only_the_feature_residual_remains(is_finishing):
+    objective = Objective("squared", 0.01, 0.0, True)
+    problem = create_simulation(generate_rows("squared"), objective).problem
+    controller = ControllerState(is_finishing=is_finishing)
+    assert compute_rho_change(problem, controller, 1.0, 100.0) < 0
+    assert (compute_rho_change(problem, controller, 100.0, 1.0) > 0) != is_finishing

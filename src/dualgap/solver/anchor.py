@@ -79,9 +79,9 @@ def measure_step(
     movement = margin_norm = slack_cost = 0.0
     for position in range(len(solution)):
         is_intercept = has_intercept and position == 0
-        rho = compute_column_metric(metric, codes[position], is_intercept).rho
+        hessian, rho = compute_column_metric(metric, codes[position], is_intercept)[:2]
         movement += rho * (solution[position] - anchor.solution[position]) ** 2
-        margin_norm += 0.0 if is_intercept else np.sqrt(rho) * abs(solution[position])
+        margin_norm += 0.0 if is_intercept else np.sqrt(hessian) * abs(solution[position])
         shrinkage = (anchor.center[position] - solution[position]) * solution[position]
         slack_cost += 0.0 if is_intercept else rho * max(0.0, shrinkage)
     return movement, margin_norm, slack_cost

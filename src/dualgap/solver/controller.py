@@ -50,6 +50,7 @@ from dualgap.solver.rho import (
     STALLED_RHO_CHANGE,
     compute_residual_imbalance,
     compute_rho_change,
+    is_finishing,
     is_row_residual_stalled,
     sum_dual_movements,
 )
@@ -249,13 +250,13 @@ def _observe_gap(
     if is_smooth and row_residual > max(problem.target_gap, min_residual):
         safeguard = detect_instability(safeguard, gap, movement)
     safeguard = detect_divergence(safeguard, row_residual, problem.constant_loss)
+    residuals = row_residual, max(gap - row_residual, min_gap)
     return replace(
         controller,
         is_residual_stalled=is_smooth
         and is_row_residual_stalled(problem, safeguard, gap, row_residual, movement),
-        residual_imbalance=compute_residual_imbalance(
-            problem, controller.safeguard, row_residual, max(gap - row_residual, min_gap)
-        ),
+        is_finishing=is_finishing(problem, controller.safeguard, *residuals),
+        residual_imbalance=compute_residual_imbalance(problem, controller.safeguard, *residuals),
         precision=refine_precision(
             problem,
             controller.precision,

@@ -15,7 +15,7 @@ from dualgap.solver.tuning import Tuning
 class ControllerState(msgspec.Struct, frozen=True):
     """step_count counts solve steps. The rho scales are set when the sweep completes.
 
-    residual_imbalance and is_residual_stalled are the inputs of rho.py that need evaluated blocks.
+    residual_imbalance, is_residual_stalled and is_finishing (see rho.py) need evaluated blocks.
     safety_factor is that of StepParameters for the anchored method.
     friction_factor estimates by how much H_j overstates the curvature of nearly separable rows.
     While is_opening, the next step is one of the opening; see opening.py.
@@ -27,6 +27,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     initial_rho_scale: float = 0.0
     residual_imbalance: float = 0.0
     is_residual_stalled: bool = False
+    is_finishing: bool = False
     safety_factor: float = 1.0
     friction_factor: float = 1.0
     precision: Precision = Precision()

@@ -9,6 +9,10 @@ The pass adds slope_j to the local point gradually, so that all rows share the c
 terms cancel in the sum over workers, so they do not interact with the anchor's momentum. They only
 steer the local solver: when a worker has lost its last change, all use a slope of 0.
 
+Here sigma_j is S_j / S_kj. If the pass uses the smaller factor of safety_factors.py, it continues
+the last change by momentum_j times the ratio of the two factors. A product above 1 would amplify
+the steps of rows with such features, so the worker limits momentum_j to the inverse of that ratio.
+
 The first step has no last change. Its slope is the drift from create_anchor.
 """
 

@@ -3,7 +3,7 @@
     H_j      = curvature * S_j,   S_j = sum_i weight_i * x_ij^2, rounded up to a 24-bit code
     M_j      = the mean of x_ij^2 over the column's entries, rounded to a power of two
     rho_j    = rho_scale * H_j^rho_exponent * M_j^magnitude_exponent + hessian_share * H_j
-    l1_j     = l1 - min(l1 / 2, l1_margin * sqrt(rho_j))
+    l1_j     = l1 - min(l1 / 2, norm_margin * sqrt(H_j))
     point_j  = (v_j + rho_j * c_j) / (l2 + rho_j), rounded to a power-of-two grid
     w_j      = soft(point_j, l1_j / (l2 + rho_j))
 
@@ -86,7 +86,9 @@ def compute_column_metric(metric: Metric, code: int, is_intercept: bool) -> Colu
     )
     rho = metric.rho_scale * cast_to_float(_ONE_BITS + np.int64(logarithm))
     rho += metric.hessian_share * hessian
-    l1, l2 = metric.l1 - min(0.5 * metric.l1, metric.l1_margin * math.sqrt(rho)), metric.l2
+    # The controller does not set l1_margin, but stored versions have it.
+    margin = metric.norm_margin * math.sqrt(hessian) + metric.l1_margin * math.sqrt(rho)
+    l1, l2 = metric.l1 - min(0.5 * metric.l1, margin), metric.l2
     if is_intercept:
         rho, l1, l2 = max(rho * metric.intercept_factor, metric.min_intercept_rho), 0.0, 0.0
     strength = l2 + rho

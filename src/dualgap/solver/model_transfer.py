@@ -43,6 +43,8 @@ from dualgap.solver.safety_factors import compute_safety_factor
 NO_BASE = -1
 _HEADER = struct.Struct(f"<ii{len(Metric._fields)}d")
 _CODE_SIZE = 4
+# A limited momentum must stay positive, because that indicates a drift in the payload.
+_MIN_FLOAT32 = float(np.finfo(np.float32).tiny)
 
 
 class ModelHeader(NamedTuple):
@@ -159,13 +161,15 @@ def apply_differences(
             (ratio if has_column_safety_factors else 1.0) / column.strength, MAX_FLOAT32
         )
         momenta[index] = compute_local_momentum(metric, column) * has_drifts
-    # The workers' slopes cancel only with the factors S_j / S_kj.
+    # The workers' slopes cancel only with the factors S_j / S_kj. See local_momentum.py.
     slope_gains = gains.copy() if metric.scale_offset else gains
     for index in range(count if metric.scale_offset else 0):
         code, local_code = codes[index], local_scale_codes[index]
         ratio = compute_safety_factor(code, local_code, 0.0)
         ratio /= compute_safety_factor(code, local_code, metric.scale_offset)
         slope_gains[index] = min(gains[index] * ratio, MAX_FLOAT32)
+        if has_own_changes:
+            momenta[index] = min(momenta[index], max(1.0 / ratio, _MIN_FLOAT32))
     cursor = 0
     for index in range(count):
         differences[index], cursor = read_varint(content, cursor)

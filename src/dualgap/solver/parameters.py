@@ -38,6 +38,7 @@ class Metric(NamedTuple):
     min_resolution: float = 0.0
     scale_offset: float = 0.0
     hessian_share: float = 0.0
+    norm_margin: float = 0.0
 
 
 class AnchorMode(enum.IntEnum):
@@ -202,7 +203,7 @@ class ShardReduction(msgspec.Struct, frozen=True):
 
     intercept_sums is v and the two class sums of the intercept column; it is 0 on other shards.
     For the weights z before the anchor moves, movement is sum_j rho_j * (change of z_j)^2, and
-    margin_norm is sum_j sqrt(rho_j) * |z_j|. slack_cost is sum_j slack_j * |z_j| (see AnchorRule).
+    margin_norm is sum_j sqrt(H_j) * |z_j|. slack_cost is sum_j slack_j * |z_j| (see AnchorRule).
     shared_movement is sum_j (change of v_j)^2 / (l2 + rho_j) in a damped job, and otherwise 0.
     weights lists the base's nonempty columns, unless they exceed MAX_NEWTON_COLUMN_COUNT.
     """

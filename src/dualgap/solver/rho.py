@@ -59,6 +59,14 @@ def sum_dual_movements(
     )
 
 
+def is_finishing(
+    problem: Problem, safeguard: Safeguard, row_residual: float, feature_residual: float
+) -> bool:
+    """Return whether only the feature residual keeps the gap above its target."""
+    max_residual = _get_tuning(problem, safeguard).finish_share * problem.target_gap
+    return row_residual < min(feature_residual, max_residual)
+
+
 def compute_residual_imbalance(
     problem: Problem, safeguard: Safeguard, row_residual: float, feature_residual: float
 ) -> float:
@@ -69,10 +77,10 @@ def compute_residual_imbalance(
         feature_residual = min(feature_residual, safeguard.gap)
     log_ratio = math.log(row_residual) - math.log(feature_residual)
     log_ratio = min(_MAX_RESIDUAL_LOG_RATIO, max(_MIN_RESIDUAL_LOG_RATIO, log_ratio))
-    is_finishing = log_ratio < 0 and row_residual < tuning.finish_share * problem.target_gap
+    bias = tuning.finish_bias * is_finishing(problem, safeguard, row_residual, feature_residual)
     if safeguard.damping:
         log_ratio += _DOMINANT_WEIGHT * max(0.0, log_ratio - _DOMINANT_LOG_RATIO)
-    return tuning.residual_weight * log_ratio - tuning.finish_bias * is_finishing
+    return tuning.residual_weight * log_ratio - bias
 
 
 def compute_rho_change(
@@ -97,6 +105,9 @@ def compute_rho_change(
         return _DAMPED_GAIN_SHARE * safeguard.damping * imbalance
     change = min(tuning.max_increase, max(-tuning.max_decrease, tuning.gain * imbalance))
     change += tuning.gain * min(_MAX_RECOVERY, max(0.0, imbalance - _RECOVERY_IMBALANCE))
+    if controller.is_finishing:
+        # Held slack stops the primal movement, which would raise rho and the violations of l1.
+        change = min(0.0, change)
     return change * safeguard.acceleration / (1 + controller.step_count / _GAIN_HALF_LIFE)
 
 

@@ -21,10 +21,12 @@ from dualgap.solver.scaling import get_tuning
 def choose_scale_offset(problem: Problem, reports: Sequence[WorkerReport]) -> float:
     """Return the offset for the step after the solve step that gave reports."""
     row_count = sum(report.processed_row_count for report in reports)
-    # One more row per worker keeps the factors of dense columns safe when no dual has changed.
     changed_count = max(1, sum(report.changed_row_count + 1 for report in reports))
-    inverse_share = get_tuning(problem).change_divisor * row_count / changed_count
-    return max(0.0, inverse_share - 1) * problem.weight_sum / problem.row_count
+    tuning = get_tuning(problem)
+    offset = tuning.min_scale_offset + tuning.scale_offset_factor * (row_count / changed_count - 1)
+    # This limit keeps the factors of dense columns safe when almost no dual has changed.
+    max_offset = row_count / max(1, len(reports)) - 1
+    return max(0.0, min(offset, max_offset)) * problem.weight_sum / problem.row_count
 
 
 @compile_kernel(forceinline=True)

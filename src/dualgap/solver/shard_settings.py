@@ -85,11 +85,11 @@ def create_metric(
         )
         return Metric(l1=problem.l1, l2=l2, min_intercept_rho=l2)
     tuning = get_step_tuning(problem, controller)
-    l1_margin = 0.0
+    norm_margin = 0.0
     margin_norm = math.fsum(reduction.margin_norm for reduction in reductions)
     if margin_norm:
-        l1_margin = tuning.margin_share * problem.target_gap * problem.weight_sum / margin_norm
-        l1_margin *= controller.safeguard.step_share
+        norm_margin = tuning.margin_share * problem.target_gap * problem.weight_sum / margin_norm
+        norm_margin *= controller.safeguard.step_share
     scale_offset = 0.0
     if controller.step_count and is_single_pass and not controller.safeguard.damping:
         scale_offset = get_acceleration(problem, controller) * choose_scale_offset(problem, reports)
@@ -100,7 +100,7 @@ def create_metric(
     return Metric(
         l1=problem.l1,
         l2=problem.l2,
-        l1_margin=l1_margin,
+        norm_margin=norm_margin,
         curvature=problem.curvature,
         rho_scale=controller.rho_scale,
         rho_exponent=tuning.rho_exponent,

@@ -40,8 +40,10 @@ class Tuning(NamedTuple):
     feedback_damping: float
     # See StepParameters.
     curvature_factor: float
-    # p of safety_factors.py is the share of changed duals divided by this. 0 keeps S_j / S_kj.
-    change_divisor: float
+    # The offset of safety_factors.py is min_scale_offset + scale_offset_factor * (1 / p - 1),
+    # because the duals that change take unequal steps. 0 and 0 keep S_j / S_kj.
+    min_scale_offset: float
+    scale_offset_factor: float
     # The ratio of dual to primal movement at which rho_scale does not change.
     movement_ratio: float
     # The weight of the movement of the workers' column sums, relative to that of their rows.
@@ -88,7 +90,8 @@ TUNINGS: dict[Loss, Tuning] = {
         feedback_ratio=5.0,
         feedback_damping=1.2,
         curvature_factor=0.66,
-        change_divisor=2.0,
+        min_scale_offset=1.0,
+        scale_offset_factor=2.0,
         movement_ratio=1.7,
         column_weight=0.15,
         residual_weight=0.46,
@@ -126,7 +129,8 @@ TUNINGS: dict[Loss, Tuning] = {
         feedback_ratio=5.0,
         feedback_damping=1.2,
         curvature_factor=0.72,
-        change_divisor=0.0,
+        min_scale_offset=0.0,
+        scale_offset_factor=0.0,
         movement_ratio=0.6,
         column_weight=0.044,
         residual_weight=0.29,
@@ -149,10 +153,10 @@ TUNINGS: dict[Loss, Tuning] = {
         intercept_factor=0.08,
         min_variance_share=1.0,
         initial_damping=100.0,
-        base_momentum=0.37,
+        base_momentum=0.33,
         streak_momentum=0.55,
         streak_length=35.0,
-        streak_friction=3.0,
+        streak_friction=7.0,
         rare_attraction=0.43,
         growth_momentum=0.0,
         intercept_momentum=0.98,
@@ -163,9 +167,10 @@ TUNINGS: dict[Loss, Tuning] = {
         max_feedback=0.2,
         feedback_ratio=5.0,
         feedback_damping=1.2,
-        curvature_factor=0.64,
-        change_divisor=0.62,
-        movement_ratio=2.5,
+        curvature_factor=0.8,
+        min_scale_offset=0.0,
+        scale_offset_factor=1.5,
+        movement_ratio=3.7,
         column_weight=0.07,
         residual_weight=0.38,
         finish_share=0.6,
