@@ -106,6 +106,8 @@ def test_more_large_columns_than_a_summary_lists_certify_with_exact_zeros():
     simulation = create_simulation(rows, objective, target_gap=1e-9)
     *_, record = simulation.run_rounds(200)
     assert record.gap <= 1e-9
+    for _ in range(8):  # The slopes of large columns need a far more accurate model than the gap.
+        record = simulation.run_round()
     weights, intercept = simulation.get_model(record.base)
     matrix = convert_to_csr(rows, len(weights))
     slopes = (rows.labels - 1 / (1 + np.exp(-matrix @ weights - intercept))) @ matrix / 600

@@ -28,6 +28,7 @@ from dualgap.errors import NotCertifiedError
 from dualgap.solver.arrays import Floats
 from dualgap.solver.centering import restore_intercept, shift_intercept
 from dualgap.solver.double_double import add_multiple, decode_pairs, sum_products
+from dualgap.solver.evaluation import DUAL_SUM, LOSS_SUM
 from dualgap.solver.factorization import MIN_DIAGONAL_SHARE
 from dualgap.solver.fixed_point import EPSILON
 from dualgap.solver.newton_basis import list_reductions
@@ -66,7 +67,7 @@ _STEP_GROWTH, _MIN_FIRST_LENGTH = 4.0, 0.1
 # A job fails after this many steps that lower the value by less than this share of the barrier.
 _PROGRESS_TIMEOUT, _MIN_PROGRESS = 50, 0.1
 # As a share of the loss of the constant model.
-_MAX_CONVERGED_COST = 1e-7
+_MAX_CONVERGED_GAP = 1e-7
 _MAX_NAMED_FEATURE_COUNT, _MIN_NAMED_SHARE = 8, 1e-4
 
 
@@ -250,8 +251,9 @@ def _expand_weights(problem: Problem, columns: Sequence[int], weights: Floats) -
 
 def _describe_failure(problem: Problem, search: NewtonSearch, base_sums: Floats) -> str:
     is_rounding_costly = 2 * base_sums[ROUNDING_COST] > problem.target_gap * problem.weight_sum
-    cost = search.model.summary.repair_cost + base_sums[ROUNDING_COST]
-    if cost < _MAX_CONVERGED_COST * problem.constant_loss * problem.weight_sum:
+    gap = base_sums[LOSS_SUM] - base_sums[DUAL_SUM] + search.model.summary.repair_cost
+    gap += sum_penalties(np.array(search.point.weights[1:]), problem.l1, problem.l2)
+    if gap < _MAX_CONVERGED_GAP * problem.constant_loss * problem.weight_sum:
         return (
             f"the model has converged, but float64 rounding errors keep the gap above "
             f"{problem.target_gap:g}; raise the gap or the penalty"

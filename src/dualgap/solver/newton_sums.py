@@ -6,7 +6,6 @@ v is exact: integer bins cover the whole exponent range of float64, so the order
 effect. The other sums are double-double. Those that newton_bounds.py needs are:
 
 DUAL_TERMS        -loss_i*(-alpha_i)
-SLOPE_SQUARES     d_i times the squared derivative of that term
 DUAL_SQUARES      for squared loss alpha_i^2 / weight_i, and otherwise its limit weight_i
 UNLISTED_SQUARES  weight_i * x_ij^2 over the columns that NewtonPoint does not list
 """
@@ -32,19 +31,23 @@ from dualgap.solver.newton_basis import reduce_entries
 from dualgap.solver.newton_rows import NewtonRows, decode_dual, load_row
 from dualgap.solver.problem import Problem
 
-_SCALAR_COUNT = 4
-DUAL_TERMS, SLOPE_SQUARES, DUAL_SQUARES, UNLISTED_SQUARES = range(_SCALAR_COUNT)
+_SCALAR_COUNT = 3
+DUAL_TERMS, DUAL_SQUARES, UNLISTED_SQUARES = range(_SCALAR_COUNT)
 # A mantissa spans 3 bins, and 2^36 rows cannot overflow one. Bin 0 has the unit 2^-1075.
 _BIN_BITS, _BIN_COUNT, _EXPONENT_BIAS = 26, 81, 1075
 _MANTISSA_BITS = 52
 
 
 class NewtonSums(NamedTuple):
-    """shared is v, rounded once. gram is G."""
+    """shared is v, rounded once. gram is G.
+
+    slopes is the last row that G would have if z_i ended with the derivative of its dual term.
+    """
 
     scalars: Floats
     shared: Pairs
     gram: Pairs
+    slopes: Pairs
 
     @property
     def norms(self) -> Floats:
@@ -56,8 +59,8 @@ class NewtonAccumulator:
 
     def __init__(self, size: int) -> None:
         self._bins = np.zeros((size, _BIN_COUNT), np.int64)
-        # The scalars, and then the lower triangle of G by rows.
-        self._pairs = np.zeros(_SCALAR_COUNT + size * (size + 1) // 2, np.complex128)
+        # The scalars, the lower triangle of G by rows, and the slopes.
+        self._pairs = np.zeros(_SCALAR_COUNT + (size + 1) * (size + 2) // 2, np.complex128)
 
     def add_rows(self, rows: NewtonRows, duals: Integers) -> int:
         """Return the number of infeasible duals."""
@@ -79,8 +82,8 @@ class NewtonAccumulator:
 def decode_newton_sums(size: int, content: bytes) -> NewtonSums:
     shared, scalars, triangle = np.split(decode_pairs(content), [size, size + _SCALAR_COUNT])
     gram, is_lower = np.empty((size, size), np.complex128), np.tri(size, dtype=bool)
-    gram[is_lower] = gram.T[is_lower] = triangle
-    return NewtonSums(scalars.real, shared, gram)
+    gram[is_lower] = gram.T[is_lower] = triangle[: -size - 1]
+    return NewtonSums(scalars.real, shared, gram, triangle[-size - 1 :])
 
 
 def bound_gram_error(problem: Problem) -> float:
@@ -97,8 +100,8 @@ def _round_bins(bins: list[int]) -> complex:
 @compile_kernel()
 def _add_rows(rows: NewtonRows, duals: Integers, bins: Integers, pairs: Pairs) -> int:
     loss, infeasible_count = rows.loss, 0
-    entries, slots = np.empty(len(bins)), np.empty(len(bins), np.int64)
-    terms, reduced = np.empty(_SCALAR_COUNT), np.empty(len(bins), np.complex128)
+    entries, slots = np.empty(len(bins)), np.empty(len(bins) + 1, np.int64)
+    terms, reduced = np.empty(_SCALAR_COUNT), np.empty(len(slots), np.complex128)
     for row in range(len(duals)):
         weight, label = rows.weights[row], rows.labels[row] - rows.label_center
         alpha = decode_dual(rows, row, duals[row])
@@ -111,9 +114,8 @@ def _add_rows(rows: NewtonRows, duals: Integers, bins: Integers, pairs: Pairs) -
             share, rest = abs(dual), (weight - abs(alpha)) / weight
             concavity = rows.barrier / weight * (share**2 + rest**2)
             curvature = (share * rest) ** 2 / (concavity + (loss != HINGE) * share * rest)
-        slope = compute_matching_margin(loss, dual, label) if curvature else 0.0
+        reduced[-1] = compute_matching_margin(loss, dual, label) if curvature else 0.0
         terms[DUAL_TERMS] = compute_dual_term(loss, dual, label)
-        terms[SLOPE_SQUARES] = curvature * slope * slope
         terms[DUAL_SQUARES] = dual * dual if loss == SQUARED else 1.0
         terms[UNLISTED_SQUARES] = _sum_unlisted_squares(rows, row)
         for index in range(_SCALAR_COUNT):

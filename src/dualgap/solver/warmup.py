@@ -14,7 +14,7 @@ from dualgap.solver.feature_lists import decode_feature_list
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.model_function import compute_column_metric
-from dualgap.solver.newton import MIN_STEP_COUNT, start_search
+from dualgap.solver.newton import NewtonSearch, derive_model
 from dualgap.solver.outliers import measure_outliers
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard import create_shard_state, decode_shard_state
@@ -46,7 +46,8 @@ def load_kernels() -> None:
     duals = np.full(rows.row_count, UNSET_DUAL, np.int64)
     for kind in ("sweep", "solve", "newton"):
         if kind == "newton":
-            search = start_search(problem, MIN_STEP_COUNT, dict.fromkeys(range(4), 1e-6), 0.0)
+            anchor = np.full(4, 1e-6 + 0j).tobytes()
+            search = derive_model(problem, NewtonSearch((0, 1, 2, 3), 1.0, anchor))
             controller = ControllerState(newton_search=search)
         summaries = [shard.summary]
         parameters = plan_step(problem, controller, summaries, 1)
