@@ -30,8 +30,6 @@ from dualgap.solver.warmup import load_kernels
 SEEDS = (3001, 3002, 3003)
 TARGET_GAP = 1e-4
 BLOCKS_PER_WORKER = 64
-# The layout of a single machine, which takes the steps of solver/opening.py.
-SMALL_WORKER_COUNT, SMALL_BLOCKS_PER_WORKER = 8, 160
 MAX_ROUND_COUNT = 400
 PLOTTED_ROUND_COUNT = 200
 WINDOW_LENGTH, WINDOW_STEP = 96, 4
@@ -116,22 +114,6 @@ def generate_windows(
     return [dict(itertools.chain(*window)) for window in windows]
 
 
-def count_warm_rounds(
-    row_count: int, worker_count: int, blocks_per_worker: int, seed: int
-) -> list[float]:
-    """Return the cold and warm rounds after a window step, and then after halving l2."""
-    case = CASES[0]
-    settings = create_settings(case, row_count, partition_count=WINDOW_LENGTH, seed=seed)
-    old_blocks, new_blocks = generate_windows(settings, worker_count, blocks_per_worker)
-    first = create_simulation(case, old_blocks, worker_count)
-    count_rounds(first)
-    return [
-        count_rounds(create_simulation(*change, worker_count, previous=previous))
-        for change in ((case, new_blocks), (dataclasses.replace(case, l2=case.l2 / 2), old_blocks))
-        for previous in (None, first)
-    ]
-
-
 def compute_lbfgs_bounds(rows: Rows, feature_count: int, l2: float) -> list[float]:
     """Return |gradient|^2 / (2 * l2 * n) after each evaluation of the logistic objective.
 
@@ -214,20 +196,6 @@ def main() -> None:
             median = statistics.median(counts)
             print(
                 f"| {case.name} | {case.target_round_count} | {median:g} | {' | '.join(cells)} |",
-                flush=True,
-            )
-        print("\n| Workers | Change | Cold | Warm |\n|---|---|---|---|")
-        for worker_count, blocks_per_worker in (
-            (arguments.workers, BLOCKS_PER_WORKER),
-            (SMALL_WORKER_COUNT, SMALL_BLOCKS_PER_WORKER),
-        ):
-            layout = arguments.rows, worker_count, blocks_per_worker
-            results = pool.map(functools.partial(count_warm_rounds, *layout), SEEDS)
-            columns = [format_counts(column) for column in zip(*results, strict=True)]
-            change = f"{WINDOW_STEP} of {WINDOW_LENGTH} partitions replaced"
-            print(f"| {worker_count} | {change} | {columns[0]} | {columns[1]} |")
-            print(
-                f"| {worker_count} | `l2*n` from 10 to 5 | {columns[2]} | {columns[3]} |",
                 flush=True,
             )
         print()

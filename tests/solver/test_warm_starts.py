@@ -8,7 +8,7 @@ import pytest
 from benchmarks import round_table
 from benchmarks.simulation import Simulation, split_partitions
 from dualgap.data.matrices import create_rows
-from dualgap.data.objective import Objective
+from dualgap.data.objective import LOSSES, Objective
 from dualgap.solver.audit import verify_step
 from dualgap.solver.controller import plan_step
 from tests.solver.problems import generate_rows
@@ -29,9 +29,9 @@ def create_biased_warm_start(loss):
     return Simulation(blocks, objective, 3, shard_count=2, previous=previous)
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_sliding_window_takes_at_most_half_of_the_cold_rounds(seed):
-    case, worker_count = round_table.CASES[0], 40
+@pytest.mark.parametrize(("case_index", "seed"), [(0, 1), (0, 2), (4, 6), (8, 1)])
+def test_sliding_window_takes_at_most_half_of_the_cold_rounds(case_index, seed):
+    case, worker_count = round_table.CASES[case_index], 40
     settings = round_table.create_settings(case, 400_000, partition_count=96, seed=seed)
     old_blocks, new_blocks = round_table.generate_windows(settings, worker_count)
     cold = round_table.create_simulation(case, old_blocks, worker_count)
@@ -55,7 +55,7 @@ def test_sliding_window_on_few_workers_takes_two_solve_steps():
     assert warm.audit_state().mismatches == []
 
 
-@pytest.mark.parametrize("loss", ["logistic", "squared"])
+@pytest.mark.parametrize("loss", LOSSES)
 def test_sweep_in_two_rounds_removes_the_bias_of_new_duals_like_one_round(loss):
     complete, interrupted = create_biased_warm_start(loss), create_biased_warm_start(loss)
     complete.run_round()
@@ -69,7 +69,7 @@ def test_sweep_in_two_rounds_removes_the_bias_of_new_duals_like_one_round(loss):
 
 
 @pytest.mark.parametrize("is_reassigned", [False, True])
-@pytest.mark.parametrize("loss", ["logistic", "squared"])
+@pytest.mark.parametrize("loss", LOSSES)
 def test_common_shift_keeps_v_exact_when_a_worker_is_late_or_loses_its_cache(loss, is_reassigned):
     warm = create_biased_warm_start(loss)
     warm.run_round()
@@ -105,3 +105,46 @@ def test_regression_certifies_after_a_column_has_grown(old_scale, new_scale):
     previous = Simulation({key: blocks[key] for key in range(8)}, objective, 3)
     list(previous.run_rounds(100))
     assert list(Simulation(blocks, objective, 3, previous=previous).run_rounds(100))[-1].gap <= 1e-4
+
+
+def train_on_window(case, seed):
+    """Return a certified job on 8 workers, and the blocks of the next window."""
+    settings = round_table.create_settings(case, 100_000, partition_count=96, seed=seed)
+    old_blocks, new_blocks = round_table.generate_windows(settings, 8, 160)
+    previous = round_table.create_simulation(case, old_blocks, 8, shard_count=2)
+    round_table.count_rounds(previous)
+    return previous, new_blocks
+
+
+@pytest.mark.parametrize("case_index", [0, 6, 8])
+def test_model_that_is_worse_than_the_constant_model_is_discarded(case_index):
+    case = round_table.CASES[case_index]
+    previous, blocks = train_on_window(case, seed=1)
+    for block_id in blocks.keys() - previous.blocks.keys():
+        blocks[block_id].values[blocks[block_id].valued_indices == 2] *= 100
+    cold, warm = (
+        round_table.create_simulation(case, blocks, 8, shard_count=2, previous=source)
+        for source in (None, previous)
+    )
+    assert warm.run_round().step.resets_weights
+    assert warm.audit_state().mismatches == []
+    assert round_table.count_rounds(warm) <= round_table.count_rounds(cold)
+
+
+def test_sweep_in_two_rounds_keeps_a_good_model_and_counts_each_row_once():
+    case = round_table.CASES[0]
+    previous, blocks = train_on_window(case, seed=1)
+    warm = round_table.create_simulation(case, blocks, 8, shard_count=2, previous=previous)
+    warm.run_round(absent=[0, 1])
+    warm.reassign_blocks(6, seed=1)
+    assert not warm.run_round().step.resets_weights
+    new_row_count = sum(blocks[key].row_count for key in blocks.keys() - previous.blocks.keys())
+    assert warm.controller.starting_fit.new_weight_sum == new_row_count
+
+
+def test_warm_start_on_an_unrelated_dataset_is_as_fast_as_a_cold_start():
+    case = round_table.CASES[0]
+    previous, cold = (train_on_window(case, seed)[0] for seed in (1, 2))
+    blocks = {len(previous.blocks) + key: rows for key, rows in cold.blocks.items()}
+    warm = round_table.create_simulation(case, blocks, 8, shard_count=2, previous=previous)
+    assert round_table.count_rounds(warm) <= cold.round_count

@@ -17,7 +17,10 @@ def count_late_kernel_loads() -> int:
     with event.install_recorder("numba:compiler_lock") as recorder:
         for loss in LOSSES:
             for l1, l2 in (0.0, 0.01), (0.01, 0.0):
-                list(create_simulation(rows[loss], Objective(loss, l1, l2, True)).run_rounds(20))
+                objective = Objective(loss, l1, l2, True)
+                cold = create_simulation(rows[loss], objective)
+                list(cold.run_rounds(20))
+                list(create_simulation(rows[loss], objective, previous=cold).run_rounds(3))
     return len(recorder.buffer)
 
 

@@ -68,6 +68,7 @@ from dualgap.solver.shard_settings import (
     create_anchor_rule,
     create_metric,
 )
+from dualgap.solver.starting_fit import is_worse_than_constant, merge_fits, resolve_start
 
 _MAX_RHO_RANGE = 1e12
 _MIN_CURVATURE_SHARE = 0.02
@@ -95,6 +96,7 @@ def plan_step(
     if controller.newton_search is not None:
         point = controller.newton_search.point
         return StepParameters(is_sweep=False, reads_model=False, quantum=1, newton_point=point)
+    problem = resolve_start(problem, controller.starting_fit)
     safety_factor = (
         float(max(worker_count, 1)) if problem.method == "cocoa+" else controller.safety_factor
     )
@@ -143,9 +145,12 @@ def decide_step(
     is_single_pass = _count_passes(problem) == 1
     if parameters.is_sweep:
         shifts = [controller.new_row_shift, *(report.new_row_shift for report in reports)]
-        controller = replace(controller, new_row_shift=merge_shifts(shifts))
+        fit = merge_fits([controller.starting_fit, *(report.starting_fit for report in reports)])
+        controller = replace(controller, new_row_shift=merge_shifts(shifts), starting_fit=fit)
         if not is_sweep_complete:
             return controller, ShardStep(metric=None)
+    problem = resolve_start(problem, controller.starting_fit)
+    if parameters.is_sweep:
         is_opening = is_single_pass and is_opening_suitable(problem, block_count, reports)
         controller = _start_solving(problem, replace(controller, is_opening=is_opening), reductions)
     else:
@@ -202,6 +207,8 @@ def decide_step(
         metric=metric,
         mode=mode,
         rule=rule,
+        resets_weights=parameters.is_sweep
+        and is_worse_than_constant(problem, controller.starting_fit),
         included_share=max(1, sum(report.row_count for report in reports))
         / (problem.row_count * controller.safety_factor),
         repair=choose_intercept_repair(problem, *reductions[0].intercept_sums),

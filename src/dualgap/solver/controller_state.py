@@ -4,7 +4,7 @@ import msgspec
 
 from dualgap.solver.mixing import Mixing, adapt_tuning
 from dualgap.solver.newton import NewtonSearch
-from dualgap.solver.parameters import InterceptFeedback, NewRowShift
+from dualgap.solver.parameters import InterceptFeedback, NewRowShift, StartingFit
 from dualgap.solver.precision import Precision
 from dualgap.solver.problem import Problem
 from dualgap.solver.safeguard import Safeguard
@@ -35,6 +35,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     feedback: InterceptFeedback = InterceptFeedback()
     is_opening: bool = False
     new_row_shift: NewRowShift = NewRowShift()
+    starting_fit: StartingFit = StartingFit()
     mixing: Mixing = Mixing()
     newton_search: NewtonSearch | None = None
 

@@ -271,7 +271,10 @@ class LocalProblem:
             duals=sweep.duals if is_selected.any() else None,
             updates=[encode_sweep_update(sums, shard) for shard in self._columns],
             report=WorkerReport(
-                rows.row_count, int(np.count_nonzero(is_selected)), new_row_shift=sweep.shift
+                rows.row_count,
+                int(np.count_nonzero(is_selected)),
+                new_row_shift=sweep.shift,
+                starting_fit=sweep.fit,
             ),
             evaluated_block_ids=[],
             processed_nonzero_count=int(self._count_block_nonzeros()[is_block_selected].sum()),

@@ -6,7 +6,9 @@ from dualgap.solver.arrays import Flags, Floats, Integers, Slots
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.new_rows import NewRows
 from dualgap.solver.outliers import measure_outliers
+from dualgap.solver.parameters import StartingFit
 from dualgap.solver.problem import Problem
+from dualgap.solver.starting_fit import convert_to_cold, measure_fit
 from dualgap.solver.sweep import UNSET_DUAL, ColumnSums, create_starting_duals
 
 
@@ -26,11 +28,23 @@ class LocalSweep:
         self._local, self._is_selected = local, is_selected
         labels, weights = local.rows.labels, local.rows.weights
         self.duals = create_starting_duals(problem, quantum, base_duals, margins, labels, weights)
+        is_derived = is_selected & (base_duals == UNSET_DUAL)
+        self.fit, is_usable = StartingFit(), True
+        if problem.previous_dual_unit is not None:
+            self.fit, is_usable = measure_fit(
+                problem, margins, labels, weights, is_selected, is_derived
+            )
+        if not is_usable:
+            margins = np.full(len(margins), problem.constant_margin)
+            cold_duals = create_starting_duals(
+                convert_to_cold(problem), quantum, base_duals, margins, labels, weights
+            )
+            np.copyto(self.duals, cold_duals, where=is_derived)
+            is_derived &= problem.objective.loss != "hinge"  # Its cold duals are 0.
         if problem.has_outliers:
             outlier_rows, *_ = measure_outliers(problem, local.matrix, large_slots, weights)
             self.duals[outlier_rows] = 0
-        is_derived = is_selected & (base_duals == UNSET_DUAL)
-        self.new_rows = NewRows(problem, is_derived, self.duals, labels, weights)
+        self.new_rows = NewRows(problem, is_derived, self.duals, margins, labels, weights)
         self.shift = self.new_rows.apply_own_shift(quantum, self.duals)
         np.copyto(self.duals, base_duals, where=~is_selected)
 

@@ -10,6 +10,9 @@ No worker knows these sums during the sweep, so each uses those of its own rows.
 the same v, but fits the noise of its labels. In the first solve step, it changes to the mean of the
 workers' shifts. These changes nearly cancel in v, so they bypass the local model.
 
+Hinge loss has no curvature. Its shift is exact: a dual changes from its upper to its lower limit
+when the shift passes the row's kink, so the duals sum to 0 at a weighted quantile of the kinks.
+
 The worker's record of its shift is only a cache: any feasible duals are a valid start.
 """
 
@@ -33,16 +36,25 @@ _MAX_SHIFT = 3.0
 class NewRows:
     """The rows of one worker whose duals a sweep derived from the previous job's model.
 
-    Curvatures are in units of Problem.dual_unit. For squared loss they are the duals' limits.
+    Curvatures are in units of Problem.dual_unit. Only the logistic ones vary with the margin.
     """
 
     def __init__(
-        self, problem: Problem, is_derived: Flags, duals: Integers, labels: Floats, weights: Floats
+        self,
+        problem: Problem,
+        is_derived: Flags,
+        duals: Integers,
+        margins: Floats,
+        labels: Floats,
+        weights: Floats,
     ) -> None:
         indices = np.flatnonzero(is_derived & _uses_shift(problem))
         self._problem, self._indices, self._derived_duals = problem, indices, duals[indices]
         self._lower, self._upper = compute_dual_range(problem, labels[indices], weights[indices])
-        self._curvatures = self._upper
+        self._curvatures, self._kinks = self._upper, None
+        if problem.objective.loss == "hinge":
+            self._curvatures = self._upper - self._lower
+            self._kinks = labels[indices] - margins[indices]
         if problem.objective.loss == "logistic":
             sizes = np.abs(self._derived_duals)
             self._curvatures = sizes * (1 - sizes / np.maximum(1, self._upper - self._lower))
@@ -53,9 +65,16 @@ class NewRows:
         if curvature_sum == 0:
             return NewRowShift()
         shift = float(self._derived_duals.sum()) / curvature_sum
-        changes = self._compute_changes(min(_MAX_SHIFT, max(-_MAX_SHIFT, shift)), quantum, duals)
+        if self._kinks is not None:
+            order = np.argsort(self._kinks, kind="stable")
+            rank = np.cumsum(self._curvatures[order])[:-1].searchsorted(self._upper.sum())
+            shift = float(self._kinks[order[rank]])
+        shift = min(_MAX_SHIFT, max(-_MAX_SHIFT, shift))
+        changes = self._compute_changes(shift, quantum, duals)
         duals[self._indices] += changes
-        return NewRowShift(-float(changes.sum()) / curvature_sum, curvature_sum)
+        if self._kinks is None:
+            shift = -float(changes.sum()) / curvature_sum
+        return NewRowShift(shift, curvature_sum)
 
     def apply_mean_shift(
         self,
@@ -73,8 +92,11 @@ class NewRows:
     def _compute_changes(self, shift: float, quantum: int, duals: Integers) -> Integers:
         """Return the feasible multiples of quantum that take duals nearest to the shifted duals."""
         current = duals[self._indices]
+        shifted = self._derived_duals - shift * self._curvatures
+        if self._kinks is not None:
+            shifted = np.where(shift < self._kinks, self._upper, self._lower)
         counts: Floats = np.clip(
-            np.rint((self._derived_duals - current - shift * self._curvatures) / quantum),
+            np.rint((shifted - current) / quantum),
             np.ceil((self._lower - current) / quantum),
             np.floor((self._upper - current) / quantum),
         )
@@ -82,12 +104,11 @@ class NewRows:
 
 
 def _uses_shift(problem: Problem) -> bool:
-    """Hinge loss has no curvature, and without an intercept the optimal duals have a bias too."""
+    """Without an intercept the optimal duals have a bias too."""
     return (
         problem.previous_dual_unit is not None
         and problem.method == "anchored"
         and problem.objective.fit_intercept
-        and problem.objective.loss != "hinge"
     )
 
 

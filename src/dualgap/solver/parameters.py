@@ -147,6 +147,13 @@ class NewtonModel(msgspec.Struct, frozen=True):
     summary: NewtonSummary = NewtonSummary()
 
 
+class StartingFit(NamedTuple):
+    """The previous model's loss on some rows, and the new rows' weight; see starting_fit.py."""
+
+    loss_sum: float = 0.0
+    new_weight_sum: float = 0.0
+
+
 class StepParameters(msgspec.Struct, frozen=True):
     """quantum is the grid of dual steps: a power of two, in units of Problem.dual_unit.
 
@@ -187,6 +194,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     column_movement: float = 0.0
     changed_row_count: int = 0
     new_row_shift: NewRowShift = NewRowShift()
+    starting_fit: StartingFit = StartingFit()
     newton_sums: bytes = b""
 
 
@@ -222,6 +230,7 @@ class ShardStep(msgspec.Struct, frozen=True):
 
     included_share is the share of all rows that the included workers own, divided by the next
     safety factor of the anchored method, which also scales the workers' own changes.
+    resets_weights makes the step that completes a sweep start from the constant model.
     newton_model, unless None, replaces all of that.
     """
 
@@ -229,6 +238,7 @@ class ShardStep(msgspec.Struct, frozen=True):
     mode: AnchorMode = AnchorMode.EXTRAPOLATE
     rule: AnchorRule = AnchorRule()
     included_share: float = 1.0
+    resets_weights: bool = False
     repair: DualRepair = DualRepair()
     newton_model: NewtonModel | None = None
 

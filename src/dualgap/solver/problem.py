@@ -42,7 +42,6 @@ _MAX_RMS_RESIDUAL_RATIO, _VARIANCE_ERROR = 3.0, 1e-12
 # The share of the target gap that the rounding of products in v may use.
 _ROUNDING_SHARE = 1e-4
 _MIN_MAX_WEIGHT = 1e-30
-_MAX_WARM_COLUMN_GROWTH = 1000.0
 _MAX_SINGLE_SHARD_FEATURES = 2**21
 
 
@@ -189,8 +188,6 @@ def create_problem(
         and not (shard_count == 1 and (previous.has_pivots or previous.has_outliers))
     ):
         previous = None  # No shard can convert the previous intercept by itself.
-    if previous is not None and _has_grown(previous, columns.large_columns):
-        previous = None  # The previous weights would give the new rows extreme margins.
     class_labels = None if objective.loss == "squared" else _get_class_labels(objective, summary)
     constant_margin, constant_loss, curvature = _fit_constant_model(objective, summary)
     limit_scale = choose_limit_scale(summary.weight_sum, summary.max_weight)
@@ -236,15 +233,6 @@ def _validate_warm_start(previous: Problem, feature_count: int, shard_count: int
             f"a warm start needs shard_count={previous.shard_count} and feature_count >= "
             f"{previous.feature_count}, but they are {shard_count} and {feature_count}"
         )
-
-
-def _has_grown(previous: Problem, large_columns: Iterable[LargeColumn]) -> bool:
-    """Tell whether a column has become large, or far larger than in the previous job."""
-    magnitudes = {column.feature: column.scale for column in previous.large_columns}
-    return any(
-        column.scale > _MAX_WARM_COLUMN_GROWTH * magnitudes.get(column.feature, 0.0)
-        for column in large_columns
-    )
 
 
 def _get_class_labels(objective: Objective, summary: RowSummary) -> tuple[float, float]:

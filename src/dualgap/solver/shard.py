@@ -215,7 +215,12 @@ class SweepState(ShardState):
         statistics = self._get_next_statistics(total)
         select_elements = statistics.retained.select_elements
         limbs = select_elements(self.limbs[:1]) + select_elements(total.limbs[:1])
-        return self._start_from_weights(select_elements(self.weights), limbs, statistics, step)
+        start = (
+            create_shard_state(self.problem, self.shard_index, None)
+            if step.resets_weights
+            else self
+        )
+        return self._start_from_weights(select_elements(start.weights), limbs, statistics, step)
 
     def encode_parts(self) -> list[bytes]:
         return [self._encode_state(None, [self.weights])]

@@ -22,14 +22,11 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.safeguard import Safeguard
 from dualgap.solver.safety_factors import choose_scale_offset
 from dualgap.solver.scaling import get_tuning
+from dualgap.solver.warm_steps import adapt_warm_step
 
 _HOLD_EXPONENT = 3
 # Until the safeguard damps all features, a loss with rare_attraction damps the rare ones.
 _RARE_DAMPING_STEP, _RARE_DAMPING_SCALE, _MAX_RARE_DAMPING = 10, 14.0, 0.5
-# A warm start's intercept is near its optimum, and a small rho would keep the dual sums apart.
-_WARM_INTERCEPT_FACTOR = 0.6
-# A warm start's first step changes few duals besides the new ones; see safety_factors.py.
-_WARM_SCALE_OFFSET = 9.0
 
 
 def choose_hold_share(
@@ -131,11 +128,7 @@ def apply_schedule(
     """Override the adaptive choices if opening.py schedules the next step."""
     step = get_scheduled_step(problem, controller.is_opening, controller.step_count)
     if step and problem.previous_dual_unit is not None:
-        rule = rule._replace(base_momentum=0.0)
-        metric = metric._replace(intercept_factor=_WARM_INTERCEPT_FACTOR)
-        if controller.step_count == 0:
-            mean_weight = problem.weight_sum / problem.row_count
-            metric = metric._replace(scale_offset=_WARM_SCALE_OFFSET * mean_weight)
+        metric, rule = adapt_warm_step(problem, controller, metric, rule)
     if controller.is_opening:
         if sum(report.row_count for report in reports) < problem.row_count:
             # The missing rows' share of v, divided by a far smaller rho, would ruin the weights.

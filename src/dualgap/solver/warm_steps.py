@@ -1,0 +1,35 @@
+"""How the scheduled steps of a warm start differ from cold ones, apart from rho_scale.
+
+The first two steps divide the new rows' change of v among the workers. The intercept is near its
+optimum, so it gets a large rho, which lets the workers' dual sums agree. The later steps remove the
+feature residual, where that rho would leave a large v_0.
+"""
+
+from dualgap.solver.controller_state import ControllerState
+from dualgap.solver.parameters import AnchorRule, Metric
+from dualgap.solver.problem import Problem
+
+_EARLY_STEP_COUNT, _EARLY_INTERCEPT_FACTOR = 2, 0.6
+# The first step changes few duals besides the new ones; see safety_factors.py.
+_FIRST_SCALE_OFFSET = 9.0
+# Rows whose entries have a larger mean square contain an unscaled column.
+_MAX_SCALED_MEAN_SQUARE, _UNSCALED_INTERCEPT_FACTOR = 32.0, 0.01
+
+
+def adapt_warm_step(
+    problem: Problem, controller: ControllerState, metric: Metric, rule: AnchorRule
+) -> tuple[Metric, AnchorRule]:
+    if controller.step_count == 0:
+        mean_weight = problem.weight_sum / problem.row_count
+        metric = metric._replace(scale_offset=_FIRST_SCALE_OFFSET * mean_weight)
+    mean_square = controller.precision.row_norm / (1 + problem.nonzero_count / problem.row_count)
+    if controller.step_count < _EARLY_STEP_COUNT:
+        metric = metric._replace(intercept_factor=_EARLY_INTERCEPT_FACTOR)
+    elif mean_square > _MAX_SCALED_MEAN_SQUARE and not problem.large_columns:
+        # Without the repair of large_columns.py, the residual of such a column dominates the gap.
+        # It is rho_j times the column's step, plus its mean times v_0.
+        metric = metric._replace(
+            magnitude_exponent=0.0, intercept_factor=_UNSCALED_INTERCEPT_FACTOR
+        )
+    # The slack is small from the start, but holding it would keep these steps' overshoot.
+    return metric, rule._replace(base_momentum=0.0, hold_share=0.0)
