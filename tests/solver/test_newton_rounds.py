@@ -204,3 +204,11 @@ def test_replay_rejects_an_anchor_that_is_not_the_previous_iterate():
     assert not verify_step(
         first.base[0], first.base[0].create_successor(first.base[0].limbs, last.step), last.step
     )
+
+
+def test_lasso_with_a_column_of_magnitude_1e29_certifies():
+    rows = generate_rows("squared")
+    matrix = np.c_[convert_to_csr(rows, 30).toarray(), 1e29 * np.cos(np.arange(rows.row_count))]
+    rows = create_rows(matrix, rows.labels)
+    simulation = create_simulation(rows, Objective("squared", 1e-8, 0.0, True), target_gap=1e-9)
+    assert 0 <= train_and_check_bounds(simulation, rows, np.inf, 20).gap <= 1e-9

@@ -7,6 +7,7 @@ columns, which is 1e18 for a shared sentinel of 1e9. All arithmetic is therefore
 Audits replay this module, so it uses only IEEE arithmetic, in a fixed order.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +35,8 @@ from dualgap.solver.problem import Problem
 
 # A change of the active set costs size^2 operations. A partial solution is still a descent step.
 _MAX_OPERATION_COUNT = 2**30
+# Relative to the largest |v_j| of a column. It keeps |v_j| plus its rounding error below l1.
+_L1_MARGIN = 1e-26
 
 
 class NewtonStep(NamedTuple):
@@ -62,6 +65,8 @@ def solve_newton_system(
     size, norms = len(anchor), bound_original_norms(reductions, sums)
     is_penalized = np.sign(np.arange(size, dtype=np.float64))
     l1, scales = problem.l1 * is_penalized, np.sqrt(norms * norms + problem.l2 * is_penalized)
+    margins = _L1_MARGIN * math.sqrt(problem.constant_loss * problem.weight_sum) * norms
+    l1 -= np.minimum(l1 / 2, margins)
     is_active = (scales > 0) & ((anchor != 0) | (l1 == 0))
     order = np.lexsort([abs(anchor.real) * norms, ~is_active])
     step = NewtonStep(
