@@ -99,7 +99,7 @@ class Safeguard(msgspec.Struct, frozen=True):
 
     @property
     def is_conservative(self) -> bool:
-        """Whether the next step has the full sigma, and neither holds slack nor over-relaxes."""
+        """Whether the next step must not lower sigma, hold slack or over-relax the anchor."""
         return self.is_fallback or self.is_diverging
 
 
@@ -161,13 +161,15 @@ def adapt_safety_factor(
 
     sigma assumes parallel updates. When few rows still move, the updates are nearly orthogonal.
     """
-    if not state.damping or state.is_conservative:
+    if not state.damping or state.step_share < 1:
         return 1.0
     bound = sum(report.column_movement for report in reports) / factor**2
     if not bound > 0:
         return factor
     required = math.fsum(reduction.shared_movement for reduction in reductions) / bound
-    return min(1.0, max(_SAFETY_MARGIN * required, _SAFETY_DECAY * factor, 1 / len(reports)))
+    # A factor that falls and rises can sustain a limit cycle.
+    decay = 1.0 if state.is_conservative else _SAFETY_DECAY
+    return min(1.0, max(_SAFETY_MARGIN * required, decay * factor, 1 / len(reports)))
 
 
 def _has_complete_steps(state: Safeguard) -> bool:
