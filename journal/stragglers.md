@@ -130,3 +130,33 @@ the final evaluation waits three passes for it. Not tried: evaluating its blocks
 
 Applying the second change only above 2% of stragglers did not help the 1% case (25.2 to 27.8 against
 21.7 to 22.8, three jobs each). Most of the difference between 1.18x and 1.05x is noise in the undisturbed jobs.
+
+## Fixed core shares on one machine
+
+The virtual-time model (last in ef71354) could not decide between rules, so `benchmarks.stragglers.local` replaced it:
+real processes, with a time slot each. The pass dominates its rounds, which is the hard case. Its first run, with 40
+workers and 10M rows, took 8.8 s undisturbed, 11.1 s with one slow worker and 23.7 s with rotating ones.
+
+The harness had two faults of its own. With 3 ms slots, a straggler waited 120 ms for each reply. And SIGSTOP reaches a
+computing thread only after the main thread has run, so some stragglers were only 2x slower. Figures below that were taken
+with those faults are marked *. They are single rounds or two jobs on a busy machine.
+
+| Cause | Change | Effect alone |
+|---|---|---|
+| The budget was checked every 1M nonzeros, and a prediction needs two checks | The first checks come after 60,000 | A round with stragglers 1.4 to 0.95 s*, against 0.65 s without |
+| The certificate waited for a straggler's whole evaluation | Idle workers load and evaluate its blocks | Last round 2.5 to 1.3 s*, of which 0.45 s is the row above |
+| The first pass has only a loose budget, and the sweep none | The leader revises both | First pass 1.8 to 2.2 s* before. On 100 workers it still takes one to two normal rounds |
+| One slow sweeper cost a probe round before its eviction | Up to 2% are evicted at once | Removes an attempt of about 0.5 s |
+| Page faults at a job's start delayed heartbeats beyond 0.5 s | The first deadline is 3 s | Undisturbed first jobs with an eviction: 3 of 3 before, 0 of 3 after |
+| After an eviction, the next job waited for that worker's whole load | It starts without up to 2% | That wait was 2.0 and 2.4 s*. Not timed alone afterwards |
+
+False absences cascaded: one job lost 3 workers, and the next reloaded and lost 11, then 20. Such jobs took 25 to 35 s
+instead of 17. A sliding window would have met the same fault.
+
+An interrupted pass now adds its slope over 8% of the rows. With 4M rows on 100 workers (two seeds, 12 rounds undisturbed),
+1% and 4% took 15 and 12 rounds, and 10% took 13 and 12. With 2M rows on 40 workers, eight seeds took 11 rounds with 4%,
+8% and 12%, and 11 to 13 undisturbed: stragglers slow the fall of `rho`, which helps there.
+
+Rejected: closing a round without its stragglers. That took 15 and 12 rounds too, but the gap jumped to 6e-3 on the way,
+because their slopes are missing. A straggler's fixed work (decode, encode, transfers) is a fifth of a round, so at 5x it
+just fits. A slower one delays the round, up to the deadline.
