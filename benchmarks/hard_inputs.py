@@ -109,14 +109,6 @@ def generate_events(seed: int, unit: float, has_duration: bool, row_count: int =
     return create_rows(matrix, draw_labels(generator, np.c_[small, created, duration]))
 
 
-def generate_event_pairs(seed: int, pair_count: int, row_count: int = 800) -> Rows:
-    """Return independent pairs of start and end times in seconds. Each pair needs a pivot."""
-    generator = np.random.default_rng(seed)
-    starts = 1.7e9 + generator.integers(30 * 86400, size=(row_count, pair_count))
-    durations = generator.exponential(600, starts.shape).round()
-    return create_rows(np.c_[starts, starts + durations], draw_labels(generator, durations))
-
-
 def generate_sentinels(seed: int, sentinel: float, pattern: str, row_count: int = 800) -> Rows:
     """Replace 5% of 4 columns: "independent" cells, the "same rows", or cells of "one class"."""
     generator = np.random.default_rng(seed)
@@ -129,19 +121,6 @@ def generate_sentinels(seed: int, sentinel: float, pattern: str, row_count: int 
     return create_rows(matrix, labels)
 
 
-def generate_partial_sentinels(
-    seed: int, sentinel: float, shares: tuple[float, float], overlap: float, row_count: int = 800
-) -> Rows:
-    """Select shares of each class. In those rows, replace the share overlap of 4 columns."""
-    generator = np.random.default_rng(seed)
-    matrix = draw_small_columns(generator, row_count)
-    labels = draw_labels(generator, matrix)
-    is_selected = generator.random(row_count) < np.take(shares, labels.astype(int))
-    is_missing = is_selected[:, None] & (generator.random((row_count, 4)) < overlap)
-    matrix[:, :4] = np.where(is_missing, sentinel, matrix[:, :4])
-    return create_rows(matrix, labels)
-
-
 def generate_constants(seed: int, row_count: int = 800) -> Rows:
     """Return a table with a constant column, a nearly constant one and two one-hot fields."""
     generator = np.random.default_rng([seed, 1])
@@ -149,15 +128,6 @@ def generate_constants(seed: int, row_count: int = 800) -> Rows:
     constants = [2024, 1.7e12] * generator.normal(1, [0, 1e-6], (row_count, 2))
     months = np.eye(12)[generator.integers(12, size=row_count)]
     return create_rows(np.c_[convert_to_csr(rows, 11).toarray(), months, constants], rows.labels)
-
-
-def generate_price_labels(seed: int, row_count: int = 800) -> Rows:
-    """Return a table whose labels are prices. It needs squared loss and a gap in their unit."""
-    matrix = convert_to_csr(generate_table(seed, False, row_count), 10).toarray()
-    prices = matrix[:, 3] * (1 + 0.2 * matrix[:, 4]) + 3e4 * matrix[:, 5]
-    noise = np.random.default_rng([seed, 1]).lognormal(0, 0.2, row_count)
-    matrix[:, 3] = (matrix[:, 3] / 300 * noise).round()  # Area.
-    return create_rows(matrix, prices + 1e5 * (matrix[:, 1] - 37.7))
 
 
 def generate_amounts(seed: int, column_count: int, row_count: int = 800) -> Rows:
@@ -203,17 +173,7 @@ HARD_INPUTS = BASIC_INPUTS | {
     "-9999 in the same rows": lambda seed, _: generate_sentinels(seed, -9999, "same rows"),
     "-9999 in one class": lambda seed, _: generate_sentinels(seed, -9999, "one class"),
     "60 large columns": lambda seed, _: generate_amounts(seed, 60),
-    "300 large columns": lambda seed, _: generate_amounts(seed, 300, 2000),
     "constant columns and one-hot fields": lambda seed, _: generate_constants(seed),
-    "999999999 in nearly the same rows": lambda seed, _: generate_partial_sentinels(
-        seed, 999999999, (0.05, 0.05), 0.98
-    ),
-    "-9999 in most of one class": lambda seed, _: generate_partial_sentinels(
-        seed, -9999, (0.9, 0.01), 0.9
-    ),
-    "start, end and duration in nanoseconds": lambda seed, _: generate_events(seed, 1e9, True),
-    "30 pairs of timestamps": lambda seed, _: generate_event_pairs(seed, 30),
-    "1e15 in the same rows": lambda seed, _: generate_sentinels(seed, 1e15, "same rows"),
 }
 
 

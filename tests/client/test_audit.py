@@ -6,12 +6,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.hard_inputs import generate_events, generate_sentinels
+from benchmarks.hard_inputs import generate_sentinels
 from benchmarks.matrices import convert_to_csr
 from dualgap.cli.main import main
 from dualgap.client import audits
 from dualgap.errors import NotCertifiedError, NotFoundError
-from dualgap.solver.newton import MIN_STEP_COUNT
 from tests.client.problems import create_problem
 
 MODEL = "audited"
@@ -113,13 +112,3 @@ def test_uncertified_versions_with_huge_sentinels_match(shared_client, unique_na
 
     monkeypatch.setattr(audits, "download_version", lower_primal)
     assert "primal=0.01" in shared_client.audit_version(unique_name, "latest").mismatches[0]
-
-
-def test_version_of_a_newton_round_is_certified_and_matches(shared_client, unique_name):
-    rows = generate_events(0, 1e9, has_duration=True)
-    shared_client.import_matrix(unique_name, convert_to_csr(rows, 12), rows.labels)
-    version = shared_client.train_model(unique_name, unique_name, loss="squared", gap=1e-9)
-    assert version.certified and version.round > MIN_STEP_COUNT
-    report = shared_client.audit_version(unique_name)
-    assert report.mismatches == []
-    assert report.gap == pytest.approx(version.gap, abs=1e-12)

@@ -4,9 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Sequence
-from functools import partial
 
-from dualgap.concurrency import run_computation
 from dualgap.coordinator.attempt_runner import AttemptRunner
 from dualgap.coordinator.backup_evaluation import evaluate_with_backup, select_backup_workers
 from dualgap.coordinator.shard_pool import ShardPool
@@ -201,8 +199,7 @@ class JobRunner:
         reductions = await self._shards.call_shards(
             lambda shard: SumUpdates(attempt_id, shard, included)
         )
-        decide_next_step = partial(
-            decide_step,
+        controller, step = decide_step(
             self._problem,
             base.controller,
             parameters,
@@ -213,9 +210,6 @@ class JobRunner:
             is_sweep_complete=parameters.is_sweep and not unswept_ids,
             block_count=len(self._row_counts),
         )
-        point = parameters.newton_point
-        operation_count = len(point.columns) ** 3 if point else 0
-        controller, step = await run_computation(operation_count, decide_next_step)
         timer.end_phase("sum")
         timeout = self._pacing.get_transfer_timeout()
         stored = await self._shards.call_shards(

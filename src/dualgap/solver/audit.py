@@ -23,7 +23,6 @@ from dualgap.solver.exact_objective import sum_exact_losses
 from dualgap.solver.fixed_point import LIMB_COUNT
 from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.losses import LOSS_CODES
-from dualgap.solver.newton_audit import NewtonAuditor
 from dualgap.solver.parameters import ShardStep
 from dualgap.solver.pivots import convert_user_weights
 from dualgap.solver.problem import Problem
@@ -75,8 +74,6 @@ class Auditor:
         self._row_count = 0
         self._exact_loss_sum = 0.0
         self._mismatches: list[str] = []
-        search = controller.newton_search
-        self._newton = None if search is None else NewtonAuditor(problem, search)
 
     def add_block(self, rows: Rows, duals: Integers) -> None:
         problem = self._problem
@@ -87,25 +84,21 @@ class Auditor:
             return
         centered_rows, duals = center_rows(problem, rows), duals.copy()
         matrix = self._create_matrix(centered_rows)
-        original_matrix = matrix if centered_rows is rows else self._create_matrix(rows)
         loss_sum = 0.0
         if problem.large_columns:
-            loss = LOSS_CODES[problem.objective.loss]
+            loss, original_matrix = LOSS_CODES[problem.objective.loss], self._create_matrix(rows)
             loss_sum = sum_exact_losses(loss, original_matrix, labels, weights, *self._user_model)
-        if self._newton:
-            block_sums, duals = self._newton.add_block(original_matrix, labels, weights, duals)
-        else:
-            (block_sums,) = compute_block_sums(
-                problem,
-                self._repair,
-                matrix,
-                self._large_slots,
-                labels,
-                weights,
-                duals,
-                compute_margins(centered_rows, *self._model),
-                *np.array([[0], [rows.row_count]]),
-            )
+        (block_sums,) = compute_block_sums(
+            problem,
+            self._repair,
+            matrix,
+            self._large_slots,
+            labels,
+            weights,
+            duals,
+            compute_margins(centered_rows, *self._model),
+            *np.array([[0], [rows.row_count]]),
+        )
         with self._column_lock:
             self._column_sums.add_rows(matrix, np.ones(len(duals), bool), duals, labels, weights)
         with self._total_lock:
@@ -129,8 +122,6 @@ class Auditor:
         max_index = rows.find_max_index()
         if max_index >= self._problem.feature_count:
             return f"a block has feature index {max_index}, outside the model"
-        if self._newton:
-            return None  # NewtonAuditor decodes and checks the duals.
         lower, upper = compute_dual_range(self._problem, labels, rows.weights)
         if infeasible_count := np.count_nonzero((duals < lower) | (duals > upper)):
             return f"a block has {infeasible_count} duals outside their feasible range"
@@ -139,8 +130,6 @@ class Auditor:
     def finish_audit(self) -> AuditResult:
         problem = self._problem
         mismatches = sorted(self._mismatches)
-        if self._newton:
-            mismatches += self._newton.list_mismatches()
         if self._row_count != problem.row_count:
             mismatches.append(f"{self._row_count} rows were audited; expected {problem.row_count}")
         for stored in self._shards:
@@ -177,10 +166,7 @@ class Auditor:
             stored.drifts,
             stored.metric,
             choose_intercept_repair(problem, *intercept_sums.tolist()),
-            stored.summary if self._newton else None,
         )
-        if self._newton:
-            expected = expected.create_successor(expected.limbs, self._newton.step)
         comparisons = {
             "the set of empty columns": np.count_nonzero(limbs) == nonzero_count,
             "v": np.array_equal(expected.limbs, stored.limbs),
@@ -196,9 +182,6 @@ def verify_step(previous: ShardState, current: ShardState, step: ShardStep) -> b
     if not (isinstance(previous, ModelState) and isinstance(current, ModelState)):
         return False
     if step.metric != current.metric:
-        return False
-    old, new = previous.summary.newton, current.summary.newton
-    if old and not (new and new.anchor_checksum in (old.anchor_checksum, old.iterate_checksum)):
         return False
     expected = previous.create_successor(current.limbs, step)
     return expected.summary == current.summary and _have_equal_bits(

@@ -8,8 +8,7 @@ D(alpha) <= P* for every feasible alpha. Stored duals become feasible in two lin
    the sweep has computed, so each shard knows v' of the repaired duals.
 2. With l2 = 0, g* is finite only if max|v'_j| <= l1, so all duals are scaled down until it is.
 
-large_columns.py adds a third step for columns with very large values. In Newton rounds,
-newton_bounds.py replaces all three.
+large_columns.py adds a third step for columns with very large values.
 
 The feasible point is defined in exact arithmetic. Every computed term differs from its exact value
 by at most the error that is added to the primal bound or subtracted from the dual bound.
@@ -238,8 +237,6 @@ def _bound_conjugate(
     problem: Problem, summaries: Sequence[ShardSummary], sums: Floats
 ) -> tuple[float, float]:
     """Return _choose_dual_scale, with the cost of the large columns added to g*."""
-    if summaries[0].newton:
-        return 1.0, summaries[0].newton.repair_cost
     scale, conjugate = _choose_dual_scale(problem, summaries)
     if not problem.large_columns:
         return scale, conjugate
@@ -260,16 +257,12 @@ def _list_large_columns(summaries: Sequence[ShardSummary], scale: float) -> list
     return sorted({column.feature: column for column in columns}.values())
 
 
-def bound_row_error(problem: Problem) -> float:
-    return 0.0 if problem.class_labels is None else _ROW_ERROR * EPSILON * problem.weight_sum
-
-
 def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Floats) -> Bounds:
     """Return true bounds. sums must cover every block exactly once."""
     _, conjugate = _bound_conjugate(problem, summaries, sums)
     penalty = math.fsum(summary.penalty for summary in summaries)
     relative_error = problem.summation_error
-    row_error = bound_row_error(problem)
+    row_error = 0.0 if problem.class_labels is None else _ROW_ERROR * EPSILON * problem.weight_sum
     margin_error = EPSILON * math.fsum(summary.margin_norm for summary in summaries)
     # A product with a weight of 0 adds no rounding error to a margin.
     term_count = sum(summary.nonzero_count for summary in summaries) + 2

@@ -10,25 +10,13 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from dualgap.solver.arrays import Floats
-from dualgap.solver.certificate import (
-    choose_dual_repair,
-    choose_intercept_repair,
-    estimate_bounds,
-    estimate_gap,
-)
+from dualgap.solver.certificate import choose_dual_repair, choose_intercept_repair, estimate_gap
 from dualgap.solver.controller_state import ControllerState, get_acceleration
 from dualgap.solver.evaluation import LOSS_SUM, ROW_RESIDUAL
 from dualgap.solver.failure_checks import require_finite_values, require_progress
 from dualgap.solver.intercept_feedback import choose_feedback
 from dualgap.solver.mixing import Mixing, has_few_blocks, observe_mixing
 from dualgap.solver.new_rows import merge_shifts
-from dualgap.solver.newton import (
-    continue_search,
-    create_newton_step,
-    is_newton_possible,
-    merge_weights,
-    start_search,
-)
 from dualgap.solver.opening import get_scheduled_step, is_opening_suitable
 from dualgap.solver.parameters import (
     AnchorMode,
@@ -93,9 +81,6 @@ def plan_step(
             reads_model=problem.previous_dual_unit is not None,
             quantum=choose_sweep_quantum(problem),
         )
-    if controller.newton_search is not None:
-        point = controller.newton_search.point
-        return StepParameters(is_sweep=False, reads_model=False, quantum=1, newton_point=point)
     problem = resolve_start(problem, controller.starting_fit)
     safety_factor = (
         float(max(worker_count, 1)) if problem.method == "cocoa+" else controller.safety_factor
@@ -116,7 +101,6 @@ def plan_step(
         repair=choose_dual_repair(problem, summaries),
         feedback=controller.feedback,
         new_row_shift=controller.new_row_shift.value,
-        reports_weights=is_newton_possible(problem, controller.step_count),
     )
 
 
@@ -133,14 +117,6 @@ def decide_step(
     block_count: int,
 ) -> tuple[ControllerState, ShardStep]:
     """Return the next state and the step for every shard. Sequences are in shard order."""
-    search, newton_weights = controller.newton_search, merge_weights(reductions, len(reports))
-    if search and evaluated_row_count == problem.row_count:
-        search = continue_search(problem, search, reports, base_sums)
-    elif newton_weights:
-        primal = estimate_bounds(problem, summaries, base_sums, evaluated_row_count).primal
-        search = start_search(problem, controller.step_count, newton_weights, primal)
-    if search:
-        return replace(controller, newton_search=search), create_newton_step(search)
     mode, hold_share = AnchorMode.EXTRAPOLATE, 0.0
     is_single_pass = _count_passes(problem) == 1
     if parameters.is_sweep:
@@ -182,8 +158,7 @@ def decide_step(
                 controller,
                 float(base_sums[LOSS_SUM]) * problem.row_count / evaluated_row_count,
             )
-        if not newton_weights:
-            require_progress(problem, controller.safeguard, controller.precision)
+        require_progress(problem, controller.safeguard, controller.precision)
         controller = _adapt_rho(problem, controller, reports, dual_movement, primal_movement)
         if not controller.safeguard.is_conservative:
             hold_share = choose_hold_share(problem, summaries, reductions)

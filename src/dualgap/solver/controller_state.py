@@ -3,7 +3,6 @@
 import msgspec
 
 from dualgap.solver.mixing import Mixing, adapt_tuning
-from dualgap.solver.newton import NewtonSearch
 from dualgap.solver.parameters import InterceptFeedback, NewRowShift, StartingFit
 from dualgap.solver.precision import Precision
 from dualgap.solver.problem import Problem
@@ -19,7 +18,6 @@ class ControllerState(msgspec.Struct, frozen=True):
     safety_factor is that of StepParameters for the anchored method.
     friction_factor estimates by how much H_j overstates the curvature of nearly separable rows.
     While is_opening, the next step is one of the opening; see opening.py.
-    Once newton_search is set, all rounds are Newton rounds, and no other field changes.
     """
 
     step_count: int = 0
@@ -37,7 +35,6 @@ class ControllerState(msgspec.Struct, frozen=True):
     new_row_shift: NewRowShift = NewRowShift()
     starting_fit: StartingFit = StartingFit()
     mixing: Mixing = Mixing()
-    newton_search: NewtonSearch | None = None
 
 
 def get_acceleration(problem: Problem, controller: ControllerState) -> float:

@@ -9,12 +9,11 @@ from collections.abc import Collection, Mapping
 
 import numpy as np
 
-from dualgap.data.column_profile import extract_columns
 from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Flags, Floats, Indices, Matrix
-from dualgap.solver.centering import center_rows, list_changed_features
+from dualgap.solver.centering import center_rows
 from dualgap.solver.intrinsics import prefetch_upcoming
 from dualgap.solver.numbering import FeatureNumbering, extend_array
 from dualgap.solver.pivots import list_pivot_terms
@@ -36,7 +35,6 @@ class LocalMatrix:
     The intercept has the feature index problem.feature_count.
     """
 
-    _original_columns: dict[int, Floats]
     _square_sums: Floats
     _is_valued: Flags
     _nonzero_count: int
@@ -52,16 +50,6 @@ class LocalMatrix:
 
     def list_valued_records(self) -> Indices:
         return np.flatnonzero(self._is_valued[: self.numbering.record_count]).astype(np.uint32)
-
-    def create_original_matrix(self) -> Matrix:
-        """Return matrix with the values that its entries had before center_rows rounded them."""
-        if not self._original_columns:
-            return self.matrix
-        is_changed = np.isin(self.numbering.get_features(), list_changed_features(self._problem))
-        columns = [self._original_columns[block_id] for block_id in self.block_ids]
-        values = self.matrix.values.copy()
-        values[np.flatnonzero(is_changed[self.rows.valued_indices])] = np.concatenate(columns, None)
-        return self.matrix._replace(values=values)
 
     def reserve_capacity(self, row_count: int, nonzero_count: int) -> None:
         """Announce the size after the next changes, so that those need not reallocate."""
@@ -98,11 +86,6 @@ class LocalMatrix:
         )
         self._buffer.change_blocks({}, set(self.block_ids).difference(new_ids))
         self._buffer.block_ids = [new_ids[block_id] for block_id in self._buffer.block_ids]
-        self._original_columns = {
-            new_ids[key]: columns
-            for key, columns in self._original_columns.items()
-            if key in new_ids
-        }
         self._update_views()
         if not has_valid_records:
             self._restore_feature_indices()
@@ -110,14 +93,7 @@ class LocalMatrix:
             self._number_blocks(set(self.block_ids))
 
     def _change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
-        for block_id in removed:
-            self._original_columns.pop(block_id, None)
-        changed_features = list_changed_features(self._problem)
         for block_id in added:
-            if changed_features:
-                self._original_columns[block_id] = extract_columns(
-                    added[block_id], changed_features
-                )
             added[block_id] = self._convert_block(added[block_id])
         if removed:
             self._subtract_blocks(removed)
@@ -186,7 +162,6 @@ class LocalMatrix:
 
     def _clear_blocks(self) -> None:
         self._buffer = RowBuffer()
-        self._original_columns = {}
         self._clear_records()
         self._update_views()
 

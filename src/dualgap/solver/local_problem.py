@@ -25,17 +25,9 @@ from dualgap.solver.local_columns import list_shard_columns
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_sweep import LocalSweep
 from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_model_payload
-from dualgap.solver.new_rows import NewRows, add_dual_changes
-from dualgap.solver.newton_rows import (
-    NewtonRows,
-    clip_duals,
-    create_newton_rows,
-    find_newton_slots,
-    solve_rows,
-)
-from dualgap.solver.newton_sums import NewtonAccumulator
+from dualgap.solver.new_rows import NewRows
 from dualgap.solver.outliers import shift_outlier_weights
-from dualgap.solver.parameters import NewtonPoint, StepParameters, WorkerReport
+from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.pass_runner import PassRunner, split_poll_ranges
 from dualgap.solver.problem import Problem
 from dualgap.solver.sweep import ColumnSums
@@ -176,14 +168,10 @@ class LocalProblem:
         self._validate_step(parameters, duals)
         if parameters.is_sweep:
             return self._run_sweep(parameters, duals, selected, should_stop)
-        if parameters.newton_point is not None:
-            return self._run_newton_step(parameters.newton_point, duals)
         return self._run_solver(parameters, duals, seed, should_stop)
 
     def finish_step(self, parameters: StepParameters, duals: Integers, result: StepResult) -> None:
         """Set result.block_sums and complete its report, while its duals and updates are sent."""
-        if parameters.newton_point is not None:
-            return
         block_indices = np.arange(len(result.evaluated_block_ids))
         result.block_sums = self._sum_blocks(parameters, duals, block_indices)
         if result.duals is not None and not parameters.is_sweep:
@@ -198,10 +186,6 @@ class LocalProblem:
         """Return the sums of the selected blocks at the applied model, by ascending id."""
         self._validate_step(parameters, duals)
         block_indices = self._find_blocks(selected)
-        if point := parameters.newton_point:
-            ranges = self.row_offsets[block_indices], self.row_offsets[block_indices + 1]
-            rows = self._create_newton_rows(point)
-            return solve_rows(self._problem, point, rows, duals, *ranges)[0]
         self._passes.compute_margins(parameters, block_indices)
         return self._sum_blocks(parameters, duals, block_indices)
 
@@ -324,40 +308,6 @@ class LocalProblem:
             evaluated_block_ids=self.block_ids[:evaluated_count],
             processed_nonzero_count=nonzero_count,
         )
-
-    def _run_newton_step(self, point: NewtonPoint, duals: Integers) -> StepResult:
-        """A Newton round needs every row, so this step does not stop at the deadline."""
-        problem, rows, offsets = self._problem, self._create_newton_rows(point), self.row_offsets
-        block_sums, new_duals = solve_rows(problem, point, rows, duals, offsets[:-1], offsets[1:])
-        report = WorkerReport(len(duals), len(duals))
-        if point.updates_duals:
-            accumulator = NewtonAccumulator(len(point.columns))
-            accumulator.add_rows(rows, new_duals)
-            report = replace(report, newton_sums=accumulator.encode_part())
-            clipped = clip_duals(problem, rows, duals)
-            add_dual_changes(
-                np.arange(len(duals)),
-                clip_duals(problem, rows, new_duals) - clipped,
-                problem.product_scales,
-                clipped,
-                self._local.matrix,
-                self._records,
-                self._valued_sums,
-            )
-        result = StepResult(
-            duals=new_duals if point.updates_duals else None,
-            updates=self._extract_sections()[0],
-            report=report,
-            evaluated_block_ids=self.block_ids.copy(),
-            processed_nonzero_count=self._local.rows.nonzero_count,
-        )
-        result.block_sums = block_sums
-        return result
-
-    def _create_newton_rows(self, point: NewtonPoint) -> NewtonRows:
-        matrix, rows = self._local.create_original_matrix(), self._local.rows
-        slots = find_newton_slots(point, self._local.numbering.get_features())
-        return create_newton_rows(self._problem, point, matrix, slots, rows.labels, rows.weights)
 
     def _shift_new_rows(self, parameters: StepParameters, duals: Integers, checksum: int) -> None:
         if (new_rows := self._new_rows.get(checksum)) is None:

@@ -87,7 +87,7 @@ class NewRows:
         """Change the first solve step's duals, and add the change of v to the step's sums."""
         changes = self._compute_changes(parameters.new_row_shift, parameters.quantum, duals)
         scales = self._problem.product_scales
-        add_dual_changes(self._indices, changes, scales, duals, matrix, records, valued_sums)
+        _add_changes(self._indices, changes, scales, duals, matrix, records, valued_sums)
 
     def _compute_changes(self, shift: float, quantum: int, duals: Integers) -> Integers:
         """Return the feasible multiples of quantum that take duals nearest to the shifted duals."""
@@ -120,7 +120,7 @@ def merge_shifts(shifts: Sequence[NewRowShift]) -> NewRowShift:
 
 
 @compile_kernel()
-def add_dual_changes(
+def _add_changes(
     indices: Integers,
     changes: Integers,
     scales: ProductScales,

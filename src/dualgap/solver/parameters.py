@@ -1,13 +1,9 @@
-"""The small messages of a step. Their size has a bound for any number of rows and features."""
+"""The small messages of a step. Their size does not depend on the number of rows or features."""
 
 import enum
 from typing import NamedTuple
 
 import msgspec
-
-MAX_NEWTON_COLUMN_COUNT = 2048
-# (column, the user's weight). Column 0 holds b' of centering.py.
-ColumnWeights = tuple[tuple[int, float], ...]
 
 
 class Metric(NamedTuple):
@@ -117,36 +113,6 @@ class NewRowShift(NamedTuple):
     curvature_sum: float = 0.0
 
 
-class NewtonPoint(msgspec.Struct, frozen=True):
-    """The base of a Newton round, for workers. columns ascends from 0, and indexes the vectors.
-
-    weights is the model, with the intercept first. It is the rounded iterate. iterate and the
-    direction of the line search are arrays of double_double.py. barrier is in sum-loss units.
-    """
-
-    columns: tuple[int, ...] = ()
-    weights: tuple[float, ...] = ()
-    iterate: bytes = b""
-    direction: bytes = b""
-    barrier: float = 0.0
-    updates_duals: bool = False
-
-
-class NewtonSummary(NamedTuple):
-    """repair_cost is that of newton_bounds.py. The next anchor must be this anchor or iterate."""
-
-    repair_cost: float = 0.0
-    anchor_checksum: bytes = b""
-    iterate_checksum: bytes = b""
-
-
-class NewtonModel(msgspec.Struct, frozen=True):
-    """The result of the model function of newton.py, for shards."""
-
-    weights: ColumnWeights = ()
-    summary: NewtonSummary = NewtonSummary()
-
-
 class StartingFit(NamedTuple):
     """The previous model's loss on some rows, and the new rows' weight; see starting_fit.py."""
 
@@ -161,7 +127,6 @@ class StepParameters(msgspec.Struct, frozen=True):
     curvature_factor in (0.5, 1] over-relaxes the coordinate steps, which remain ascent steps.
     uses_local_momentum is false if any worker has lost its own, because they cancel only together.
     With revisits_changed_rows, all passes but the first visit only the rows whose dual it changed.
-    With reports_weights, shards set ShardReduction.weights.
     """
 
     is_sweep: bool
@@ -175,8 +140,6 @@ class StepParameters(msgspec.Struct, frozen=True):
     uses_local_momentum: bool = True
     new_row_shift: float = 0.0
     revisits_changed_rows: bool = False
-    reports_weights: bool = False
-    newton_point: NewtonPoint | None = None
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
@@ -184,7 +147,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
 
     rounding_residual estimates the gap that the quantum left in the rows. row_movement is
     sum_i curvature_i * step_i^2 of the last pass, and column_movement is
-    sum_j gain_j * (the worker's change of v_j)^2. newton_sums is a part of a NewtonAccumulator.
+    sum_j gain_j * (the worker's change of v_j)^2.
     """
 
     row_count: int
@@ -195,7 +158,6 @@ class WorkerReport(msgspec.Struct, frozen=True):
     changed_row_count: int = 0
     new_row_shift: NewRowShift = NewRowShift()
     starting_fit: StartingFit = StartingFit()
-    newton_sums: bytes = b""
 
 
 class ColumnTotals(NamedTuple):
@@ -213,7 +175,6 @@ class ShardReduction(msgspec.Struct, frozen=True):
     For the weights z before the anchor moves, movement is sum_j rho_j * (change of z_j)^2, and
     margin_norm is sum_j sqrt(H_j) * |z_j|. slack_cost is sum_j slack_j * |z_j| (see AnchorRule).
     shared_movement is sum_j (change of v_j)^2 / (l2 + rho_j) in a damped job, and otherwise 0.
-    weights lists the base's nonempty columns, unless they exceed MAX_NEWTON_COLUMN_COUNT.
     """
 
     columns: ColumnTotals
@@ -222,7 +183,6 @@ class ShardReduction(msgspec.Struct, frozen=True):
     margin_norm: float = 0.0
     slack_cost: float = 0.0
     shared_movement: float = 0.0
-    weights: ColumnWeights | None = None
 
 
 class ShardStep(msgspec.Struct, frozen=True):
@@ -231,7 +191,6 @@ class ShardStep(msgspec.Struct, frozen=True):
     included_share is the share of all rows that the included workers own, divided by the next
     safety factor of the anchored method, which also scales the workers' own changes.
     resets_weights makes the step that completes a sweep start from the constant model.
-    newton_model, unless None, replaces all of that.
     """
 
     metric: Metric | None
@@ -240,7 +199,6 @@ class ShardStep(msgspec.Struct, frozen=True):
     included_share: float = 1.0
     resets_weights: bool = False
     repair: DualRepair = DualRepair()
-    newton_model: NewtonModel | None = None
 
 
 class LargeColumnTerms(NamedTuple):
@@ -259,7 +217,7 @@ class ShardSummary(msgspec.Struct, frozen=True):
     penalty is g(w). conjugate bounds g*(v') from above, and is 0 if l2 = 0. max_magnitude bounds
     max|v'_j| from above. product is v.w and repaired_product is v'.w. margin_norm bounds
     sum_j |w_j| * sqrt(S_j), which bounds the rounding error of the margins. conjugate and
-    max_magnitude omit large_columns. The model of a Newton round sets only penalty and newton.
+    max_magnitude omit large_columns.
     """
 
     is_model: bool
@@ -272,4 +230,3 @@ class ShardSummary(msgspec.Struct, frozen=True):
     margin_norm: float = 0.0
     nonzero_count: int = 0
     large_columns: tuple[LargeColumnTerms, ...] = ()
-    newton: NewtonSummary | None = None

@@ -1,9 +1,6 @@
 """The penalty g(w) = l1 * |w|_1 + (l2 / 2) * |w|^2 and its conjugate, for one feature."""
 
-import math
-
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Floats
 from dualgap.solver.vectors import Vector
 
 
@@ -22,7 +19,3 @@ def compute_conjugate(value: float, l1: float, l2: float) -> float:
     """Return g*(value) for l2 > 0."""
     excess = max(abs(value) - l1, 0.0)
     return excess * excess / (2 * l2)
-
-
-def sum_penalties(weights: Floats, l1: float, l2: float) -> float:
-    return math.fsum(compute_penalty(weight, l1, l2) for weight in weights[weights != 0].tolist())

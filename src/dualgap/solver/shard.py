@@ -41,18 +41,14 @@ from dualgap.solver.model_transfer import (
     encode_model_payload,
 )
 from dualgap.solver.parameters import (
-    MAX_NEWTON_COLUMN_COUNT,
     AnchorMode,
-    ColumnWeights,
     DualRepair,
     Metric,
-    NewtonModel,
     ShardReduction,
     ShardStep,
     ShardSummary,
     StepParameters,
 )
-from dualgap.solver.penalty import sum_penalties
 from dualgap.solver.pivots import (
     PivotSolution,
     convert_user_weights,
@@ -241,11 +237,7 @@ class SweepState(ShardState):
 
 
 class ModelState(ShardState):
-    """A model version. The weights are not stored: they are derived from v and the anchor.
-
-    The dense metric of Newton rounds spans all shards. The leader then derives the weights, and
-    anchor.center caches them.
-    """
+    """A model version. The weights are never stored: they are derived from v and the anchor."""
 
     def __init__(
         self,
@@ -266,9 +258,6 @@ class ModelState(ShardState):
         self.drifts = drifts
         self.metric = metric
         self.codes = statistics.codes
-        if stored_summary and stored_summary.newton:
-            self.points, self.weights, self.summary = anchor.center, anchor.center, stored_summary
-            return
         shared = convert_column_sums(problem, limbs[SHARED_CHANNEL])
         sums = add_virtual_rows(
             problem, shard_index, self.retained, metric, self.codes, shared, anchor.center
@@ -282,8 +271,6 @@ class ModelState(ShardState):
         )
 
     def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:
-        if parameters.newton_point is not None:
-            return super().reduce_updates(parameters, total)
         movement, margin_norm, slack_cost = measure_step(
             self.metric,
             self.codes,
@@ -297,17 +284,7 @@ class ModelState(ShardState):
             margin_norm=margin_norm,
             slack_cost=slack_cost,
             shared_movement=self._measure_shared_movement(total),
-            weights=self._list_nonempty_weights() if parameters.reports_weights else None,
         )
-
-    def _list_nonempty_weights(self) -> ColumnWeights | None:
-        is_nonempty = self.statistics.columns.weight_sums > 0
-        if np.count_nonzero(is_nonempty) > MAX_NEWTON_COLUMN_COUNT:
-            return None
-        positions = np.flatnonzero(self.retained.expand_elements(is_nonempty))
-        columns = positions * self.problem.shard_count + self.shard_index
-        weights = restore_weights(self._pivot_solution, self.weights)[is_nonempty]
-        return tuple(zip(columns.tolist(), weights.tolist(), strict=True))
 
     def _measure_shared_movement(self, total: UpdateSum) -> float:
         if not len(self.anchor.average):
@@ -332,8 +309,6 @@ class ModelState(ShardState):
     def create_successor(self, limbs: Integers, step: ShardStep) -> "ModelState":
         """Return the state after step, given its v."""
         assert step.metric is not None
-        if step.newton_model is not None:
-            return self._apply_newton_model(limbs, step.metric, step.newton_model)
         has_intercept, anchor = self.shard_index == 0, self.anchor
         if step.mode in (AnchorMode.RESTART, AnchorMode.ROLL_BACK):
             is_accepted = step.mode == AnchorMode.RESTART
@@ -366,27 +341,6 @@ class ModelState(ShardState):
             drifts,
             step.metric,
             step.repair,
-        )
-
-    def _apply_newton_model(
-        self, limbs: Integers, metric: Metric, model: NewtonModel
-    ) -> "ModelState":
-        problem, weights = self.problem, np.zeros(self.retained.element_count)
-        by_feature = ((column - 1, weight) for column, weight in model.weights)
-        by_position = problem.locate_features(self.shard_index, by_feature)
-        weights[self.retained.find_elements(by_position)] = [*by_position.values()]
-        penalty = sum_penalties(weights[self.shard_index == 0 :], problem.l1, problem.l2)
-        return ModelState(
-            problem,
-            self.shard_index,
-            self.step_index + 1,
-            limbs,
-            self.statistics,
-            Anchor(weights, weights, np.zeros_like(self.anchor.streaks), np.empty(0)),
-            np.zeros_like(self.drifts),
-            metric,
-            DualRepair(),
-            ShardSummary(is_model=True, penalty=penalty, newton=model.summary),
         )
 
     def encode_parts(self) -> list[bytes]:

@@ -14,7 +14,6 @@ from dualgap.solver.feature_lists import decode_feature_list
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.model_function import compute_column_metric
-from dualgap.solver.newton import NewtonSearch, derive_model
 from dualgap.solver.outliers import measure_outliers
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard import create_shard_state, decode_shard_state
@@ -45,36 +44,22 @@ def load_kernels() -> None:
     features = decode_feature_list(problem, 0, local.feature_lists[0])
     controller, shard = ControllerState(), create_shard_state(problem, 0, None)
     duals = np.full(rows.row_count, UNSET_DUAL, np.int64)
-    for kind in ("sweep", "solve", "newton"):
-        if kind == "newton":
-            anchor = np.full(4, 1e-6 + 0j).tobytes()
-            search = derive_model(problem, NewtonSearch((0, 1, 2, 3), 1.0, anchor))
-            controller = ControllerState(newton_search=search)
+    for _ in ("sweep", "solve"):
         summaries = [shard.summary]
         parameters = plan_step(problem, controller, summaries, 1)
         result = local.run_step(parameters, duals, None, 0, lambda _: False)
         total = UpdateSum(problem, 0, parameters)
         total.add_update(features, result.updates[0], 1)
         reductions = [shard.reduce_updates(parameters, total)]
-        sums, reports = np.zeros(SUM_COUNT), [result.report] * (kind == "newton")
-        row_count = rows.row_count * len(reports)
+        sums = np.zeros(SUM_COUNT)
         controller, step = decide_step(
-            problem,
-            controller,
-            parameters,
-            summaries,
-            reports,
-            reductions,
-            sums,
-            row_count,
-            True,
-            1,
+            problem, controller, parameters, summaries, [], reductions, sums, 0, True, 1
         )
         previous = shard
         shard = decode_shard_state(problem, 0, shard.apply_step(total, step).encode_parts())
         local.apply_model(0, shard.encode_model(features, previous))
         duals = duals if result.duals is None else result.duals
-        local.evaluate_blocks(parameters, duals, [0])
+    local.evaluate_blocks(parameters, duals, [0])
     measure_outliers(problem, LocalMatrix(problem).matrix, np.zeros(0, np.uint16), np.zeros(0))
     measure_fit(problem, np.zeros(2), rows.labels, rows.weights, duals > 0, duals > 0)
     compute_column_metric(shard.metric, shard.codes[0], False)
