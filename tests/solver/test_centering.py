@@ -108,3 +108,11 @@ def test_warm_start_keeps_the_offsets_unless_a_mean_moved_far(shift, is_warm, fi
     assert record.gap <= 1e-4
     assert record.index <= cold_record.index * (0.7 if is_warm else 1)
     assert simulation.audit_state().mismatches == []
+
+
+@pytest.mark.parametrize(("column_count", "expected_count"), [(4, 0), (20, 20)])
+def test_moderate_means_are_centered_only_in_many_columns(column_count, expected_count):
+    matrix = np.random.default_rng(0).normal(2, 1, (400, column_count))
+    rows = create_rows(matrix, (matrix[:, 0] > 2) * 1.0)
+    simulation = create_simulation(rows, Objective("hinge", 0.0, 0.01, True))
+    assert len(simulation.problem.offsets) == expected_count

@@ -23,6 +23,8 @@ MAX_PIVOT_COUNT = 16
 # In standard deviations: the mean beyond which a column is centered, and the distance from the
 # previous offset that a warm start accepts.
 _MIN_CENTERED_MEAN, _MAX_WARM_DISTANCE = 3.0, 10.0
+# Smaller means, from one deviation, are centered too if their squares sum to more than this.
+_MAX_SQUARED_MEAN_SUM = 27.0
 # A constant column must not become 0, because its rho_j would vanish.
 _RESIDUAL_MEAN = 2.0**-10
 # Without an intercept, a constant column takes its role. This share of the value must remain, so
@@ -67,10 +69,17 @@ def choose_offsets(columns: Sequence[DenseColumn], previous: Offsets | None) -> 
     """Return previous, the offsets of the warm-start job, if they still suit the columns."""
     if previous is not None and _are_offsets_usable(dict(previous), columns):
         return previous
+    # The means of all columns add up to one direction, whose curvature limits every step.
+    squared_mean_sum = sum(
+        (column.mean / column.deviation) ** 2
+        for column in columns
+        if column.deviation < abs(column.mean) <= _MIN_CENTERED_MEAN * column.deviation
+    )
+    min_mean = 1.0 if squared_mean_sum > _MAX_SQUARED_MEAN_SUM else _MIN_CENTERED_MEAN
     return tuple(
         (column.feature, _compute_offset(column))
         for column in columns
-        if abs(column.mean) > _MIN_CENTERED_MEAN * column.deviation
+        if abs(column.mean) > min_mean * column.deviation
     )
 
 
