@@ -57,6 +57,7 @@ from dualgap.solver.shard_settings import (
     create_metric,
 )
 from dualgap.solver.starting_fit import is_worse_than_constant, merge_fits, resolve_start
+from dualgap.solver.warm_steps import limit_warm_rho_change
 
 _MAX_RHO_RANGE = 1e12
 _MIN_CURVATURE_SHARE = 0.02
@@ -269,6 +270,7 @@ def _adapt_rho(
     primal_movement: float,
 ) -> ControllerState:
     change = compute_rho_change(problem, controller, dual_movement, primal_movement)
+    change = limit_warm_rho_change(problem, controller, change)
     if controller.is_residual_stalled:
         change = STALLED_RHO_CHANGE
     # Rows that missed this step converge only slowly once rho is small, so wait for them.

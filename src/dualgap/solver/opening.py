@@ -66,6 +66,8 @@ def get_scheduled_step(
     steps: Sequence[ScheduledStep] = OPENING_STEPS if is_opening else ()
     if problem.previous_dual_unit is not None and _has_schedules(problem):
         steps = _WARM_OPENING_STEPS if is_opening else _WARM_STEPS
+        if not problem.l2:
+            steps = steps[:-1]  # Feasible duals take longer than the rows, and need a small rho.
     return steps[step_count] if step_count < len(steps) else None
 
 

@@ -1,4 +1,4 @@
-"""How the scheduled steps of a warm start differ from cold ones, apart from rho_scale.
+"""How the steps of a warm start differ from cold ones, apart from the schedule of opening.py.
 
 The first two steps divide the new rows' change of v among the workers. The intercept is near its
 optimum, so it gets a large rho, which lets the workers' dual sums agree. The later steps remove the
@@ -14,6 +14,8 @@ _EARLY_STEP_COUNT, _EARLY_INTERCEPT_FACTOR = 2, 0.6
 _FIRST_SCALE_OFFSET = 9.0
 # Rows whose entries have a larger mean square contain an unscaled column.
 _MAX_SCALED_MEAN_SQUARE, _UNSCALED_INTERCEPT_FACTOR = 32.0, 0.01
+# A change of log(rho_scale), and the rho_ratio (see ScheduledStep) down to which it applies.
+_FINISHING_RHO_CHANGE, _MIN_FINISHING_RHO_RATIO = -0.35, 0.01
 
 
 def adapt_warm_step(
@@ -33,3 +35,20 @@ def adapt_warm_step(
         )
     # The slack is small from the start, but holding it would keep these steps' overshoot.
     return metric, rule._replace(base_momentum=0.0, hold_share=0.0)
+
+
+def limit_warm_rho_change(problem: Problem, controller: ControllerState, change: float) -> float:
+    """Keep rho falling in an L1-only logistic job whose rows have converged.
+
+    A warm start holds its slack early. That stops the primal movement, which would otherwise lower
+    rho, and with it the violations of l1.
+    """
+    is_falling = (
+        problem.previous_dual_unit is not None
+        and problem.objective.loss == "logistic"
+        and not problem.l2
+        and controller.is_finishing
+        and controller.safeguard.acceleration == 1
+        and controller.rho_scale > _MIN_FINISHING_RHO_RATIO * controller.initial_rho_scale
+    )
+    return min(change, _FINISHING_RHO_CHANGE) if is_falling else change
