@@ -109,6 +109,14 @@ def generate_events(seed: int, unit: float, has_duration: bool, row_count: int =
     return create_rows(matrix, draw_labels(generator, np.c_[small, created, duration]))
 
 
+def generate_event_pairs(seed: int, pair_count: int, row_count: int = 800) -> Rows:
+    """Return independent pairs of start and end times in seconds. Each pair needs a pivot."""
+    generator = np.random.default_rng(seed)
+    starts = 1.7e9 + generator.integers(30 * 86400, size=(row_count, pair_count))
+    durations = generator.exponential(600, starts.shape).round()
+    return create_rows(np.c_[starts, starts + durations], draw_labels(generator, durations))
+
+
 def generate_sentinels(seed: int, sentinel: float, pattern: str, row_count: int = 800) -> Rows:
     """Replace 5% of 4 columns: "independent" cells, the "same rows", or cells of "one class"."""
     generator = np.random.default_rng(seed)
@@ -173,6 +181,8 @@ HARD_INPUTS = BASIC_INPUTS | {
     "-9999 in the same rows": lambda seed, _: generate_sentinels(seed, -9999, "same rows"),
     "-9999 in one class": lambda seed, _: generate_sentinels(seed, -9999, "one class"),
     "60 large columns": lambda seed, _: generate_amounts(seed, 60),
+    "30 pairs of timestamps": lambda seed, _: generate_event_pairs(seed, 30),
+    "150 large columns": lambda seed, _: generate_amounts(seed, 150, 2000),
     "constant columns and one-hot fields": lambda seed, _: generate_constants(seed),
 }
 

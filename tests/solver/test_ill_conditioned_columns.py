@@ -7,6 +7,7 @@ from scipy.special import expit
 from benchmarks.hard_inputs import (
     create_objective,
     generate_amounts,
+    generate_event_pairs,
     generate_events,
     generate_sentinels,
     generate_table,
@@ -121,6 +122,18 @@ def test_constant_timestamp_certifies(fit_intercept):
     optimum = compute_objective(rows, objective, *solve_precisely(rows, objective))
     simulation = create_simulation(rows, objective)
     assert train_and_check_bounds(simulation, rows, optimum, 200, max_error=1e-5).gap <= 1e-4
+
+
+@pytest.mark.parametrize(
+    ("generate_input", "count"), [(generate_event_pairs, 20), (generate_amounts, 200)]
+)
+def test_many_pivots_and_large_columns_certify(generate_input, count):
+    rows = generate_input(1, count)
+    objective = create_objective(rows, "squared", "l2")
+    simulation = create_simulation(rows, objective, worker_count=1)
+    *_, record = simulation.run_rounds(150)
+    primal = compute_objective(rows, objective, *simulation.get_model(record.base))
+    assert simulation.best_dual <= primal <= record.bounds.primal <= simulation.best_dual + 1e-4
 
 
 def create_price_regression(relative_gap: float) -> tuple[Simulation, Rows, float]:

@@ -15,7 +15,7 @@ MAX_LABEL_COUNT = 3
 MAX_DENSE_COLUMN_COUNT = 1024
 MIN_LARGE_VALUE = 4096.0
 # k listed columns cost k^2 operations per row, so only long rows may exceed the first limit.
-MAX_LARGE_COLUMN_COUNT, _MAX_LONG_ROW_COLUMN_COUNT = 24, 128
+MAX_LARGE_COLUMN_COUNT, _MAX_LONG_ROW_COLUMN_COUNT = 24, 512
 # A table with a possible sentinel, such as -999, also lists its medium columns if they are few.
 MIN_SENTINEL_VALUE, _MIN_MEDIUM_VALUE = 998.0, 16.0
 _SAMPLE_ROW_COUNT = 64

@@ -26,7 +26,6 @@ from dualgap.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.arrays import Floats, Integers, Matrix, Slots
 from dualgap.solver.fixed_point import EPSILON
 from dualgap.solver.losses import HINGE, LOSS_CODES, SQUARED, compute_dual_term
-from dualgap.solver.offsets import MAX_PIVOT_COUNT
 from dualgap.solver.parameters import DualRepair, LargeColumnTerms
 from dualgap.solver.pivots import list_pivot_terms
 from dualgap.solver.problem import Problem
@@ -38,7 +37,7 @@ _SLOPE_SUM, _OTHER_SUM, _GRAM_START = range(3)
 # rounding error in this module except that of summing over the rows.
 _EIGENVALUE_MARGIN = 1e-6
 _MAX_INVERSE_TRACE = 1e8
-_PIVOT_ERROR = 2 * MAX_PIVOT_COUNT * EPSILON
+_MIN_PIVOT_TERM_COUNT = 16
 
 
 def count_move_sums(problem: Problem) -> int:
@@ -102,11 +101,12 @@ def bound_dual_cost(
     l1, l2 = problem.l1, problem.l2
     _, shared, errors, weights, subgradients = np.array(columns).T
     coefficients = _list_coefficients(problem)
+    pivots = np.flatnonzero(coefficients.any(axis=1))
+    pivot_error = 2 * max(_MIN_PIVOT_TERM_COUNT, len(pivots)) * EPSILON
     # Now shared is v of an original column, provided that its pivots reach their targets.
-    errors += _PIVOT_ERROR * abs(subgradients) @ abs(coefficients)
+    errors += pivot_error * abs(subgradients) @ abs(coefficients)
     shared += subgradients @ coefficients
     targets = l2 * weights + np.clip(shared - l2 * weights, -l1, l1)
-    pivots = np.flatnonzero(coefficients.any(axis=1))
     targets[0], targets[pivots] = 0.0, subgradients[pivots]
     scales = _list_scales(problem)
     gram = np.zeros((len(scales), len(scales)))
@@ -120,8 +120,8 @@ def bound_dual_cost(
         misses = abs(shared - targets) + errors + length * norms
         magnitudes[slots], misses[slots] = abs(targets[slots]), 0.0
         # A pivot that misses its target changes its reduced columns, which may be pivots too.
-        for _ in range(MAX_PIVOT_COUNT):
-            misses = (1 + _PIVOT_ERROR) * misses[pivots] @ abs(coefficients[pivots])
+        for _ in pivots:
+            misses = (1 + pivot_error) * misses[pivots] @ abs(coefficients[pivots])
             if not misses.any():
                 break
             magnitudes += misses

@@ -19,7 +19,7 @@ from dualgap.solver.fixed_point import floor_to_power_of_two
 # (feature index, offset), by ascending index.
 Offsets = tuple[tuple[int, float], ...]
 
-MAX_PIVOT_COUNT = 16
+_MAX_PIVOT_COUNT = 64
 # In standard deviations: the mean beyond which a column is centered, and the distance from the
 # previous offset that a warm start accepts.
 _MIN_CENTERED_MEAN, _MAX_WARM_DISTANCE = 3.0, 10.0
@@ -203,7 +203,7 @@ def _choose_coefficients(moments: Floats, l2: float) -> Floats:
             transform[:, index] -= vectors @ terms
             pivot_count = np.count_nonzero((transform != identity).any(axis=1))
             deviation = np.linalg.norm(roots @ transform[:, index])
-            if deviation > max_residual or pivot_count > MAX_PIVOT_COUNT:
+            if deviation > max_residual or pivot_count > _MAX_PIVOT_COUNT:
                 transform[:, index] = identity[index]
         vector = transform[:, index]
         if np.linalg.norm(roots @ vector) > max(min_deviation, errors @ abs(vector)):
