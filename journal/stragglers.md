@@ -151,7 +151,8 @@ with those faults are marked *. They are single rounds or two jobs on a busy mac
 | After an eviction, the next job waited for that worker's whole load | It starts without up to 2% | That wait was 2.0 and 2.4 s*. Not timed alone afterwards |
 
 False absences cascaded: one job lost 3 workers, and the next reloaded and lost 11, then 20. Such jobs took 25 to 35 s
-instead of 17. A sliding window would have met the same fault.
+instead of 17. With 3 s for every job, losing workers in the first round doubled a job of 1.5 s, so the
+longer deadline now starts at 4M nonzeros per worker.
 
 An interrupted pass now adds its slope over 8% of the rows. With 4M rows on 100 workers (two seeds, 12 rounds undisturbed),
 1% and 4% took 15 and 12 rounds, and 10% took 13 and 12. With 2M rows on 40 workers, eight seeds took 11 rounds with 4%,

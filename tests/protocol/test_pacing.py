@@ -25,9 +25,11 @@ def test_deadline_is_three_median_rounds_and_at_least_one_second():
     assert pacing.get_absence_seconds() == 2.25
 
 
-def test_only_the_first_round_has_a_longer_minimum_deadline():
-    pacing = Pacing(0.0, is_first_round=True)
-    assert pacing.get_absence_seconds() == 1.5
+@pytest.mark.parametrize(("nonzero_count", "expected_seconds"), [(1e6, 0.5), (8e6, 1), (4e8, 1.5)])
+def test_only_the_first_round_of_a_large_job_has_a_longer_deadline(nonzero_count, expected_seconds):
+    pacing = Pacing(0.0)
+    pacing.extend_first_deadline(nonzero_count)
+    assert pacing.get_absence_seconds() == expected_seconds
     pacing.record_round(0.1)
     assert pacing.get_absence_seconds() == 0.5
 

@@ -58,10 +58,12 @@ class JobRunner:
         self._term = term
         self._problem = plan.problem
         self._row_counts = table.row_counts
-        deadline_seconds = job.recent_rounds[-1].deadline_seconds if job.recent_rounds else 0.0
-        self._pacing = Pacing(deadline_seconds, is_first_round=manifest.round == 0)
+        self._pacing = Pacing(job.recent_rounds[-1].deadline_seconds if job.recent_rounds else 0.0)
         self._pacing.nonzeros_per_row = plan.problem.nonzero_count / plan.problem.row_count
         self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._pacing)
+        if manifest.round == 0:
+            worker_count = max(1, len(self.workers.workers))
+            self._pacing.extend_first_deadline(plan.problem.nonzero_count / worker_count)
         self._shards = ShardPool(term, self._pacing, plan.problem.shard_count)
         self._attempts = AttemptRunner(term, self.workers, self._shards, self._pacing)
         self._evaluation = Evaluation(job.head, plan.problem, manifest.summaries, self._row_counts)

@@ -7,7 +7,8 @@ from collections.abc import Mapping, Sequence
 
 MIN_DEADLINE_SECONDS = 1.0
 # Nothing is measured before a job's first round, whose page faults can delay heartbeats.
-FIRST_DEADLINE_SECONDS = 3.0
+MAX_FIRST_DEADLINE_SECONDS = 3.0
+FIRST_DEADLINE_SECONDS_PER_NONZERO = 2.5e-7
 # A node is absent after half a deadline, which must span several heartbeats.
 HEARTBEATS_PER_DEADLINE = 6
 # Heartbeats continue during a pass, so long rounds do not need a longer timeout than this.
@@ -84,8 +85,7 @@ def compute_load_timeout_factor(pending_fraction: float) -> float:
 class Pacing:
     """speeds holds each worker's throughput relative to the median; the default is 1."""
 
-    def __init__(self, initial_deadline_seconds: float, is_first_round: bool = False) -> None:
-        self._is_first_round = is_first_round
+    def __init__(self, initial_deadline_seconds: float) -> None:
         self.speeds: dict[str, float] = {}
         self.heartbeat_seconds = 0.0
         self.load_seconds = 0.0
@@ -94,6 +94,7 @@ class Pacing:
         self.nonzeros_per_row = math.inf
         self._round_seconds = deque([initial_deadline_seconds / 3], maxlen=5)
         self._seconds_per_block: float | None = None
+        self._first_deadline_seconds = 0.0
         self._timeout_factor = 1
         self._abort_count = 0
         self._recent_speeds: dict[str, deque[float]] = {}
@@ -108,11 +109,16 @@ class Pacing:
         round_seconds = self._get_round_seconds()
         reload_seconds = RELOAD_FRACTION * self.load_seconds + 2 * self.rebuild_seconds
         return max(
-            FIRST_DEADLINE_SECONDS if self._is_first_round else MIN_DEADLINE_SECONDS,
+            MIN_DEADLINE_SECONDS,
+            self._first_deadline_seconds,
             HEARTBEATS_PER_DEADLINE * self.heartbeat_seconds,
             3 * round_seconds,
             reload_seconds + round_seconds,
         )
+
+    def extend_first_deadline(self, nonzeros_per_worker: float) -> None:
+        seconds = FIRST_DEADLINE_SECONDS_PER_NONZERO * nonzeros_per_worker
+        self._first_deadline_seconds = min(MAX_FIRST_DEADLINE_SECONDS, seconds)
 
     def get_absence_seconds(self) -> float:
         limit = max(MAX_ABSENCE_SECONDS, HEARTBEATS_PER_DEADLINE * self.heartbeat_seconds)
@@ -145,7 +151,7 @@ class Pacing:
 
     def record_round(self, seconds: float) -> None:
         """Clipping keeps a first round that a fault delayed from inflating every timeout."""
-        self._is_first_round = False
+        self._first_deadline_seconds = 0.0
         self._round_seconds.append(min(seconds, 2 * self.get_deadline_seconds()))
         self._timeout_factor = 1
         self._abort_count = 0
