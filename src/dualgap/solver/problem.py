@@ -188,6 +188,8 @@ def create_problem(
         and not (shard_count == 1 and (previous.has_pivots or previous.has_outliers))
     ):
         previous = None  # No shard can convert the previous intercept by itself.
+    if previous and _find_outliers(columns.large_columns) - _find_outliers(previous.large_columns):
+        previous = None  # The previous weight ignores the sign that the outliers require.
     class_labels = None if objective.loss == "squared" else _get_class_labels(objective, summary)
     constant_margin, constant_loss, curvature = _fit_constant_model(objective, summary)
     limit_scale = choose_limit_scale(summary.weight_sum, summary.max_weight)
@@ -233,6 +235,10 @@ def _validate_warm_start(previous: Problem, feature_count: int, shard_count: int
             f"a warm start needs shard_count={previous.shard_count} and feature_count >= "
             f"{previous.feature_count}, but they are {shard_count} and {feature_count}"
         )
+
+
+def _find_outliers(large_columns: Iterable[LargeColumn]) -> set[int]:
+    return {column.feature for column in large_columns if column.outlier_limit}
 
 
 def _get_class_labels(objective: Objective, summary: RowSummary) -> tuple[float, float]:
