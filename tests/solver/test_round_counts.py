@@ -23,6 +23,7 @@ from dualgap.solver.model_transfer import apply_differences
 from dualgap.solver.parameters import AnchorRule, Metric, WorkerReport
 from dualgap.solver.rho import compute_rho_change
 from dualgap.solver.safety_factors import choose_scale_offset, compute_safety_factor
+from dualgap.solver.scaling import get_tuning
 from dualgap.solver.shard import decode_shard_state
 from tests.solver.problems import create_simulation, generate_rows
 
@@ -147,7 +148,7 @@ def test_l1_margins_are_proportional_to_the_column_norms_and_cost_a_share_of_the
     ratios = margins / np.sqrt(shard.statistics.columns.square_sums[1:])
     assert ratios == pytest.approx(ratios[0], rel=1e-3)
     cost = margins @ abs(shard.weights[1:]) / problem.weight_sum
-    assert cost == pytest.approx(0.4 * problem.target_gap, rel=0.01)
+    assert cost == pytest.approx(get_tuning(problem).margin_share * problem.target_gap, rel=0.01)
 
 
 @pytest.mark.parametrize("is_finishing", [False, True])

@@ -6,7 +6,8 @@ and p * S_kj on its own worker, besides its own M_j:
 
     sigma_kj = (S_j + offset * M_j) / (S_kj + offset * M_j),   offset = (1 / p - 1) * mean weight
 
-This lengthens the steps on rare features. It is an estimate, so the safeguard scales it down.
+This lengthens the steps on rare features. Tuning enlarges the offset for unequal steps. It is an
+estimate, so the safeguard scales it down.
 """
 
 from collections.abc import Sequence

@@ -9,13 +9,15 @@ limited. Beyond that size, rho stays larger and the local momentum has more fric
 import math
 
 from dualgap.solver.problem import Problem
-from dualgap.solver.tuning import TUNINGS, Tuning
+from dualgap.solver.tuning import L1_LOGISTIC_TUNING, TUNINGS, Tuning
 
 _SMALL_ROW_COUNT, _LARGE_ROW_COUNT = 4e8, 4e9
 
 
 def get_tuning(problem: Problem) -> Tuning:
     tuning = TUNINGS[problem.objective.loss]
+    if problem.l1 and problem.objective.loss == "logistic":
+        tuning = tuning._replace(**L1_LOGISTIC_TUNING)
     if problem.row_count <= _SMALL_ROW_COUNT:
         return tuning
     ratio = min(problem.row_count, _LARGE_ROW_COUNT) / _SMALL_ROW_COUNT

@@ -139,8 +139,8 @@ TUNINGS: dict[Loss, Tuning] = {
         gain=0.14,
         max_decrease=0.46,
         max_increase=0.049,
-        margin_share=0.4,
-        slack_share=0.4,
+        margin_share=0.3,
+        slack_share=0.6,
         quantum_share=0.03,
         rounding_share=0.005,
         model_resolution=0.1,
@@ -184,4 +184,13 @@ TUNINGS: dict[Loss, Tuning] = {
         rounding_share=0.01,
         model_resolution=0.1,
     ),
+}
+
+# L1 moves weight between collinear features at a constant rate, until a weight reaches 0. Frequent
+# features need more momentum for that drift. Without L1, the same momentum only adds noise to v.
+L1_LOGISTIC_TUNING = {
+    "streak_momentum": 0.52,
+    "streak_length": 7.0,
+    "streak_friction": 1.5,
+    "curvature_factor": 0.6,
 }
