@@ -57,7 +57,7 @@ from dualgap.solver.shard_settings import (
     create_metric,
 )
 from dualgap.solver.starting_fit import is_worse_than_constant, merge_fits, resolve_start
-from dualgap.solver.warm_steps import limit_warm_rho_change
+from dualgap.solver.warm_steps import get_first_rho_ratio, limit_warm_rho_change
 
 _MAX_RHO_RANGE = 1e12
 _MIN_CURVATURE_SHARE = 0.02
@@ -204,7 +204,7 @@ def _start_solving(
     column_count = max(1, sum(total.column_count for total in totals))
     ratio_sum = math.fsum(total.ratio_sum for total in totals) or 1.0
     initial = tuning.initial_rho * ratio_sum / math.sqrt(column_count * problem.row_count)
-    rho_scale = initial * (1.0 if problem.previous_dual_unit is None else tuning.warm_rho)
+    rho_scale = initial * get_first_rho_ratio(problem)
     return replace(
         controller,
         rho_scale=rho_scale,

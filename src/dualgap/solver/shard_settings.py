@@ -22,7 +22,7 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.safeguard import Safeguard
 from dualgap.solver.safety_factors import choose_scale_offset
 from dualgap.solver.scaling import get_tuning
-from dualgap.solver.warm_steps import adapt_warm_step
+from dualgap.solver.warm_steps import adapt_warm_step, get_scale_offset_share
 
 _HOLD_EXPONENT = 3
 # Until the safeguard damps all features, a loss with rare_attraction damps the rare ones.
@@ -90,6 +90,7 @@ def create_metric(
     scale_offset = 0.0
     if controller.step_count and is_single_pass and not controller.safeguard.damping:
         scale_offset = get_acceleration(problem, controller) * choose_scale_offset(problem, reports)
+        scale_offset *= get_scale_offset_share(problem)
     primal_resolution, dual_resolution = choose_resolutions(problem, controller.precision)
     if controller.safeguard.damping and problem.objective.loss == "hinge":
         # Rounding the weights raises this loss by a term that is linear in the grid's spacing.

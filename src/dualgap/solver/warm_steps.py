@@ -8,6 +8,7 @@ feature residual, where that rho would leave a large v_0.
 from dualgap.solver.controller_state import ControllerState
 from dualgap.solver.parameters import AnchorRule, Metric
 from dualgap.solver.problem import Problem
+from dualgap.solver.scaling import get_tuning
 
 _EARLY_STEP_COUNT, _EARLY_INTERCEPT_FACTOR = 2, 0.6
 # The first step changes few duals besides the new ones; see safety_factors.py.
@@ -16,6 +17,19 @@ _FIRST_SCALE_OFFSET = 9.0
 _MAX_SCALED_MEAN_SQUARE, _UNSCALED_INTERCEPT_FACTOR = 32.0, 0.01
 # A change of log(rho_scale), and the rho_ratio (see ScheduledStep) down to which it applies.
 _FINISHING_RHO_CHANGE, _MIN_FINISHING_RHO_RATIO = -0.35, 0.01
+_HINGE_SCALE_OFFSET_SHARE = 0.5
+
+
+def get_first_rho_ratio(problem: Problem) -> float:
+    """The rho of a hinge job does not fall as it converges, and a smaller one is unstable."""
+    is_reduced = problem.previous_dual_unit is not None and problem.objective.loss != "hinge"
+    return get_tuning(problem).warm_rho if is_reduced else 1.0
+
+
+def get_scale_offset_share(problem: Problem) -> float:
+    """The hinge duals of a new feature change far more often than safety_factors.py assumes."""
+    is_reduced = problem.previous_dual_unit is not None and problem.objective.loss == "hinge"
+    return _HINGE_SCALE_OFFSET_SHARE if is_reduced else 1.0
 
 
 def adapt_warm_step(
