@@ -221,6 +221,8 @@ class Operations:
         if source is not None:
             previous, previous_plan = await read_manifest(blobs, source.manifest)
         plan = await run_blocking(create_plan, options, datasets, servers, previous_plan)
+        if plan.previous_problem is None:
+            previous = previous_plan = None
         table = await self._term.read_block_table(plan)
         previous_table = await self._term.read_block_table(previous_plan or plan)
         manifest = Manifest(

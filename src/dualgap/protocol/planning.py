@@ -56,7 +56,12 @@ def create_plan(
     if previous is not None:
         _validate_warm_start(options, specification, previous)
         feature_count = max(feature_count, previous.problem.feature_count)
-        shard_count = previous.problem.shard_count
+        previous_count = previous.problem.shard_count
+        shard_count = limit_shard_count(
+            options.fit_intercept, summary, feature_count, previous_count
+        )
+        if shard_count < previous_count:
+            previous = None  # Pivots save more rounds than a warm start, which keeps its shards.
 
     _require_memory(feature_count, servers)
     objective = resolve_objective(
