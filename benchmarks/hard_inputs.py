@@ -138,6 +138,15 @@ def generate_constants(seed: int, row_count: int = 800) -> Rows:
     return create_rows(np.c_[convert_to_csr(rows, 11).toarray(), months, constants], rows.labels)
 
 
+def generate_price_labels(seed: int, row_count: int = 800) -> Rows:
+    """Return a table whose labels are prices. It needs squared loss and a gap in their unit."""
+    matrix = convert_to_csr(generate_table(seed, False, row_count), 10).toarray()
+    prices = matrix[:, 3] * (1 + 0.2 * matrix[:, 4]) + 3e4 * matrix[:, 5]
+    noise = np.random.default_rng([seed, 1]).lognormal(0, 0.2, row_count)
+    matrix[:, 3] = (matrix[:, 3] / 300 * noise).round()  # Area.
+    return create_rows(matrix, prices + 1e5 * (matrix[:, 1] - 37.7))
+
+
 def generate_amounts(seed: int, column_count: int, row_count: int = 800) -> Rows:
     """Return correlated amounts of money, whose medians range from 1e3 to 1e7."""
     generator = np.random.default_rng(seed)

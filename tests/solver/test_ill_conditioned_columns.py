@@ -9,6 +9,7 @@ from benchmarks.hard_inputs import (
     generate_amounts,
     generate_event_pairs,
     generate_events,
+    generate_price_labels,
     generate_sentinels,
     generate_table,
     transform_rows,
@@ -134,6 +135,17 @@ def test_many_pivots_and_large_columns_certify(generate_input, count):
     *_, record = simulation.run_rounds(150)
     primal = compute_objective(rows, objective, *simulation.get_model(record.base))
     assert simulation.best_dual <= primal <= record.bounds.primal <= simulation.best_dual + 1e-4
+
+
+def test_lasso_on_prices_without_an_intercept_certifies():
+    rows = generate_price_labels(2)
+    objective = create_objective(rows, "squared", "l1", fit_intercept=False)
+    optimum = compute_objective(rows, objective, *solve_precisely(rows, objective))
+    simulation = create_simulation(rows, objective, 1, target_gap=1e-3 * optimum)
+    *_, record = simulation.run_rounds(10_000)
+    assert record.gap <= 1e-3 * optimum
+    assert simulation.best_dual <= optimum <= record.bounds.primal
+    assert simulation.audit_state().mismatches == []
 
 
 def create_price_regression(relative_gap: float) -> tuple[Simulation, Rows, float]:

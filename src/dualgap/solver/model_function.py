@@ -7,6 +7,7 @@
     point_j  = (v_j + rho_j * c_j) / (l2 + rho_j), rounded to a power-of-two grid
     w_j      = soft(point_j, l1_j / (l2 + rho_j))
 
+A marked column, whose code is odd, has rho_j >= min_marked_share * H_j.
 The intercept has l1 = l2 = 0. This module uses only IEEE + - * / and sqrt, without fastmath or
 fused multiply-add, so servers, workers and audits get the same bits on every CPU.
 """
@@ -17,7 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Codes, Floats
+from dualgap.solver.arrays import Codes, Floats, Integers
 from dualgap.solver.intrinsics import cast_to_bits, cast_to_float
 from dualgap.solver.parameters import Metric
 from dualgap.solver.penalty import apply_soft_threshold
@@ -62,6 +63,12 @@ def encode_columns(square_sums: Floats, weight_sums: Floats) -> Codes:
     return codes
 
 
+def mark_columns(codes: Codes, elements: Integers) -> None:
+    """Round each S_j up in place, so that exactly the codes of elements are odd."""
+    codes += codes & 1
+    codes[elements] += 1
+
+
 @compile_kernel(forceinline=True)
 def decode_scale(code: int) -> float:
     """Return S_j of a scale code or a column code."""
@@ -86,6 +93,7 @@ def compute_column_metric(metric: Metric, code: int, is_intercept: bool) -> Colu
     )
     rho = metric.rho_scale * cast_to_float(_ONE_BITS + np.int64(logarithm))
     rho += metric.hessian_share * hessian
+    rho = max(rho, metric.min_marked_share * hessian * (np.int64(code) & 1))
     # The controller does not set l1_margin, but stored versions have it.
     margin = metric.norm_margin * math.sqrt(hessian) + metric.l1_margin * math.sqrt(rho)
     l1, l2 = metric.l1 - min(0.5 * metric.l1, margin), metric.l2

@@ -35,6 +35,7 @@ class Metric(NamedTuple):
     scale_offset: float = 0.0
     hessian_share: float = 0.0
     norm_margin: float = 0.0
+    min_marked_share: float = 0.0
 
 
 class AnchorMode(enum.IntEnum):

@@ -41,6 +41,9 @@ _MAX_RESIDUAL_RATIO = 2048.0
 _MAX_RMS_RESIDUAL_RATIO, _VARIANCE_ERROR = 3.0, 1e-12
 # The share of the target gap that the rounding of products in v may use.
 _ROUNDING_SHARE = 1e-4
+# Workers do not see the constraint b' = m.w. Its dual therefore converges only at the rate
+# rho_j / H_j of the centered columns, which a lasso would lower without limit.
+_MIN_OFFSET_SHARE = 0.01
 _MIN_MAX_WEIGHT = 1e-30
 _MAX_SINGLE_SHARD_FEATURES = 2**21
 
@@ -53,6 +56,7 @@ class Problem(msgspec.Struct, frozen=True):
     previous_dual_unit is the dual_unit of the warm-start job, or None for a cold start.
     offsets are subtracted from the rows; see centering.py.
     large_columns ascends by feature; see large_columns.py.
+    min_offset_share, unless 0, is the smallest rho_j / H_j of a centered column.
     max_rms_dual, unless 0, limits the duals that have a bound; see certificate.py.
     min_variance_share limits the reduction of M_j for nearly constant columns; 1 turns it off.
     """
@@ -78,6 +82,7 @@ class Problem(msgspec.Struct, frozen=True):
     large_columns: tuple[LargeColumn, ...] = ()
     max_rms_dual: float = 0.0
     min_variance_share: float = 1.0
+    min_offset_share: float = 0.0
 
     @property
     def has_intercept_column(self) -> bool:
@@ -204,6 +209,7 @@ def create_problem(
     tolerance = _choose_column_tolerance(objective, target_gap, constant_loss, feature_count)
     # Products with integer values stay exact, which keeps their updates short.
     tolerance = min(tolerance * summary.weight_sum / dual_unit, 2.0 * summary.row_count)
+    is_lasso = objective.loss == "squared" and not objective.l2
     return Problem(
         objective=objective,
         method=method,
@@ -225,6 +231,8 @@ def create_problem(
         offsets=columns.offsets,
         large_columns=columns.large_columns,
         max_rms_dual=max_rms_dual,
+        min_offset_share=_MIN_OFFSET_SHARE
+        * (is_lasso and bool(columns.offsets) and not objective.fit_intercept),
         min_variance_share=TUNINGS[objective.loss].min_variance_share,
     )
 

@@ -115,6 +115,7 @@ def create_metric(
         root_friction=tuning.root_friction * math.sqrt(controller.friction_factor),
         is_initial=float(controller.step_count == 0),
         scale_offset=scale_offset,
+        min_marked_share=problem.min_offset_share,
     )
 
 

@@ -15,7 +15,12 @@ from dualgap.solver.codecs import (
     encode_integers,
     view_bytes,
 )
-from dualgap.solver.model_function import MAGNITUDE_RANGE, encode_columns, sum_hessian_ratios
+from dualgap.solver.model_function import (
+    MAGNITUDE_RANGE,
+    encode_columns,
+    mark_columns,
+    sum_hessian_ratios,
+)
 from dualgap.solver.parameters import ColumnTotals, Metric, ShardReduction
 from dualgap.solver.problem import Problem
 from dualgap.solver.retained_positions import RetainedPositions
@@ -37,6 +42,8 @@ class ShardStatistics:
         self.codes = encode_columns(
             columns.square_sums, columns.weight_sums / _compute_variance_shares(problem, columns)
         )
+        if problem.min_offset_share:
+            mark_columns(self.codes, retained.find_elements(problem.locate_offsets(0)))
         tuning = get_tuning(problem)
         unit_metric = Metric(
             curvature=problem.curvature,
