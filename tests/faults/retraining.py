@@ -28,6 +28,8 @@ JOB_OPTIONS = (
     {"l2": "100/n", "gap": 1e-6, "warm_start": True},
     {"l1": "4/n", "l2": "0.1/n"},
     {"l2": "10/n", "loss": "squared"},
+    {"l1": "20/n", "loss": "squared", "warm_start": True},
+    {"l2": "10/n", "loss": "hinge", "warm_start": True},
 )
 
 
@@ -69,7 +71,8 @@ def run_retraining(
         for index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
             job_id, options = f"{model}-{seed}-{index}", dict(generator.choice(JOB_OPTIONS))
             dataset = "other" if generator.random() < OTHER_DATASET_PROBABILITY else "window"
-            if options.pop("warm_start", False) and certified_loss == "logistic":
+            has_same_loss = certified_loss == options.get("loss", "logistic")
+            if options.pop("warm_start", False) and has_same_loss:
                 with np.load(files[dataset][-1]) as arrays:
                     width = max(feature_count, int(arrays["shape"][1]))
                 options |= {"warm_start": True, "features": width}
