@@ -15,7 +15,7 @@ from benchmarks.hard_inputs import (
     transform_rows,
 )
 from benchmarks.matrices import convert_to_csr
-from benchmarks.simulation import Simulation, generate_partitions
+from benchmarks.simulation import Simulation, generate_partitions, split_partitions
 from dualgap.data.generator import GeneratorSettings
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES, Objective
@@ -220,6 +220,16 @@ def test_hinge_loss_certifies_a_small_gap():
     rows = generate_rows("hinge")
     simulation = create_simulation(rows, create_objective(rows, "hinge", "l2"), target_gap=1e-9)
     assert_certified(simulation, rows, 1500)
+
+
+def test_outlier_residuals_are_not_a_divergence():
+    generator = np.random.default_rng(1)
+    matrix = generator.normal(size=(1400, 7))
+    margins = matrix @ np.r_[1.5, generator.normal(size=6)] + generator.logistic(size=1400)
+    matrix[(generator.random(1400) < 0.02) & (margins < 0), 0] = 1e15
+    rows = create_rows(matrix, (margins > 0) * 1.0)
+    objective = Objective("logistic", 0.0, 10 / rows.row_count, True)
+    assert_certified(Simulation(split_partitions([rows], 48), objective, 3), rows, 800)
 
 
 def test_revisits_keep_the_duals_feasible_and_raise_the_dual_objective():

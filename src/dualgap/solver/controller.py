@@ -65,6 +65,8 @@ _MIN_CURVATURE_SHARE = 0.02
 _MIN_NONZEROS_PER_ROUND = 1_000_000
 _ROW_COST_IN_NONZEROS = 20
 _MAX_PASS_COUNT = 256
+# With this many workers, repeated passes double the damped rounds of hinge loss.
+_MIN_SINGLE_PASS_WORKER_COUNT = 16
 # A flat gap with a smaller share of row residual is a drift of the weights, which needs momentum.
 _MIN_UNSTABLE_RESIDUAL_SHARE = 0.03
 
@@ -88,6 +90,9 @@ def plan_step(
     )
     relaxation = 1 - get_tuning(problem).curvature_factor
     pass_count = _count_passes(problem)
+    is_damped_hinge = problem.objective.loss == "hinge" and controller.safeguard.damping > 0
+    if is_damped_hinge and worker_count >= _MIN_SINGLE_PASS_WORKER_COUNT:
+        pass_count = 1
     curvature_factor = 1 - relaxation * get_acceleration(problem, controller) / pass_count
     if step := get_scheduled_step(problem, controller.is_opening, controller.step_count):
         curvature_factor = step.curvature_factor or curvature_factor
@@ -232,7 +237,9 @@ def _observe_gap(
     min_residual = _MIN_UNSTABLE_RESIDUAL_SHARE * min(gap, problem.constant_loss)
     if is_smooth and row_residual > max(problem.target_gap, min_residual):
         safeguard = detect_instability(safeguard, gap, movement)
-    safeguard = detect_divergence(safeguard, row_residual, problem.constant_loss)
+    # A tiny error in the weight of an outlier column gives a huge row residual at any rho.
+    if not problem.has_outliers:
+        safeguard = detect_divergence(safeguard, row_residual, problem.constant_loss)
     residuals = row_residual, max(gap - row_residual, min_gap)
     return replace(
         controller,
