@@ -284,3 +284,97 @@ against 12, 13, 12. With 12 blocks per worker, `mixing.py` gave 16, 18, 17 round
 With and without the changes, 16M rows on 100 workers had the same gaps (14 rounds; 19 with `l1*n` = 4), and 4M rows on
 8 workers took 7, 8, 7, 7, 8 rounds. The 4M runs predate the limit of 1e-2. A warm start's five rounds took 1.94, 2.28 and
 2.45 s of CPU against 2.06, 2.08 and 1.87, with no more bytes; the machine was too loaded to resolve a difference.
+
+## Fourth table: the tails of hinge and lasso
+
+Single runs at 2M rows and 400 workers, on seeds below 4,000, unless stated. A run is named by its partition key and seed.
+
+### Hinge: local momentum above 1
+
+By hour on seed 3002, `F` was below 6e-5 from round 95, but `R` stayed between 1e-4 and 2e-4 until a stall near round 130
+reduced the momenta. Most of that `R` was in the dense columns. A copy of the round, restricted to the 6 to 10% of the rows
+near the margin and without the safeguard, showed it growing: the job was marginally unstable, not slow.
+
+The slope multiplies a worker's last change by `S_j / S_kj`, but the pass uses the smaller factor with the offset. For
+features with a few thousand rows, the effective momentum was about 1.6 by estimate, and it rose as fewer duals changed.
+Limiting it to 1 does not remove the tail alone. It permits a larger offset with less over-relaxation, and those do.
+
+| In the copy | Hour, 3002 | Advertiser, 3002 |
+|---|---|---|
+| old constants | over 150 | 127 |
+| dual bound from a running average of past duals (share 0.15) | over 150 | 112 |
+| the same with a line search | over 150 | 110 |
+| `magnitude_exponent` 0.25 (not adopted: the steps would depend on a column's unit) | 112 | 108 |
+| `M_j` of dense columns reduced to their variance | 119 | 127 |
+| the same with two more passes over the changed rows | diverges | diverges |
+| the same without local momentum, with or without those passes | over 150 | over 150 |
+| the limit alone | over 150 | 106 |
+| the limit, with new constants | 97 | 102 |
+| those constants without the limit | diverges | diverges |
+| the limit, new constants and the averaged dual bound | 90 | 97 |
+| the limit, a dual proximal term and two more passes (one setting) | 149 | over 150 |
+
+| In the product | Hour, 3002 | Advertiser, 3002 | Advertiser, 3001 | Region, 3002 | 500k rows, 8 workers | 500k, 400 |
+|---|---|---|---|---|---|---|
+| before | 134 | 134 | 118 | 111 | 35 | 126 |
+| one or four more passes over the changed rows | over 130 | over 130 | | | | |
+| the limit, `scale_offset_factor` 2.5 | 91 | 99 | 96 | 94 | 76 | 146 |
+| **the limit, `scale_offset_factor` 1.5** | 95 | 104 | 101 | 99 | 32 | 119 |
+
+- An evolution strategy on the copy chose the direction of five constants. Its factor of 2.5 (with `rho_exponent` 0.52 and
+  `min_variance_share` 0.25 in the first four columns) was unstable in two other layouts, which the search never saw.
+- Wrong guess: that the dense columns' `R` was sampling noise of one pass, which exact local solutions would remove.
+- Before and after: 2M rows on 8 workers 36 and 36, 4M on 100 workers 90 and 64, 2M on 1,000 workers 133 and 125. On 240
+  small hard inputs the geometric mean is 1.01 times the old one (1.10 on 16 workers; the worst case 28 to 82 rounds).
+
+### Lasso: one to three violated constraints
+
+By region on seed 3002, `P` was final in round 57. From round 60, at most six columns had `|v_j| > L1`, above all a nearly
+constant one whose excess of 1.6 fell by 0.04 per round. Its margin was about 0.12, and all dense columns together used 1% of
+the target gap. Meanwhile the held slack stopped the primal movement, so the movement ratio raised `rho`, from 90 to 200 on
+seed 3003. That released the slack and created new violations.
+
+| Change | Region, 3002 | Region, 3003 | Advertiser, 3002 | Advertiser, 12 |
+|---|---|---|---|---|
+| before | 97 | 78 | 69 | |
+| `min_variance_share` 0.01 instead | 83 | 84 | 77 | |
+| margins proportional to `sqrt(H_j)`, not `sqrt(rho_j)` | 61 | 78 | | |
+| and no rise of `rho` once only `R` remains | 61 | 59 | 68 | 85 |
+| **and shares of 0.3 (margin) and 0.6 (slack)** | 61* | 59 | 62* | 71 |
+
+\* The shares changed at round 36.
+
+- Holding all slack from 1.3 times its budget gained nothing. Lowering `rho` by 3% per round as well cost one or two rounds.
+- Seed 12 has several long drifts in sequence. It was the only miss in twelve further runs, and the shares were chosen on it.
+  Six runs on new seeds then took 57 to 66 rounds. The shares took four elastic net runs from 40, 43, 37, 40 to 44, 43, 37, 39.
+- A repair of the dual point was not built. The violated columns are nearly collinear with others, so it needs their Gram matrix.
+
+### Logistic loss
+
+With L1, frequent weights drift by about 0.04 per round until the end, at the ceiling of their momentum.
+
+| `l1*n` = 4, `l2*n` = 0.1 | Advertiser, 3001 | Advertiser, 3002 | Advertiser, 11 | Region, 12 |
+|---|---|---|---|---|
+| before | 25 | 25 | | |
+| the changes above | 23 | 23 | 26 | 23 |
+| with `curvature_factor` 0.6 | 23 | 23 | 25 or 26 | 25 |
+| with more streak momentum on frequent features instead | 25 | 23 | 23 | 23 |
+| **both** | 23 | 23 | 22 | 20 or 21 |
+
+Two cells were printed only as interpolated counts, 25.0 and 20.0. Without L1, the same constants gain one round at `l2*n` = 1 but
+lose half a round at 10 on 4M rows, so they apply only with L1. A larger scale offset has the same conflict: one round
+fewer by advertiser at 1, and one more by hour at 10. On 300 small hard inputs the new constants take 1.02 times the rounds.
+
+### Time
+
+Separate runs on the shared machine differed by up to 50%, and three such pairs showed hinge loss 3 to 38% slower, other changes
+of the day included. The first commit and its parent were therefore run at the same time on one core, four times each. Hinge
+loss at 1M rows took 34.2, 37.2, 35.7 and 32.8 s of CPU for 90 rounds, against 33.7, 36.5, 35.1 and 32.4 s for 88. Logistic loss at
+`l2*n` = 10 took 14.3, 12.3, 11.6 and 12.1 s against 14.3, 12.4, 11.7 and 12.1 s, for 13 rounds.
+
+### Open
+
+- Lasso by advertiser with 500k rows on 8 workers takes about 220 rounds, before and after. An early instability leaves `F`
+  frozen at 4e-3.
+- Logistic loss at `l2*n` = 1 by advertiser takes 23 or 24 rounds of its 25.
+- With the counter column, the last rounds wait for a round in which the noise of that column's `v_j` is small: 15 to 19 of 20.
