@@ -142,7 +142,7 @@ class KernelBenchmark:
                 shard.reduce_updates(parameters, sum_update(index))
                 for index, shard in enumerate(self.shards)
             ],
-            result.block_sums.sum(axis=0),
+            result.block_sums.compute_total(),
             problem.row_count,
             True,
             1,

@@ -201,7 +201,7 @@ class Simulation:
             self.pending_block_ids.difference_update(worker.local.block_ids)
             if result.duals is not None:
                 worker.duals = result.duals
-            base_sums += result.block_sums.sum(axis=0)
+            base_sums += result.block_sums.compute_total()
             evaluated_row_count += len(worker.duals) if result.evaluated_block_ids else 0
         pairs = list(zip(base, totals, strict=True))
         controller, step = decide_step(

@@ -8,7 +8,7 @@ from dualgap.data.summary import summarize_rows
 from dualgap.errors import NotCertifiedError
 from dualgap.protocol.evaluation import Evaluation
 from dualgap.solver.certificate import compute_bounds
-from dualgap.solver.evaluation import SUM_COUNT, count_sums, encode_block_sums
+from dualgap.solver.evaluation import SUM_COUNT, BlockSums, count_sums, encode_block_sums
 from dualgap.solver.parameters import ShardSummary
 from dualgap.solver.problem import create_problem
 from tests.protocol.builders import BASE, create_report
@@ -49,6 +49,10 @@ def test_bounds_need_every_block_exactly_once(problem, case_name):
     assert evaluation.compute_bounds() == expected_bounds
 
 
+def create_block_sums(sums: np.ndarray) -> BlockSums:
+    return BlockSums(sums[:, :SUM_COUNT], sums[:, SUM_COUNT:].sum(axis=0))
+
+
 def test_sums_of_large_columns_count_each_block_once():
     summary = summarize_rows(create_rows(1e6 * np.eye(7), np.arange(7)))
     objective = Objective("squared", 0.0, 0.1, True)
@@ -57,7 +61,9 @@ def test_sums_of_large_columns_count_each_block_once():
     block_sums = np.outer([1.0, 10.0, 100.0], np.arange(count_sums(problem)))
     for block_ids, expected_missing in [([0, 1], {2}), ([1, 2], {2}), ([2], set())]:
         report = create_report(block_values=dict.fromkeys(block_ids, 0))
-        evaluation.add_report(replace(report, block_sums=encode_block_sums(block_sums[block_ids])))
+        evaluation.add_report(
+            replace(report, block_sums=encode_block_sums(create_block_sums(block_sums[block_ids])))
+        )
         assert evaluation.get_missing_blocks() == expected_missing
     assert np.array_equal(evaluation.get_sums()[0], block_sums.sum(axis=0))
 

@@ -65,10 +65,10 @@ def test_repeated_attempt_loses_only_the_local_momentum(simulation):
     for repeat in repeats:
         assert np.array_equal(repeat.duals, expected.duals)
         assert repeat.updates == expected.updates
-        assert np.array_equal(repeat.block_sums, first.block_sums)
+        assert all(map(np.array_equal, repeat.block_sums, first.block_sums))
     selected = worker.local.block_ids[1::2]
     sums = worker.local.evaluate_blocks(parameters, worker.duals, selected[::-1])
-    assert np.array_equal(sums, first.block_sums[1::2])
+    assert np.array_equal(sums.by_block, first.block_sums.by_block[1::2])
 
 
 def test_block_sums_do_not_depend_on_the_owner_or_on_its_model_history(simulation):
@@ -76,7 +76,7 @@ def test_block_sums_do_not_depend_on_the_owner_or_on_its_model_history(simulatio
         parameters, sums = prepare_step(simulation), {}
         for worker in simulation.workers:
             block_ids = worker.local.block_ids
-            block_sums = worker.local.evaluate_blocks(parameters, worker.duals, block_ids)
+            block_sums = worker.local.evaluate_blocks(parameters, worker.duals, block_ids).by_block
             sums.update(zip(block_ids, block_sums.tolist(), strict=True))
         return sums
 

@@ -88,7 +88,7 @@ class Auditor:
         if problem.large_columns:
             loss, original_matrix = LOSS_CODES[problem.objective.loss], self._create_matrix(rows)
             loss_sum = sum_exact_losses(loss, original_matrix, labels, weights, *self._user_model)
-        (block_sums,) = compute_block_sums(
+        block_sums = compute_block_sums(
             problem,
             self._repair,
             matrix,
@@ -102,7 +102,7 @@ class Auditor:
         with self._column_lock:
             self._column_sums.add_rows(matrix, np.ones(len(duals), bool), duals, labels, weights)
         with self._total_lock:
-            self._sums += block_sums
+            self._sums += block_sums.compute_total()
             self._exact_loss_sum += loss_sum
             self._row_count += rows.row_count
 

@@ -14,6 +14,7 @@ such columns.
 """
 
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -44,9 +45,18 @@ def count_sums(problem: Problem) -> int:
     return SUM_COUNT + count_move_sums(problem)
 
 
-def encode_block_sums(sums: Floats) -> bytes:
-    """The sums of large_columns.py grow quadratically, so only their total is sent, at the end."""
-    return sums[:, :SUM_COUNT].tobytes() + bytes(sums[:, SUM_COUNT:].sum(axis=0))
+class BlockSums(NamedTuple):
+    """The sums of large_columns.py grow quadratically, so moves holds only their total."""
+
+    by_block: Floats
+    moves: Floats
+
+    def compute_total(self) -> Floats:
+        return np.append(self.by_block.sum(axis=0), self.moves)
+
+
+def encode_block_sums(sums: BlockSums) -> bytes:
+    return sums.by_block.tobytes() + sums.moves.tobytes()
 
 
 def compute_block_sums(
@@ -60,8 +70,8 @@ def compute_block_sums(
     margins: Floats,
     starts: Integers,
     stops: Integers,
-) -> Floats:
-    """Return count_sums(problem) sums for each row range starts[k]:stops[k]."""
+) -> BlockSums:
+    """Return the sums of the row ranges starts[k]:stops[k]."""
     sum_ranges = partial(
         _compute_block_sums,
         LOSS_CODES[problem.objective.loss],
@@ -87,11 +97,11 @@ def compute_block_sums(
         for block_sums, limits in zip(sums, rows.searchsorted([starts, stops]).T, strict=True):
             block_sums[residuals] -= excess[slice(*limits)].sum(axis=0)
     if not problem.large_columns:
-        return sums
+        return BlockSums(sums, np.zeros(0))
     move_sums = compute_move_sums(
         problem, repair, matrix, large_slots, labels, weights, duals, starts, stops
     )
-    return np.hstack([sums, move_sums])
+    return BlockSums(sums, move_sums)
 
 
 @compile_kernel()

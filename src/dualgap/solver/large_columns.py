@@ -30,7 +30,7 @@ from dualgap.solver.parameters import DualRepair, LargeColumnTerms
 from dualgap.solver.pivots import list_pivot_terms
 from dualgap.solver.problem import Problem
 
-# The sums of a block: of d_i * slope_i^2, of d_i * x_ij^2 over all other columns, and then the
+# The sums over the rows: of d_i * slope_i^2, of d_i * x_ij^2 over all other columns, and then the
 # lower triangle of G by rows. Slot 0 of G is the intercept.
 _SLOPE_SUM, _OTHER_SUM, _GRAM_START = range(3)
 # Subtracting this from the smallest eigenvalue of G, scaled to a unit diagonal, covers every
@@ -64,8 +64,8 @@ def compute_move_sums(
     starts: Integers,
     stops: Integers,
 ) -> Floats:
-    """Return the sums of each row range starts[k]:stops[k]. slots is indexed like the columns."""
-    sums = np.zeros((len(starts), count_move_sums(problem)))
+    """Return the total of the row ranges starts[k]:stops[k]. slots is indexed like the columns."""
+    sums = np.zeros(count_move_sums(problem))
     _add_move_sums(
         LOSS_CODES[problem.objective.loss],
         problem.dual_unit,
@@ -237,9 +237,9 @@ def _add_move_sums(
                 entries[slot] /= scales[slot]
                 max_entry = max(max_entry, abs(entries[slot]))
             distance *= weight / max_entry
-            sums[block, _SLOPE_SUM] += distance * slope * slope
-            sums[block, _OTHER_SUM] += distance * other_sum
-            _add_outer_product(entries, distance, sums[block, _GRAM_START:])
+            sums[_SLOPE_SUM] += distance * slope * slope
+            sums[_OTHER_SUM] += distance * other_sum
+            _add_outer_product(entries, distance, sums[_GRAM_START:])
 
 
 @compile_inline_kernel

@@ -13,12 +13,11 @@ from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.solver.arrays import (
     RECORD_TYPE,
     Buffer,
-    Floats,
     Integers,
     allocate_aligned,
     allocate_sparse_sums,
 )
-from dualgap.solver.evaluation import SUM_COUNT, compute_block_sums
+from dualgap.solver.evaluation import SUM_COUNT, BlockSums, compute_block_sums
 from dualgap.solver.intercept_feedback import compute_intercept_slope
 from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.local_columns import list_shard_columns
@@ -58,7 +57,7 @@ class StepResult:
     report: WorkerReport
     evaluated_block_ids: list[int]
     processed_nonzero_count: int
-    block_sums: Floats = dataclasses.field(init=False)
+    block_sums: BlockSums = dataclasses.field(init=False)
 
 
 class LocalProblem:
@@ -175,14 +174,14 @@ class LocalProblem:
         block_indices = np.arange(len(result.evaluated_block_ids))
         result.block_sums = self._sum_blocks(parameters, duals, block_indices)
         if result.duals is not None and not parameters.is_sweep:
-            self._stepped_sums = result.block_sums.sum(axis=0)
+            self._stepped_sums = result.block_sums.by_block.sum(axis=0)
             self._stepped_checksum = _compute_checksum(result.duals)
             changed_count = int(np.count_nonzero(result.duals != duals))
             result.report = replace(result.report, changed_row_count=changed_count)
 
     def evaluate_blocks(
         self, parameters: StepParameters, duals: Integers, selected: Collection[int]
-    ) -> Floats:
+    ) -> BlockSums:
         """Return the sums of the selected blocks at the applied model, by ascending id."""
         self._validate_step(parameters, duals)
         block_indices = self._find_blocks(selected)
@@ -204,7 +203,7 @@ class LocalProblem:
 
     def _sum_blocks(
         self, parameters: StepParameters, duals: Integers, block_indices: Integers
-    ) -> Floats:
+    ) -> BlockSums:
         return compute_block_sums(
             self._problem,
             parameters.repair,

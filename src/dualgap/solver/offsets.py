@@ -5,7 +5,8 @@ number of rounds.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +21,8 @@ from dualgap.solver.fixed_point import floor_to_power_of_two
 Offsets = tuple[tuple[int, float], ...]
 
 _MAX_PIVOT_COUNT = 64
+# The candidates for pivots. Planning takes time cubic in their number.
+_MAX_BASIS_SIZE = 128
 # In standard deviations: the mean beyond which a column is centered, and the distance from the
 # previous offset that a warm start accepts.
 _MIN_CENTERED_MEAN, _MAX_WARM_DISTANCE = 3.0, 10.0
@@ -195,29 +198,40 @@ def _choose_coefficients(moments: Floats, l2: float) -> Floats:
     residuals = abs(compute_factor(roots[:, order]).diagonal())
     transform = identity.copy()
     basis: list[int] = []
+    fit_column = None
     for index, residual in zip(order.tolist(), residuals, strict=True):
         max_residual = _MAX_RESIDUAL_SHARE * deviations[index] - errors[index]
         if basis and residual < max_residual:
             vectors = transform[:, basis]
-            terms = _fit_column(roots @ vectors, roots[:, index], errors[index])
+            fit_column = fit_column or _create_column_fitter(roots @ vectors)
+            terms = fit_column(roots[:, index], errors[index])
             transform[:, index] -= vectors @ terms
             pivot_count = np.count_nonzero((transform != identity).any(axis=1))
             deviation = np.linalg.norm(roots @ transform[:, index])
             if deviation > max_residual or pivot_count > _MAX_PIVOT_COUNT:
                 transform[:, index] = identity[index]
         vector = transform[:, index]
-        if np.linalg.norm(roots @ vector) > max(min_deviation, errors @ abs(vector)):
+        is_resolved = np.linalg.norm(roots @ vector) > max(min_deviation, errors @ abs(vector))
+        if is_resolved and len(basis) < _MAX_BASIS_SIZE:
             basis.append(index)
+            fit_column = None
     return identity - transform
 
 
-def _fit_column(basis: Floats, column: Floats, error: float) -> Floats:
-    """Return sparse least-squares coefficients of few bits, which keeps exact relations."""
+def _create_column_fitter(basis: Floats) -> Callable[[Floats, float], Floats]:
     norms = np.linalg.norm(basis, axis=0)
-    basis = basis / norms
-    terms = np.linalg.lstsq(basis, column)[0]
+    return partial(_fit_column, basis / norms, np.linalg.pinv(basis / norms), norms)
+
+
+def _fit_column(
+    basis: Floats, inverse: Floats, norms: Floats, column: Floats, error: float
+) -> Floats:
+    """Return sparse least-squares coefficients of few bits, which keeps exact relations."""
+    terms = inverse @ column
     residual = max(error, float(np.linalg.norm(column - basis @ terms)))
-    terms = np.linalg.lstsq(basis * (abs(terms) > residual), column)[0]
+    is_selected = abs(terms) > residual
+    terms *= is_selected
+    terms[is_selected] = np.linalg.lstsq(basis[:, is_selected], column)[0]
     spacings = 2.0 ** np.floor(np.log2(residual / (16 * norms)))
     coefficients: Floats = np.rint(terms / (norms * spacings)) * spacings
     return coefficients
