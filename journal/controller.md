@@ -372,9 +372,18 @@ of the day included. The first commit and its parent were therefore run at the s
 loss at 1M rows took 34.2, 37.2, 35.7 and 32.8 s of CPU for 90 rounds, against 33.7, 36.5, 35.1 and 32.4 s for 88. Logistic loss at
 `l2*n` = 10 took 14.3, 12.3, 11.6 and 12.1 s against 14.3, 12.4, 11.7 and 12.1 s, for 13 rounds.
 
+### The fourth table's final run
+
+Seeds 4001 to 4003, once, at 5dcf788: 80 of 81 runs met their targets. Lasso took 54 to 72 rounds and hinge loss 91 to 109.
+Logistic loss with both penalties by advertiser took 26 on seed 4001. Afterwards, the code before these changes (e2de648) took
+30 on that run, and the same 15, 25 and 25 on the three runs that are exactly at their target. In the miss, a column with
+`S_j` = 0.82 `n` sets `R` while its weight drifts from 0.56 in round 17 to 1.44. Nothing was changed in response.
+
 ### Open
 
+- The remaining tails of all L1 jobs are that drift. A dense block for the frequent features in the anchor step would address
+  it, and is untried.
 - Lasso by advertiser with 500k rows on 8 workers takes about 220 rounds, before and after. An early instability leaves `F`
   frozen at 4e-3.
-- Logistic loss at `l2*n` = 1 by advertiser takes 23 or 24 rounds of its 25.
+- Logistic loss at `l2*n` = 1 by advertiser takes 23 to 25 rounds of its 25.
 - With the counter column, the last rounds wait for a round in which the noise of that column's `v_j` is small: 15 to 19 of 20.
