@@ -201,15 +201,101 @@ A warm start whose new rows had a column 1e5 times larger, or a first 999999999,
 loss, and took 51 and 217 of logistic loss. Such jobs now start cold, and take 11 or 12. At 1,000 times, below the limit
 of a large column, a warm start still takes 19 and 33 rounds against 11 and 14.
 
+## Newton rounds (removed)
+
+128dd2c is the last commit with this design, and its `docs/algorithm.md` describes it. 8c8a344 removed it. A job with `k <= 1,024`
+columns that was uncertified after `200 + k^2 / 1024` rounds continued with the curvature-weighted Gram matrix as its metric, in
+double-double, with a barrier on the duals, `sigma = 0` and a line search on the leader.
+
+It was removed because it is a second solver outside the CoCoA family: a stored dual was never an input of the next one, a step
+ignored the deadline, and the line search replaced `sigma`. An independent check also found that it cost wall time on plain dense
+hinge jobs (77 s against 57 s, and 132 s against 82 s), and caused 17 evictions with one rotating straggler among 6 workers.
+
+428 fuzzed jobs ran at ef71354, and 48 were uncertified after 1,000 rounds. 28 had a sentinel of 1e15 or more or came from the fuzzer's
+extreme mode, and 3 had 150 or 300 large columns. The other 17 ran on with the default limit:
+
+| Cause | Jobs | At 10,000 rounds |
+|---|---|---|
+| Lasso on prices without an intercept | 5 | all diverge |
+| Sentinels that overlap partly | 8 | 1 certifies |
+| Hinge loss with sentinels or counters, and one logistic job with three sentinels | 4 | all certify, in 1,855 to 5,112 |
+
+Constant columns with one-hot fields and no intercept were no longer a failure: 30 of 30 certified. In the lasso, `rho` falls
+without limit while a weight drifts along a nearly null direction, and then overshoots. Holding no slack changed nothing.
+
+| Design | Verdict |
+|---|---|
+| Planning again on a stall | Still diagonal, and saturation moves with the model. Not built |
+| A dense metric inside the pass | A row with a sentinel is a hard constraint, which the model must meet to 1e-9. Not built |
+| Newton's method on a barrier, with duals derived from the model | Certified the same jobs in about 60% of the rounds. Rejected: neither the model nor the bound used the committed duals |
+| **The same step from the committed duals, with line-search trials as separate rounds** | The model is a function of duals, anchor and metric. Merged, then removed |
+
+The dual of a saturated row is about `mu / margin` = 3e-14, below the integer grid of a million rows. Such duals use the sign that
+their class never has as a floating-point code, so the storage format is unchanged and a warm start clips them to 0.
+
+In this table Newton rounds start early, except in the last row, and each row adds one change.
+
+| Change | Input | Before | After |
+|---|---|---|---|
+| Subtracting the label before rounding a hinge margin | 40 jobs with sentinels, gap 1e-9 | 36 certify | 40 |
+| `G` in the reduced columns, reordered by Givens rotations | start, end and duration in nanoseconds, 24 jobs | 0 certify | 24 |
+| | sentinels from 1e15 to 1e29, 24 jobs | 12 | 14 |
+| The first-order cost of the move exactly, instead of by Cauchy-Schwarz | 100 jobs, gap 1.1e-11 (with the row above, and retuning) | 93 | 99 |
+| An L1 margin of 1e-26 times the column's norm | lasso with one column of 1e29 | gap 5e-4 | certifies |
+
+- The nanosecond table was a new failure: the diagonal metric certified 4 of its 24 jobs in 2,000 rounds. Rounding the timestamps
+  to float64 leaves `end - start - duration` as a real feature of relative size 1e-16, which a double-double Gram matrix loses.
+- Mean rounds of 28 hard jobs, one change each from 78: initial barrier 0.001 and 0.1 instead of 0.01, 72 and 90; decay 0.1 and 0.03
+  instead of 0.2, 74 and 73; centering threshold 10 and 100 instead of 1, 72 and 64. The line search's constants changed under 3%.
+  0.001, 0.1 and 10 are used.
+- Waiting one round per column cost 112 of 116 s on 100,000 rows of 300 columns. With `k^2 / 1024` that job takes 68 s and 298 rounds
+  on a local cluster of 4 workers. With 1,009 sparse columns and L1-only hinge loss, a Newton round took 1 s, and another round 0.05 s.
+- Bug: the error message took `g*` for a sign of cancellation, so it blamed sentinels in any job with L2.
+- The audit rejected correct versions because workers evaluate weights on a grid, and it evaluated the exported ones: with 1e20 the
+  two primal bounds differed by a third. It now accepts any claim above the objective from double-double margins.
+
+On new seeds at fba54d4 and default settings, 978 of 1,002 fuzzed jobs certified, in at most 534 rounds. One failure led to the L1
+margin. The other 23 have a shared sentinel of 9.2e18 or more, and failed with its cause in 272 to 424 rounds. The Newton dual bound
+was also checked by building the moved duals in 150 digits: all 262 bounds of 190 jobs held. With Newton rounds from the first step,
+972 cases of the matrix (4 workers) certified in at most 584 rounds, 14 jobs with 1M rows in at most 179, and 600 seeds of the fault
+simulator passed. Two click jobs have the same bits as before.
+
+## After the removal
+
+| Change, each alone | Input | Before | After |
+|---|---|---|---|
+| 512 large columns instead of 128 | 300 amounts, logistic | gap 0.2 at round 600 | 428 rounds |
+| 64 pivots instead of 16 | 30 pairs of timestamps, logistic; squared | gaps 0.5; 0.06 at round 600 | 67; 19 rounds |
+| `rho_j >= 0.05 H_j` for centered columns | 3 lassos on prices, no intercept | none in 10,000 rounds | 2,303 to 6,736 |
+| Rejected: an eigenvalue margin of 1e-13 for the move | 8 failing jobs, 7 with sentinels | none certify | none in 800 rounds |
+| Rejected: a floor of 1e-3 or 5e-5 on the ratio of `rho_scale` | 2 lassos | none certify | none in 4,000 rounds |
+
+- Of 4 lassos within 5,000 rounds, the shares 0.0003, 0.002 and 0.01 certified 1, 2 and 2, and 0.3, 1 and 5 none. 0.01 is used. The
+  weights still rotate for hundreds of rounds. A real fix needs the one-hot field's sum in the basis, which no import statistic shows.
+- On a local cluster of 4 workers, logistic loss took 82 rounds and 26 s on 40,000 rows of 300 amounts, 155 rounds and 74 s on
+  20,000 rows of 500, and 30 rounds and 18 s on 10,000 rows of 60 pairs of timestamps.
+- Bugs of the higher limit, found by the independent check: planning 500 timestamps took 17 s (now 0.8 s), and a Gram matrix per
+  block stalled workers until they were evicted. A partition's summary still has 1 MB at 500 columns.
+
+New seeds at 4aec934, default settings, 1 to 8 workers. No bound was false against the exact objective or a long-double reference.
+
+| Generated family | Certified | Median (maximum) rounds |
+|---|---|---|
+| constant columns and one-hot fields, no intercept | 30 of 30 | 24 (92) |
+| prices as labels, no intercept, gap 1e-4 of their variance | 28 of 30; lasso 11 of 13 | 27 (2,421) |
+| -9999 or 999999999 in overlapping rows | 143 of 150 | 21 (1,905) |
+| the same with 1e15 to 1e29 | 4 of 20 | 187 (776) |
+| start, end and duration in nanoseconds | 4 of 8 | 1,636 (8,937) |
+| 150 or 300 amounts | 5 of 5; 1 more was stopped unfinished | 61 (106) |
+| 30 pairs of timestamps | 8 of 8 | 27 (93) |
+| two general fuzzers | 345 of 348; 2 more were stopped unfinished | 19 (5,515); 35 (640) |
+
 ## Open problems
 
-- Sentinels whose rows overlap partly can saturate along a combination of columns, which the ranges of single columns do not
-  show. Most of the fuzzer's failures are of this kind, or have only 30 rows. The latest model can then be far from the optimum.
-- 300 large columns had a gap of 0.09 after 250 rounds of logistic loss, when the limit was 256 columns.
-- Lasso on prices with `l1*n` = 2 and no intercept diverges on the table with coordinates and a one-hot field. The field and the
-  longitude are nearly equal after scaling, and binary columns are not in the profile.
-- The reviewer's fuzzer, at 32d268e, left 11 of 155 tables uncertified after 400 rounds. Eight had a constant column and no
-  intercept, before the share of 2^-22. One was a squared-loss warm start whose latest model was 2.8e5 above the optimum.
-- With two huge sentinels in the same rows, `audit` rejected a correct uncertified version: its primal bound of 1e12, all
-  rounding allowance, was reproduced only to 5e-8.
+- Sentinels whose rows overlap partly can saturate along a combination of columns, which the ranges of single columns do not show.
+  Jobs with a large gap fail after about 4,000 rounds and name sentinels. Those that stall near 2e-4 run to the round limit. The
+  latest model can have an objective near 1e15. Planning again from curvature-weighted statistics was not tried.
+- The remaining lassos run to the round limit, because those that certify also stall for thousands of rounds.
+- The failure at 1e15 and above is a timeout, not a proof: Newton rounds certified more than half of such jobs.
+- Two fuzzed regressions with a constant column and no intercept converged, but the primal bound's rounding error exceeded 1e-4.
 - A classification job with a gap below its rounding error still runs to its round limit. The fault tests rely on that.
