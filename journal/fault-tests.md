@@ -143,3 +143,36 @@ With the fix, a local run (82 jobs, 31 random sets, 40 aimed faults) had no viol
 The run on separate machines, repeated at 56134b0, had no violation in 181,000 reads, 243 jobs and 225 audits. Of 81 default
 jobs, 79 took 6 rounds and two, which lost a worker, took 10. The slowest job took 84: a warm start from the other dataset to a
 gap of 1e-6, with four worker losses. A killed leader cost 3.7 s, against 2.0 s at 4d9ec3b; the cause was not determined.
+
+## Fourth release check
+
+A fifth checker reviewed the product changes after ef71354, mostly by running the same job on both sides of a change.
+It found no false gap, no wrong audit and no stored data that failed to open. Every finding cost time or convergence.
+
+| Finding | Measurement | Outcome |
+|---|---|---|
+| Newton rounds were outside the CoCoA family: the stored dual was no input, and a step ignored the deadline | Dense hinge jobs took 77 s against 57 s, and 132 s against 82 s. A rotating straggler caused 17 evictions. With 2,040 columns a trial took 33 s | Removed in 8c8a344. Their certificates were true in all fuzzed jobs |
+| A first deadline of 3 s in every job | With 3 of 10 workers paused at submission, the first commit came after 1.7 to 2.4 s, against 0.5 to 0.8 s | 2fce8b7 limits it to large jobs, which still pay that second |
+| A warm start inherited two shards, so new shared sentinels got no pivots (also at ef71354) | 9 of 120 fuzzed jobs took over 150 rounds, against 12 to 37 cold | Fixed in d3c0765 |
+| A warm start kept its weights when a column got its first outliers | Uncertified at 250 rounds, against 214 cold | f5a7e0d starts cold |
+| 512 large columns | Planning took 17 s. In 3 of 3 runs most workers were evicted in round 2, in which each allocated 186 MB | Fixed in 4aec934, by its author's measurement |
+| Divergence detection on a one-class sentinel of 1e15 | 1,447 and over 1,500 rounds, against 246 and 229 | Fixed in 5dcf788: 193 and 225 |
+| 999999999 in 99.5% of the same rows of four columns, logistic loss | Uncertified before and after. At round 1,500 the objective is 8.9e14, against 0.573 at ef71354 | Open. Disabling divergence detection, the fallback, relaxation or revisits alone does not help |
+| A worker that is interrupted in every round, in the simulation, which does not rebalance | With 1 of 20 workers: logistic 20 rounds against 15, hinge 240 against 160 (sampled every 5 or 20 rounds) | Open. A cluster moves such a worker's blocks |
+
+One apparent false gap, of 4e-30, was the reference's: it rounded the margin to long double before subtracting the label.
+
+The recorded runs at 4aec934 are in `docs/promises.md`. They had no violation, and no node logged a traceback.
+Of 29 default jobs on the window, 25 took 6 rounds and none more than 10. Commits resumed at most 4.3 s after a random
+fault set ended. Also at that commit:
+
+- Seeds 7,400,000 to 7,403,999 pass. They have at most 4 workers and 8 rounds, so they hardly reach the new code.
+  300 more seeds pass with 4 to 7 workers, random interruptions, larger shares for backup evaluation and postponed
+  workers, and in a quarter of them early damping. They ran 18 backup evaluation calls and 374 budget revisions.
+- A cluster directory of ef71354, with 27 versions and a running job, opens, passes its audits, resumes and warm-starts.
+- 60 fuzzed jobs have true gaps against exact margins. One, L1-only logistic with two sentinel columns, is uncertified
+  after 2,000 rounds, as at ef71354.
+
+Weaknesses of this check: it used one machine, so no unsynced write was dropped outside the simulator. Postponing
+workers needs 50 of them, so only the modified simulator could reach it. SciPy finished only 4 of the 30 optima of
+the largest run in the available time; its other dual bounds were compared only with recomputed objectives.
