@@ -161,3 +161,13 @@ An interrupted pass now adds its slope over 8% of the rows. With 4M rows on 100 
 Rejected: closing a round without its stragglers. That took 15 and 12 rounds too, but the gap jumped to 6e-3 on the way,
 because their slopes are missing. A straggler's fixed work (decode, encode, transfers) is a fifth of a round, so at 5x it
 just fits. A slower one delays the round, up to the deadline.
+
+The final series (docs/performance.md) alternated with 848d8c4, which took 14.8 s undisturbed, 16.3 s with 1% slow and 24.3 s
+rotating (medians of three). First jobs, which load their rows, were timed only on an overloaded host: 1.58x, 1.44x and 1.14x
+rotating, and 0.90x, 1.14x and 0.71x with 1% slow. One job that waited for every worker took 14 s with 1% slow, against 36 and
+43 s; its straggler had probably been evicted as absent.
+
+Wrong guess: the extra rounds arise because the rows that took the slope are visited last in the next pass. Shuffling them
+into it changed eight seeds (6M rows, 60 workers) from 94 rounds in total to 92. A stopping share of 14% gave 90, but
+lengthens every round. Neither was kept. Those simulations take 10 to 13 rounds, so they do not reproduce the 13 to 19 of
+the cluster, which include a second sweep.
