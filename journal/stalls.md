@@ -74,7 +74,7 @@ On new seeds, the previous code gave 885/1 and 254, and the merged design 573/0 
 |---|---|---|---|---|---|
 | Before | 138; 393 | 462 | over 600 | 591 | 171 |
 | After, at 55ebf4c but with damping from round 150 | 67; 149 | 309 | 180 | 291 | 147 |
-| With the later `sigma` rule | 65; 136 | over 400 | 336 | 257 | 160 |
+| At 08283ba | 69; 144 | 513 | 219 | 249 | 156 |
 
 With 4 or 8 mixed blocks per worker, divergence detection changed none of 12 jobs. With 2, it shortened three of six. The three limit cycles of
 [hard-inputs.md](hard-inputs.md) took 546, 562 and 68 rounds instead of 2,039, 1,781 and 1,455, so their rule was removed.
@@ -84,9 +84,11 @@ With 4 or 8 mixed blocks per worker, divergence detection changed none of 12 job
 - The mean loss as the signal was rejected on paper. A model that has drifted can have a small row residual, and `rho` would
   then rise without limit.
 - No effect: also comparing the row residual with the smallest error so far. No gain: limiting the fall of `rho`.
-- Not fixed: a hinge table with three overlapping sentinels still drifts (objective 1e13 at round 600, instead of 3e18), because
-  the controller's residual discounts those rows. Lasso on prices without an intercept no longer reaches 1e20, but stays at four
-  times its best objective.
+- Bug, merged and found by the checker: outlier rows have a huge residual at any `rho`. Two logistic jobs with 1e15 in one class
+  took 1,447 and over 1,500 rounds. Jobs with outliers now have no divergence detection, and those take 193 and 225.
+- Not fixed: the latest model of an uncertified job with overlapping sentinels can reach an objective of 1e14 or more. The checker
+  saw 0.573 for one such job at ef71354, probably because the old fallback held its anchor.
+- Divergence detection kept lasso on prices without an intercept from reaching 1e20, but did not certify it.
 
 ## The fallback
 
@@ -97,8 +99,19 @@ error. Diminishing anchor steps also have a proof, and that proof tolerates damp
   cost up to three times the rounds. Now the fallback starts after `200 + t0` rounds, and fades after four times as many.
 - With the full `sigma` in the whole fallback and while diverging, 12 L1 hinge cases on 32 workers gave 1,509/1, against 1,113/0.
 
+## Repeated passes
+
+With 60 large columns, row weights and 64 workers, hinge loss was slower with repeated passes than with one. With one pass in
+damped rounds, five cases went from 3,058, 4,847, 3,599, 5,670 and over 10,000 rounds to 1,299, 1,988, 3,440, 4,189 and 3,255. The
+cause was not established. The limit of 16 workers rests on one pair of runs (1,993 against 1,512).
+
+The 16 cases of seed 90210 that include its five failures now certify within 5,620 rounds. They were used for these changes.
+The sample of seed 271828 in `docs/convergence.md` and the reference problems ran at 5dcf788. The other worker counts ran at
+55ebf4c, and the gap of 1e-7 at c6c0f51.
+
 ## What remains slow
 
+- Lasso on `rcv1_small.vw` at 1e-6 on 32 workers takes 1,165 rounds, against 764 at f3d953b. The commit was not isolated.
 - Separable rows of seed 31337 with both penalties and an intercept take 2,837 to 5,806 rounds on 4 to 32 workers. Before, they
   took 6,391 on 4, and over 8,000 on more. Without the fallback they take 3,473 to 7,812. Wrong guess: the choice between scaling the
   duals and `g*`.
