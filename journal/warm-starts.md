@@ -2,7 +2,7 @@
 
 `controller.md` has the first work, on logistic loss with `l2*n` = 10. Figures are single runs in the simulation, on
 seeds below 2,004, after 4 of 96 partitions were replaced. Fractions interpolate the last two gaps. A size is 2M rows on
-400 workers, 1M on 200 or 500k on 100. The final table in `docs/convergence.md` used seeds 5001 to 5003, once.
+400 workers, 1M on 200 or 500k on 100. The final table in `docs/convergence.md` used seeds 5001 to 5003, once, at 4a07565.
 
 ## Before
 
@@ -66,6 +66,8 @@ cold job. The larger scale offset that cold jobs then received caused two oscill
   500k went from 34, 65, 33, 41 to 33, 35, 31, 39.
 - On 8 workers, two of ten seeds then took 55 and 45 rounds, against about 32 cold. Features that had grown alternated
   with a period of 2. **Half of the scale offset** gave 17 and 18, and costs 5% on 200 workers.
+- Mistake: that half was not tried on a change of penalties. The final table then had 125 to 129 rounds against about 113
+  cold. Seed 1 takes 130 with it and 79 without, so it should apply only to jobs with new rows.
 
 ## Eight workers
 
