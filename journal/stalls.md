@@ -118,3 +118,7 @@ The sample of seed 271828 in `docs/convergence.md` and the reference problems ra
 - Centering took six hinge cases with 60 large columns from 3,218/1 to 1,767/1 (limit 5,000). L1-only cases then spend half of
   their rounds within three times the target. Holding less slack, or none, helped one and slowed others as much.
 - L1-only hinge loss on 200 weighted rows and 400 workers had a gap of 3e-4 at round 2,000, and was uncertified at 3,000.
+
+On the checker's table with partly overlapping sentinels, neither the old nor the new code ever improves on the constant
+model. `rho` now reaches its lower limit of 1e-12 by round 300, after which the objective grows to 9e14. Before, `rho` was
+still 7e-9 at round 1,500. Not fixed. A second reader checked steps 1 to 4 of the fallback's argument.

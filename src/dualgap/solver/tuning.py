@@ -147,7 +147,8 @@ TUNINGS: dict[Loss, Tuning] = {
     ),
     "hinge": Tuning(
         initial_rho=30.0,
-        warm_rho=0.1,
+        # rho does not fall as a hinge job converges, and a smaller one is unstable.
+        warm_rho=1.0,
         rho_exponent=0.49,
         magnitude_exponent=0.5,
         intercept_factor=0.08,

@@ -21,9 +21,7 @@ _HINGE_SCALE_OFFSET_SHARE = 0.5
 
 
 def get_first_rho_ratio(problem: Problem) -> float:
-    """The rho of a hinge job does not fall as it converges, and a smaller one is unstable."""
-    is_reduced = problem.previous_dual_unit is not None and problem.objective.loss != "hinge"
-    return get_tuning(problem).warm_rho if is_reduced else 1.0
+    return 1.0 if problem.previous_dual_unit is None else get_tuning(problem).warm_rho
 
 
 def get_scale_offset_share(problem: Problem) -> float:
