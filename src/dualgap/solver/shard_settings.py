@@ -90,7 +90,7 @@ def create_metric(
     scale_offset = 0.0
     if controller.step_count and is_single_pass and not controller.safeguard.damping:
         scale_offset = get_acceleration(problem, controller) * choose_scale_offset(problem, reports)
-        scale_offset *= get_scale_offset_share(problem)
+        scale_offset *= get_scale_offset_share(problem, controller)
     primal_resolution, dual_resolution = choose_resolutions(problem, controller.precision)
     if controller.safeguard.damping and problem.objective.loss == "hinge":
         # Rounding the weights raises this loss by a term that is linear in the grid's spacing.
