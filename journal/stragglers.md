@@ -171,3 +171,8 @@ Wrong guess: the extra rounds arise because the rows that took the slope are vis
 into it changed eight seeds (6M rows, 60 workers) from 94 rounds in total to 92. A stopping share of 14% gave 90, but
 lengthens every round. Neither was kept. Those simulations take 10 to 13 rounds, so they do not reproduce the 13 to 19 of
 the cluster, which include a second sweep.
+
+The new messages shifted the simulator's schedule, and `test_workers_neither_poll_nor_read_the_store_during_an_election`
+failed with 9 workers after the election. Only 9 had blocks before it: the test's setup restarts all workers and allowed
+19 rounds for a rebalancing that may take 30. One of 12 seeds fails that way at ef71354 too. The test now waits for all 10
+before it kills the leader, and keeps its seed and its assertions.

@@ -105,6 +105,10 @@ def test_workers_neither_poll_nor_read_the_store_during_an_election():
         cluster = simulation.cluster
         restart_machines(cluster.list_machines("worker"))  # They now know every coordinator.
         await asyncio.sleep(4.0)
+        # The last worker to restart may get its blocks only by rebalancing, within 30 rounds.
+        await wait_until(
+            lambda: get_job(simulation).recent_rounds[-1].included_workers == WORKER_COUNT
+        )
         (leader,), counts = cluster.list_leaders(), count_worker_messages(cluster)
         leader.begin_outage(loses_power=False)
         await asyncio.sleep(1.2)
