@@ -174,5 +174,5 @@ the cluster, which include a second sweep.
 
 The new messages shifted the simulator's schedule, and `test_workers_neither_poll_nor_read_the_store_during_an_election`
 failed with 9 workers after the election. Only 9 had blocks before it: the test's setup restarts all workers and allowed
-19 rounds for a rebalancing that may take 30. One of 12 seeds fails that way at ef71354 too. The test now waits for all 10
-before it kills the leader, and keeps its seed and its assertions.
+17 rounds for a rebalancing that may take 30. One of 12 seeds fails that way at ef71354 too. The test now waits for all 10
+before it kills the leader, and keeps its seed and its assertions. A second reader agreed, and it passes on 24 seeds.

@@ -67,7 +67,8 @@ cold job. The larger scale offset that cold jobs then received caused two oscill
 - On 8 workers, two of ten seeds then took 55 and 45 rounds, against about 32 cold. Features that had grown alternated
   with a period of 2. **Half of the scale offset** gave 17 and 18, and costs 5% on 200 workers.
 - Mistake: that half was not tried on a change of penalties. The final table then had 125 to 129 rounds against about 113
-  cold. Seed 1 takes 130 with it and 79 without, so it should apply only to jobs with new rows.
+  cold. Seed 1 takes 130 with it and 79 without, so it now applies only to jobs with new rows. The table's seeds then
+  took 84, 116 and 110 rounds on 400 workers. On 8 workers it was a loss: 20, 32 and 33 against 20, 19 and 21.
 
 ## Eight workers
 

@@ -4,6 +4,7 @@ import dataclasses
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks import round_table
 from benchmarks.simulation import Simulation, split_partitions
@@ -11,6 +12,7 @@ from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.solver.audit import verify_step
 from dualgap.solver.controller import plan_step
+from dualgap.solver.warm_steps import get_scale_offset_share
 from tests.solver.problems import generate_rows
 
 OLD_BLOCK_COUNT = 12
@@ -148,3 +150,13 @@ def test_warm_start_on_an_unrelated_dataset_is_as_fast_as_a_cold_start():
     blocks = {len(previous.blocks) + key: rows for key, rows in cold.blocks.items()}
     warm = round_table.create_simulation(case, blocks, 8, shard_count=2, previous=previous)
     assert round_table.count_rounds(warm) <= cold.round_count
+
+
+def test_hinge_scale_offset_is_reduced_only_in_a_warm_start_with_new_rows():
+    simulation = create_biased_warm_start("hinge")
+    problem, without_new_rows = simulation.problem, simulation.controller
+    simulation.run_round()
+    assert get_scale_offset_share(problem, simulation.controller) < 1
+    assert get_scale_offset_share(problem, without_new_rows) == 1
+    cold_problem = replace(problem, previous_dual_unit=None)
+    assert get_scale_offset_share(cold_problem, simulation.controller) == 1

@@ -26,7 +26,8 @@ def get_first_rho_ratio(problem: Problem) -> float:
 
 def get_scale_offset_share(problem: Problem, controller: ControllerState) -> float:
     """The hinge duals of a new feature change far more often than safety_factors.py assumes."""
-    is_reduced = controller.starting_fit.new_weight_sum > 0 and problem.objective.loss == "hinge"
+    is_warm_hinge = problem.previous_dual_unit is not None and problem.objective.loss == "hinge"
+    is_reduced = is_warm_hinge and controller.starting_fit.new_weight_sum > 0
     return _HINGE_SCALE_OFFSET_SHARE if is_reduced else 1.0
 
 
