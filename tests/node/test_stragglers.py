@@ -12,6 +12,8 @@ from dualgap.worker.node import Worker
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
+pytestmark = pytest.mark.usefixtures("single_pass")
+
 WORKER_COUNT = 10
 DELAY_SECONDS = 0.3
 run_attempt, evaluate_blocks = Worker._run_attempt, Worker._evaluate_blocks
@@ -41,11 +43,6 @@ def run_job():
     simulation.cluster.bus.reply_observers.append(record_reply)
     simulation.run_scenario(lambda: wait_until(has_job_ended))
     return calls
-
-
-@pytest.fixture(autouse=True)
-def use_single_pass(monkeypatch):
-    monkeypatch.setattr("dualgap.solver.controller._MIN_NONZEROS_PER_ROUND", 1)
 
 
 async def interrupt_one_worker(worker, request):

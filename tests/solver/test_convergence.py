@@ -21,7 +21,7 @@ from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.errors import NotCertifiedError
-from dualgap.solver import controller, safeguard
+from dualgap.solver import safeguard
 from dualgap.solver.audit import verify_step
 from dualgap.solver.model_function import compute_column_metric
 from dualgap.solver.parameters import AnchorMode
@@ -38,12 +38,6 @@ def assert_certified(simulation: Simulation, rows: Rows, max_round_count: int) -
     primal = compute_objective(rows, simulation.problem.objective, *model)
     assert simulation.best_dual <= primal <= record.bounds.primal
     return record.index
-
-
-@pytest.fixture
-def single_pass(monkeypatch):
-    """Make small jobs run one pass per round, as large ones do."""
-    monkeypatch.setattr(controller, "_MAX_PASS_COUNT", 1)
 
 
 def list_hard_cases() -> list[Case]:

@@ -16,6 +16,7 @@ from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt, list_states
 from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.protocol.measurements import sum_worker_seconds
 from dualgap.protocol.messages import EvaluateBlocks, Ready, RunAttempt, TransferFailure
 
 logger = logging.getLogger(__name__)
@@ -25,11 +26,14 @@ MAX_BACKUP_SHARE = 0.15
 
 def select_backup_workers(pool: WorkerPool, attempt: Attempt, share: float) -> list[NodeIdentity]:
     """Return the faster of the workers that completed attempt, which lacks share of the blocks."""
-    seconds = {
-        worker_id: sum(ready.phase_seconds.values())
+    if share > MAX_BACKUP_SHARE:
+        return []
+    reports = {
+        worker_id: ready
         for worker_id, ready in attempt.included.items()
-        if ready.evaluated_block_ids and worker_id in pool.workers and share <= MAX_BACKUP_SHARE
+        if ready.evaluated_block_ids and worker_id in pool.workers
     }
+    seconds = sum_worker_seconds(reports)
     worker_ids = sorted(seconds, key=seconds.__getitem__)[: len(seconds) - len(seconds) // 4]
     return [pool.workers[worker_id] for worker_id in worker_ids]
 

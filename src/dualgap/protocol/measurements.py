@@ -21,8 +21,12 @@ def sum_traffic(reports: Sequence[Ready]) -> dict[str, int]:
     return {name: sum(ready.traffic[name] for ready in reports) for name in reports[0].traffic}
 
 
+def sum_worker_seconds(reports: Mapping[str, Ready]) -> dict[str, float]:
+    return {worker: sum(ready.phase_seconds.values()) for worker, ready in reports.items()}
+
+
 def find_slowest_workers(reports: Mapping[str, Ready]) -> tuple[tuple[str, float], ...]:
-    seconds = {worker: sum(ready.phase_seconds.values()) for worker, ready in reports.items()}
+    seconds = sum_worker_seconds(reports)
     return tuple(sorted(seconds.items(), key=lambda item: -item[1])[:SLOWEST_WORKER_COUNT])
 
 

@@ -120,10 +120,10 @@ class BlockScheduler:
         """
         if not self.has_unplanned_blocks() or not self.owned_blocks:
             return {}
-        shares, scales = self._compute_shares(), self._compute_share_scales()
-        if 2 * len(self._failed_workers.intersection(shares)) < len(shares):
-            scales = self._compute_share_scales(self._failed_workers)
-            shares = {key: self.get_load(key) * scale for key, scale in scales.items()}
+        failed_ids = self._failed_workers.intersection(self.owned_blocks)
+        excluded_ids = failed_ids if 2 * len(failed_ids) < len(self.owned_blocks) else ()
+        scales = self._compute_share_scales(excluded_ids)
+        shares = self._compute_shares(scales)
         is_pending, self._is_unplanned = self._is_unplanned, np.zeros_like(self._is_unplanned)
         for worker_id in shares:
             is_pending[self._loading_blocks[worker_id]] = False
@@ -145,14 +145,15 @@ class BlockScheduler:
 
     def compute_imbalance(self) -> float:
         """Return the fraction by which the longest pass exceeds a balanced one; 0 if tolerable."""
-        shares = self._compute_shares().values()
+        shares = self._compute_shares(self._compute_share_scales()).values()
         return 0.0 if all(MIN_SHARE <= share <= MAX_SHARE for share in shares) else max(shares) - 1
 
     def plan_rebalance(self) -> Steps[Loads]:
         """Return loads that equalize pass times; none while a block is unowned or loading."""
         if self._unowned_count or self.has_loads() or not self.compute_imbalance():
             return {}
-        shares, scales = self._compute_shares(), self._compute_share_scales()
+        scales = self._compute_share_scales()
+        shares = self._compute_shares(scales)
         movable = {worker_id: list(blocks) for worker_id, blocks in self.owned_blocks.items()}
         donors = [(-share, worker_id) for worker_id, share in shares.items() if share > 1]
         receivers = [(share, worker_id) for worker_id, share in shares.items() if share <= 1]
@@ -256,8 +257,7 @@ class BlockScheduler:
         balanced_time = self._total_cost / sum(speeds.values())
         return {worker_id: 1 / (speed * balanced_time) for worker_id, speed in speeds.items()}
 
-    def _compute_shares(self) -> dict[str, float]:
-        scales = self._compute_share_scales()
+    def _compute_shares(self, scales: Mapping[str, float]) -> dict[str, float]:
         return {worker_id: self.get_load(worker_id) * scale for worker_id, scale in scales.items()}
 
     def _record_loads(self, planned: Loads) -> Steps[Loads]:

@@ -54,16 +54,11 @@ class VirtualRowSums(NamedTuple):
     pivot_solution: PivotSolution | None
 
 
-def list_changed_features(problem: Problem) -> list[int]:
-    reduced = (feature for feature, _, _ in list_pivot_terms(problem))
-    return sorted({*dict(problem.offsets), *reduced})
-
-
 def center_rows(problem: Problem, rows: Rows) -> Rows:
     """Return the solver's rows. Each gets a valued entry in every centered or reduced column."""
     offsets = dict(problem.offsets)
     terms = list_pivot_terms(problem)
-    changed = list_changed_features(problem)
+    changed = sorted({*offsets, *(feature for feature, _, _ in terms)})
     if not changed:
         return rows
     features = sorted({*changed, *(pivot for _, pivot, _ in terms)})

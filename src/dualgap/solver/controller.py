@@ -139,7 +139,6 @@ def decide_step(
         require_finite_values(summaries, base_sums)
         dual_movement = sum_dual_movements(problem, controller.safeguard, parameters, reports)
         primal_movement = math.fsum(reduction.movement for reduction in reductions)
-        row_residual = math.inf
         if evaluated_row_count:
             row_residual = float(base_sums[ROW_RESIDUAL]) * problem.row_count / evaluated_row_count
             gap = estimate_gap(problem, summaries, base_sums, evaluated_row_count)
@@ -178,9 +177,7 @@ def decide_step(
     metric = create_metric(problem, controller, reports, reductions, is_single_pass)
     rule = create_anchor_rule(problem, controller, hold_share)
     if is_single_pass:
-        controller, metric, rule, mode = apply_schedule(
-            problem, controller, reports, metric, rule, mode
-        )
+        controller, metric, rule, mode = apply_schedule(problem, controller, reports, metric, rule)
     feedback = InterceptFeedback()
     if controller.safeguard.acceleration == 1 and not controller.safeguard.damping:
         feedback = choose_feedback(problem, metric, base_sums)

@@ -220,7 +220,8 @@ def _choose_coefficients(moments: Floats, l2: float) -> Floats:
 
 def _create_column_fitter(basis: Floats) -> Callable[[Floats, float], Floats]:
     norms = np.linalg.norm(basis, axis=0)
-    return partial(_fit_column, basis / norms, np.linalg.pinv(basis / norms), norms)
+    basis = basis / norms
+    return partial(_fit_column, basis, np.linalg.pinv(basis), norms)
 
 
 def _fit_column(

@@ -125,10 +125,10 @@ def apply_schedule(
     reports: Sequence[WorkerReport],
     metric: Metric,
     rule: AnchorRule,
-    mode: AnchorMode,
 ) -> tuple[ControllerState, Metric, AnchorRule, AnchorMode]:
     """Override the adaptive choices if opening.py schedules the next step."""
     step = get_scheduled_step(problem, controller.is_opening, controller.step_count)
+    mode = AnchorMode.EXTRAPOLATE
     if step and problem.previous_dual_unit is not None:
         metric, rule = adapt_warm_step(problem, controller, metric, rule)
     if controller.is_opening:
