@@ -29,6 +29,7 @@ from dualgap.solver.local_problem import LocalProblem, StepResult
 from dualgap.solver.parameters import ShardStep, StepParameters
 from dualgap.solver.problem import METHODS, Method, Problem, create_problem, limit_shard_count
 from dualgap.solver.shard import ShardState, assemble_weights, create_shard_state
+from dualgap.solver.starting_fit import plan_warm_start
 from dualgap.solver.sweep import UNSET_DUAL
 from dualgap.solver.updates import UpdateSum
 
@@ -125,11 +126,10 @@ class Simulation:
             )
         elif previous.problem.is_constrained or previous.problem.has_pivots:
             shard_count = 1
-        self.problem = transmit_message(
-            create_problem(
-                objective, method, target_gap, summary, feature_count, shard_count, previous_problem
-            )
+        problem = create_problem(
+            objective, method, target_gap, summary, feature_count, shard_count, previous_problem
         )
+        self.problem = transmit_message(plan_warm_start(problem, previous_problem))
         self.blocks = blocks
         self.thread_count = thread_count
         self.controller = ControllerState()

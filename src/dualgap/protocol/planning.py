@@ -13,6 +13,7 @@ from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.solver.problem import create_problem, limit_shard_count
+from dualgap.solver.starting_fit import plan_warm_start
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
 MIN_SHARD_FEATURES = 16_384
@@ -52,16 +53,12 @@ def create_plan(
             f"features={feature_count}, but the rows need {summary.feature_count} features"
         )
     shard_count = max(1, min(len(servers), math.ceil(feature_count / MIN_SHARD_FEATURES)))
-    shard_count = limit_shard_count(options.fit_intercept, summary, feature_count, shard_count)
     if previous is not None:
         _validate_warm_start(options, specification, previous)
         feature_count = max(feature_count, previous.problem.feature_count)
-        previous_count = previous.problem.shard_count
-        shard_count = limit_shard_count(
-            options.fit_intercept, summary, feature_count, previous_count
-        )
-        if shard_count < previous_count:
-            previous = None  # Pivots save more rounds than a warm start, which keeps its shards.
+        # Pivots save more rounds than a warm start, which needs the previous number of shards.
+        shard_count = previous.problem.shard_count
+    shard_count = limit_shard_count(options.fit_intercept, summary, feature_count, shard_count)
 
     _require_memory(feature_count, servers)
     objective = resolve_objective(
@@ -77,7 +74,9 @@ def create_plan(
         shard_count,
         previous_problem,
     )
-    return Plan(options.job_id, problem, previous_problem, specification, partitions)
+    problem = plan_warm_start(problem, previous_problem)
+    source = previous_problem if problem.is_warm else None
+    return Plan(options.job_id, problem, source, specification, partitions)
 
 
 def _require_memory(feature_count: int, servers: Collection[NodeIdentity]) -> None:

@@ -81,7 +81,7 @@ def plan_step(
     if not summaries or not summaries[0].is_model:
         return StepParameters(
             is_sweep=True,
-            reads_model=problem.previous_dual_unit is not None,
+            reads_model=problem.is_warm,
             quantum=choose_sweep_quantum(problem),
         )
     problem = resolve_start(problem, controller.starting_fit)

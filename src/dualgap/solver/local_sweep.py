@@ -30,10 +30,11 @@ class LocalSweep:
         self.duals = create_starting_duals(problem, quantum, base_duals, margins, labels, weights)
         is_derived = is_selected & (base_duals == UNSET_DUAL)
         self.fit, is_usable = StartingFit(), True
-        if problem.previous_dual_unit is not None:
-            self.fit, is_usable = measure_fit(
-                problem, margins, labels, weights, is_selected, is_derived
-            )
+        if problem.is_warm:
+            # A slice avoids copies in the usual sweep, which covers all rows.
+            selection = slice(None) if is_selected.all() else is_selected
+            row_values = margins[selection], labels[selection], weights[selection]
+            self.fit, is_usable = measure_fit(problem, *row_values, is_derived[selection])
         if not is_usable:
             margins = np.full(len(margins), problem.constant_margin)
             cold_duals = create_starting_duals(

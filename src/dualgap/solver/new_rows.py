@@ -105,11 +105,7 @@ class NewRows:
 
 def _uses_shift(problem: Problem) -> bool:
     """Without an intercept the optimal duals have a bias too."""
-    return (
-        problem.previous_dual_unit is not None
-        and problem.method == "anchored"
-        and problem.objective.fit_intercept
-    )
+    return problem.is_warm and problem.method == "anchored" and problem.objective.fit_intercept
 
 
 def merge_shifts(shifts: Sequence[NewRowShift]) -> NewRowShift:

@@ -64,7 +64,7 @@ def get_scheduled_step(
 ) -> ScheduledStep | None:
     """Return the step after step_count solve steps, or None if it is not scheduled."""
     steps: Sequence[ScheduledStep] = OPENING_STEPS if is_opening else ()
-    if problem.previous_dual_unit is not None and _has_schedules(problem):
+    if problem.is_warm and _has_schedules(problem):
         steps = _WARM_OPENING_STEPS if is_opening else _WARM_STEPS
         if not problem.l2:
             steps = steps[:-1]  # Feasible duals take longer than the rows, and need a small rho.

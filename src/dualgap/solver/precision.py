@@ -35,7 +35,7 @@ class Precision(msgspec.Struct, frozen=True):
 
 def create_precision(problem: Problem, square_sum: float) -> Precision:
     """square_sum is the sum of S_j over all columns."""
-    gap = problem.constant_loss * (0.1 if problem.previous_dual_unit is None else 0.001)
+    gap = problem.constant_loss * (0.001 if problem.is_warm else 0.1)
     precision = Precision(gap, gap, math.inf, max(square_sum / problem.weight_sum, 1e-100))
     return _limit_quantum(problem, precision)
 

@@ -85,6 +85,10 @@ class Problem(msgspec.Struct, frozen=True):
     min_offset_share: float = 0.0
 
     @property
+    def is_warm(self) -> bool:
+        return self.previous_dual_unit is not None
+
+    @property
     def has_intercept_column(self) -> bool:
         return self.objective.fit_intercept or bool(self.offsets)
 
@@ -164,7 +168,10 @@ def create_problem(
     shard_count: int,
     previous: Problem | None,
 ) -> Problem:
-    """Validate a job's settings. previous is the problem of the warm-start job."""
+    """Validate a job's settings, and return the problem of a cold start.
+
+    It keeps the offsets of previous where possible, which starting_fit.plan_warm_start requires.
+    """
     if method not in METHODS:
         raise InvalidInputError(f"method {method!r} is not one of {', '.join(METHODS)}")
     if not 0 < target_gap < math.inf:
@@ -180,21 +187,11 @@ def create_problem(
         raise InvalidInputError(
             f"the rows have {summary.feature_count} features, but feature_count is {feature_count}"
         )
-    if previous is not None:
-        _validate_warm_start(previous, feature_count, shard_count)
     offsets: Offsets = ()
     if method == "anchored" and (objective.fit_intercept or shard_count == 1):
         previous_offsets = previous.offsets if previous and not previous.has_pivots else None
         offsets = choose_offsets(summary.dense_columns, previous_offsets)
     columns = plan_columns(summary, offsets, objective, method == "anchored", shard_count)
-    if (
-        previous is not None
-        and previous.offsets != columns.offsets
-        and not (shard_count == 1 and (previous.has_pivots or previous.has_outliers))
-    ):
-        previous = None  # No shard can convert the previous intercept by itself.
-    if previous and _find_outliers(columns.large_columns) - _find_outliers(previous.large_columns):
-        previous = None  # The previous weight ignores the sign that the outliers require.
     class_labels = None if objective.loss == "squared" else _get_class_labels(objective, summary)
     constant_margin, constant_loss, curvature = _fit_constant_model(objective, summary)
     limit_scale = choose_limit_scale(summary.weight_sum, summary.max_weight)
@@ -227,7 +224,7 @@ def create_problem(
         limit_scale=limit_scale,
         product_scales=choose_product_scales(columns.max_value, summary.row_count, tolerance),
         square_scales=choose_product_scales(columns.max_ordinary_value**2, summary.row_count, 0.0),
-        previous_dual_unit=None if previous is None else previous.dual_unit,
+        previous_dual_unit=None,
         offsets=columns.offsets,
         large_columns=columns.large_columns,
         max_rms_dual=max_rms_dual,
@@ -235,18 +232,6 @@ def create_problem(
         * (is_lasso and bool(columns.offsets) and not objective.fit_intercept),
         min_variance_share=TUNINGS[objective.loss].min_variance_share,
     )
-
-
-def _validate_warm_start(previous: Problem, feature_count: int, shard_count: int) -> None:
-    if previous.shard_count != shard_count or previous.feature_count > feature_count:
-        raise InvalidInputError(
-            f"a warm start needs shard_count={previous.shard_count} and feature_count >= "
-            f"{previous.feature_count}, but they are {shard_count} and {feature_count}"
-        )
-
-
-def _find_outliers(large_columns: Iterable[LargeColumn]) -> set[int]:
-    return {column.feature for column in large_columns if column.outlier_limit}
 
 
 def _get_class_labels(objective: Objective, summary: RowSummary) -> tuple[float, float]:

@@ -358,7 +358,7 @@ def create_shard_state(
 ) -> ShardState:
     """Return the state before the first step. previous is the warm-start job's final state."""
     weights = np.zeros(problem.shard_size)
-    if problem.previous_dual_unit is None:
+    if not problem.is_warm:
         previous = None
     if previous is not None:
         weights[: previous.problem.shard_size] = previous.get_weights()

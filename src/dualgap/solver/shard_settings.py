@@ -129,7 +129,7 @@ def apply_schedule(
     """Override the adaptive choices if opening.py schedules the next step."""
     step = get_scheduled_step(problem, controller.is_opening, controller.step_count)
     mode = AnchorMode.EXTRAPOLATE
-    if step and problem.previous_dual_unit is not None:
+    if step and problem.is_warm:
         metric, rule = adapt_warm_step(problem, controller, metric, rule)
     if controller.is_opening:
         if sum(report.row_count for report in reports) < problem.row_count:

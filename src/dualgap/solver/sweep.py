@@ -87,16 +87,15 @@ def create_starting_duals(
 ) -> Integers:
     """Convert the warm-start job's duals, and derive the unset ones from margins."""
     loss = problem.objective.loss
-    if problem.previous_dual_unit is None and (problem.method == "cocoa+" or loss == "hinge"):
+    if not problem.is_warm and (problem.method == "cocoa+" or loss == "hinge"):
         return np.zeros(len(stored), np.int64)
-    is_warm = problem.previous_dual_unit is not None
     return _create_duals(
         LOSS_CODES[loss],
         problem.dual_unit,
         problem.limit_scale,
         (problem.previous_dual_unit or 0.0) / problem.dual_unit,
         float(quantum),
-        stored.astype(np.int64) if is_warm else np.full(len(stored), UNSET_DUAL),
+        stored.astype(np.int64) if problem.is_warm else np.full(len(stored), UNSET_DUAL),
         margins,
         labels,
         weights,

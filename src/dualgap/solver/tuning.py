@@ -3,6 +3,7 @@
 All are dimensionless, and none can make a certificate false.
 """
 
+import math
 from typing import NamedTuple
 
 from dualgap.data.objective import Loss
@@ -13,6 +14,9 @@ class Tuning(NamedTuple):
     initial_rho: float
     # A warm start's first rho_scale, relative to that of a cold start.
     warm_rho: float
+    # See get_scale_offset_share and limit_warm_rho_change.
+    warm_scale_offset_share: float
+    max_warm_finishing_change: float
     # See Metric.
     rho_exponent: float
     magnitude_exponent: float
@@ -70,6 +74,8 @@ TUNINGS: dict[Loss, Tuning] = {
     "logistic": Tuning(
         initial_rho=330.0,
         warm_rho=0.15,
+        warm_scale_offset_share=1.0,
+        max_warm_finishing_change=-0.35,
         rho_exponent=0.53,
         magnitude_exponent=0.28,
         intercept_factor=0.045,
@@ -109,6 +115,8 @@ TUNINGS: dict[Loss, Tuning] = {
     "squared": Tuning(
         initial_rho=150.0,
         warm_rho=0.1,
+        warm_scale_offset_share=1.0,
+        max_warm_finishing_change=math.inf,
         rho_exponent=0.4,
         magnitude_exponent=0.6,
         intercept_factor=0.049,
@@ -149,6 +157,8 @@ TUNINGS: dict[Loss, Tuning] = {
         initial_rho=30.0,
         # rho does not fall as a hinge job converges, and a smaller one is unstable.
         warm_rho=1.0,
+        warm_scale_offset_share=0.5,
+        max_warm_finishing_change=math.inf,
         rho_exponent=0.49,
         magnitude_exponent=0.5,
         intercept_factor=0.08,

@@ -15,20 +15,18 @@ _EARLY_STEP_COUNT, _EARLY_INTERCEPT_FACTOR = 2, 0.6
 _FIRST_SCALE_OFFSET = 9.0
 # Rows whose entries have a larger mean square contain an unscaled column.
 _MAX_SCALED_MEAN_SQUARE, _UNSCALED_INTERCEPT_FACTOR = 32.0, 0.01
-# A change of log(rho_scale), and the rho_ratio (see ScheduledStep) down to which it applies.
-_FINISHING_RHO_CHANGE, _MIN_FINISHING_RHO_RATIO = -0.35, 0.01
-_HINGE_SCALE_OFFSET_SHARE = 0.5
+# The rho_ratio (see ScheduledStep) down to which limit_warm_rho_change applies.
+_MIN_FINISHING_RHO_RATIO = 0.01
 
 
 def get_first_rho_ratio(problem: Problem) -> float:
-    return 1.0 if problem.previous_dual_unit is None else get_tuning(problem).warm_rho
+    return get_tuning(problem).warm_rho if problem.is_warm else 1.0
 
 
 def get_scale_offset_share(problem: Problem, controller: ControllerState) -> float:
-    """The hinge duals of a new feature change far more often than safety_factors.py assumes."""
-    is_warm_hinge = problem.previous_dual_unit is not None and problem.objective.loss == "hinge"
-    is_reduced = is_warm_hinge and controller.starting_fit.new_weight_sum > 0
-    return _HINGE_SCALE_OFFSET_SHARE if is_reduced else 1.0
+    """The duals of a new feature can change far more often than safety_factors.py assumes."""
+    has_new_rows = problem.is_warm and controller.starting_fit.new_weight_sum > 0
+    return get_tuning(problem).warm_scale_offset_share if has_new_rows else 1.0
 
 
 def adapt_warm_step(
@@ -51,17 +49,16 @@ def adapt_warm_step(
 
 
 def limit_warm_rho_change(problem: Problem, controller: ControllerState, change: float) -> float:
-    """Keep rho falling in an L1-only logistic job whose rows have converged.
+    """Keep rho falling in an L1-only job whose rows have converged.
 
     A warm start holds its slack early. That stops the primal movement, which would otherwise lower
     rho, and with it the violations of l1.
     """
     is_falling = (
-        problem.previous_dual_unit is not None
-        and problem.objective.loss == "logistic"
+        problem.is_warm
         and not problem.l2
         and controller.is_finishing
         and controller.safeguard.acceleration == 1
         and controller.rho_scale > _MIN_FINISHING_RHO_RATIO * controller.initial_rho_scale
     )
-    return min(change, _FINISHING_RHO_CHANGE) if is_falling else change
+    return min(change, get_tuning(problem).max_warm_finishing_change) if is_falling else change

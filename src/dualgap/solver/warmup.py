@@ -61,6 +61,6 @@ def load_kernels() -> None:
         duals = duals if result.duals is None else result.duals
     local.evaluate_blocks(parameters, duals, [0])
     measure_outliers(problem, LocalMatrix(problem).matrix, np.zeros(0, np.uint16), np.zeros(0))
-    measure_fit(problem, np.zeros(2), rows.labels, rows.weights, duals > 0, duals > 0)
+    measure_fit(problem, np.zeros(2), rows.labels, rows.weights, duals > 0)
     compute_column_metric(shard.metric, shard.codes[0], False)
     measure_shared_movement(shard.metric, shard.codes, False, np.zeros(0))
