@@ -25,7 +25,6 @@ def record_first_passes(pacing: Pacing, seconds: dict[str, float], block_count: 
 
 NO_REBALANCING = [
     patch.object(Pacing, "update_speeds", lambda *_: []),
-    patch.object(Attempt, "has_only_stragglers", lambda *_: False),
     patch.object(attempt_runner, "compute_revised_budget", lambda *_: math.inf),
     patch("dualgap.coordinator.backup_evaluation.MAX_BACKUP_SHARE", 0.0),
     patch.object(worker_pool, "compute_load_timeout_factor", lambda _: math.inf),

@@ -5,7 +5,7 @@ import pytest
 from benchmarks.simulation import Simulation, generate_partitions, split_partitions
 from dualgap.data.generator import GeneratorSettings
 from dualgap.data.objective import Objective
-from dualgap.solver import opening
+from dualgap.solver import local_problem, opening
 from dualgap.solver.audit import verify_step
 from dualgap.solver.parameters import AnchorMode
 from dualgap.solver.shard import decode_shard_state
@@ -55,6 +55,33 @@ def test_absent_worker_ends_the_opening_at_the_previous_solution(partitions, com
         assert (shard.anchor.solution == base.anchor.solution).all()
         assert verify_step(base, shard, record.step)
     assert list(simulation.run_rounds(25))[-1].gap <= 1e-4
+
+
+def test_opening_follows_a_sweep_of_two_rounds(partitions):
+    expected_count = len(list(create_simulation(partitions).run_rounds(15)))
+    simulation = create_simulation(partitions)
+    simulation.run_round(absent={0})
+    simulation.run_round(absent=range(1, WORKER_COUNT))
+    assert simulation.controller.is_opening
+    assert list(simulation.run_rounds(expected_count - 1))[-1].gap <= 1e-4
+
+
+def test_interrupted_passes_cost_one_round_and_pass_the_audit(partitions, monkeypatch):
+    monkeypatch.setattr(local_problem, "_NONZEROS_PER_POLL", 200_000)
+    blocks = split_partitions(partitions, 160 * 16)
+    objective = Objective("logistic", 0.0, 10 / ROW_COUNT, True)
+    undisturbed_count = len(list(Simulation(blocks, objective, 16).run_rounds(15)))
+    simulation = Simulation(blocks, objective, 16, shard_count=2)
+    simulation.run_round()
+    for worker_index in range(5):
+        record = simulation.run_round(slow={worker_index})
+        for index, (base, shard) in enumerate(zip(record.base, simulation.shards, strict=True)):
+            stored = decode_shard_state(simulation.problem, index, shard.encode_parts())
+            assert verify_step(base, stored, record.step)
+            stored.skipped_shares[0] += 1
+            assert not verify_step(base, stored, record.step)
+    assert list(simulation.run_rounds(15))[-1].index <= undisturbed_count + 1
+    assert simulation.audit_state().mismatches == []
 
 
 @pytest.mark.parametrize(

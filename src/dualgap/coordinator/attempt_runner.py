@@ -17,8 +17,14 @@ from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import AttemptId, NodeIdentity
 from dualgap.protocol.manifest import DualGroup, GroupIndex, is_assignment_unchanged
 from dualgap.protocol.messages import ReviseBudget, RunAttempt, TransferFailure
-from dualgap.protocol.pacing import DISPENSABLE_WORKER_SHARE, Pacing, compute_revised_budget
-from dualgap.solver.local_problem import SweepInterruptedError
+from dualgap.protocol.pacing import (
+    DISPENSABLE_WORKER_SHARE,
+    MAX_BACKUP_SHARE,
+    REVISED_WORKER_SHARE,
+    Pacing,
+    compute_revised_budget,
+)
+from dualgap.solver.local_problem import StepInterruptedError
 from dualgap.solver.parameters import StepParameters
 from dualgap.storage.digests import Digest
 
@@ -79,7 +85,7 @@ class AttemptRunner:
     ) -> Attempt:
         """Return the closed attempt of the owners of the selected blocks (None: all blocks).
 
-        Raises UnavailableError if a shard's server is lost or no worker could be included.
+        Raises UnavailableError if a shard's server is lost or every worker fails.
         """
         pool, pacing = self._workers, self._pacing
         workers, owned_blocks = dict(pool.workers), dict(pool.scheduler.owned_blocks)
@@ -90,13 +96,19 @@ class AttemptRunner:
             parameters = replace(parameters, uses_local_momentum=False)
         common_request = self.create_request(base, stamp, parameters, is_evaluation)
         attempt = Attempt(common_request.attempt_id, base, groups, pacing.get_deadline_seconds())
-        budget_seconds = pacing.get_budget_seconds(attempt.compute_blocks_per_worker())
-        # A job's first sweep and first pass have no earlier step of their kind to be compared with.
-        is_first_step = pool.manifest.round == 0 if parameters.is_sweep else not pacing.has_passes
-        needs_revision = is_first_step and not is_evaluation
+        budget_seconds = math.inf
+        if not (is_evaluation or parameters.is_sweep):
+            budget_seconds = pacing.get_budget_seconds(attempt.compute_blocks_per_worker())
+        revised_count = int(self._get_revised_share(common_request) * len(groups))
         start_time = self._term.membership.time
         failures: dict[str, TransferFailure] = {}
-        tasks = []
+        tasks: list[asyncio.Task[None]] = []
+
+        def start_revision(_: object) -> None:
+            nonlocal revised_count
+            if 0 < len(attempt.pending_workers) <= revised_count and attempt.included:
+                revised_count = 0
+                tasks.append(asyncio.create_task(self._revise_budgets(attempt, common_request)))
 
         def start_calls() -> Steps[None]:
             for worker_id, worker_groups in groups.items():
@@ -108,13 +120,12 @@ class AttemptRunner:
                     selected_block_ids=selected_ids.get(worker_id),
                     budget_seconds=budget_seconds,
                 )
-                if parameters.is_sweep:
-                    is_repeated = worker_id in self._slow_sweepers
-                    self._slow_sweepers.discard(worker_id)
-                    seconds = pacing.get_sweep_budget_seconds() if is_repeated else math.inf
-                    request = replace(request, budget_seconds=seconds)
+                if worker_id in self._slow_sweepers and parameters.is_sweep:
+                    self._slow_sweepers.remove(worker_id)
+                    request = replace(request, budget_seconds=pacing.get_sweep_budget_seconds())
                 call = self._call_worker(attempt, worker, request, start_time, failures)
                 tasks.append(asyncio.create_task(call))
+                tasks[-1].add_done_callback(start_revision)
                 yield len(owned_blocks[worker_id])
 
         try:
@@ -122,19 +133,15 @@ class AttemptRunner:
             while attempt.pending_workers:
                 await pool.changes.wait_for_notification(self._term.get_tick_seconds())
                 self._shards.require_live_servers()
-                if needs_revision and attempt.has_ready_majority():
-                    needs_revision = False
-                    revision = self._revise_budgets(attempt, parameters.is_sweep)
-                    tasks.append(asyncio.create_task(revision))
-                if pool.manifest.round == 0:
-                    self._postpone_slow_sweeps(attempt, start_time)
                 self._exclude_late_workers(attempt, start_time)
         finally:
+            revised_count = 0
             for task in tasks:
                 task.cancel()
         self._attribute_failures(failures)
-        self._evict_slow_sweepers(attempt)
-        if not attempt.included:
+        slow_ids = sorted(self._slow_sweepers.intersection(groups))
+        self._evict_slow_sweepers(attempt, slow_ids)
+        if not (attempt.included or slow_ids):
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
         if failures:
             self._probe_workers(attempt)
@@ -153,8 +160,9 @@ class AttemptRunner:
             # Heartbeats and the deadline decide when to stop waiting; this timeout is a backstop.
             timeout = 100 * request.timeout
             reply = await self._term.context.network.call(worker.address, request, timeout)
-        except SweepInterruptedError:
-            self._slow_sweepers.add(worker_id)
+        except StepInterruptedError:
+            if request.parameters.is_sweep:
+                self._slow_sweepers.add(worker_id)
         except DualgapError as error:
             pool.record_error(worker_id, error)
             if worker_id in attempt.pending_workers:
@@ -170,36 +178,38 @@ class AttemptRunner:
         if not attempt.pending_workers:
             pool.changes.notify_waiters()
 
-    async def _revise_budgets(self, attempt: Attempt, is_sweep: bool) -> None:
+    def _get_revised_share(self, request: RunAttempt) -> float:
+        """Return the share of the workers that get their budget from the times of the others.
+
+        These steps have no earlier one of their kind. The others finish, so every attempt advances.
+        """
+        if request.is_evaluation:
+            return MAX_BACKUP_SHARE
+        is_first = (
+            request.round == 1 if request.parameters.is_sweep else not self._pacing.has_passes
+        )
+        return REVISED_WORKER_SHARE * is_first
+
+    async def _revise_budgets(self, attempt: Attempt, request: RunAttempt) -> None:
         """Give the pending workers a budget that follows from the times of the others."""
 
         async def call_worker(worker_id: str) -> None:
             if worker := self._workers.workers.get(worker_id):
                 with contextlib.suppress(DualgapError):  # The first budget and the deadline remain.
-                    await network.call(worker.address, request, attempt.deadline_seconds)
+                    await network.call(worker.address, revision, attempt.deadline_seconds)
 
         network = self._term.context.network
-        if seconds := [ready.phase_seconds["pass"] for ready in attempt.included.values()]:
-            request = ReviseBudget(attempt.attempt_id, compute_revised_budget(seconds, is_sweep))
-            await gather_results(map(call_worker, attempt.pending_workers))
+        seconds = [ready.phase_seconds["pass"] for ready in attempt.included.values()]
+        budget_seconds = compute_revised_budget(seconds, request.parameters.is_sweep)
+        revision = ReviseBudget(attempt.attempt_id, budget_seconds)
+        await gather_results(map(call_worker, attempt.pending_workers))
 
-    def _postpone_slow_sweeps(self, attempt: Attempt, start_time: float) -> None:
-        """Close a job's first round without its stragglers, but let them keep their blocks.
+    def _evict_slow_sweepers(self, attempt: Attempt, slow_ids: list[str]) -> None:
+        """Stragglers resume in another round, unless they are dispensable or most have stayed slow.
 
         An eviction makes all workers rebuild and sweep again, and that round waits for the next
-        straggler. In the following round, a budget reveals at once which workers are still slow.
+        straggler. In a round of their own, a budget reveals at once which workers are still slow.
         """
-        membership = self._term.membership
-        if attempt.has_only_stragglers(membership.time - start_time):
-            for worker_id in list(attempt.pending_workers):
-                load = membership.members[worker_id].load
-                if load.running_attempt == attempt.attempt_id and not load.transfer_seconds:
-                    attempt.exclude_worker(worker_id)
-                    self._slow_sweepers.add(worker_id)
-
-    def _evict_slow_sweepers(self, attempt: Attempt) -> None:
-        """Stragglers get another round, unless they are dispensable or most have stayed slow."""
-        slow_ids = sorted(self._slow_sweepers.intersection(attempt.groups))
         are_dispensable = len(slow_ids) <= DISPENSABLE_WORKER_SHARE * len(attempt.groups)
         if are_dispensable or len(slow_ids) >= len(attempt.included):
             for worker_id in slow_ids:

@@ -18,10 +18,9 @@ from dualgap.protocol.attempt import Attempt, list_states
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.measurements import sum_worker_seconds
 from dualgap.protocol.messages import EvaluateBlocks, Ready, RunAttempt, TransferFailure
+from dualgap.protocol.pacing import MAX_BACKUP_SHARE
 
 logger = logging.getLogger(__name__)
-# Loading a row takes about ten passes over it, so a larger share would finish after its owners.
-MAX_BACKUP_SHARE = 0.15
 
 
 def select_backup_workers(pool: WorkerPool, attempt: Attempt, share: float) -> list[NodeIdentity]:

@@ -24,7 +24,9 @@ from dualgap.protocol.pacing import Pacing
 from dualgap.protocol.records import Job, Root, RoundRecord, Version
 from dualgap.solver.certificate import Bounds
 from dualgap.solver.controller import decide_step, plan_step
+from dualgap.solver.opening import get_scheduled_step
 from dualgap.solver.parameters import StepParameters
+from dualgap.solver.starting_fit import resolve_start
 from dualgap.storage.digests import Digest
 from dualgap.storage.records import EncodedRecord
 
@@ -113,6 +115,8 @@ class JobRunner:
             if is_sweep:
                 selected = set(base.unswept_block_ids or range(len(self._row_counts)))
             attempt = await self._attempts.run_attempt(self.job.head, stamp, parameters, selected)
+            if not attempt.included:
+                return None  # All were stragglers, whose blocks now move to other workers.
             bounds = None if is_sweep else await self._evaluate_base(attempt, parameters, stamp)
             if self._is_certified(bounds):
                 return await self._finish_job(bounds)
@@ -122,9 +126,14 @@ class JobRunner:
         self._pacing.record_round(sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"])
         changed_ids = measurements.update_pacing(self._pacing, attempt, is_sweep)
         self.workers.record_commit(manifest, changed_ids)
+        problem = resolve_start(self._problem, manifest.controller.starting_fit)
+        step = get_scheduled_step(problem, True, base.controller.step_count)
         self._evaluates_first = (
             manifest.controller.is_opening
-            and self._evaluation.is_opening_probably_certified(manifest.summaries)
+            and step is not None
+            and self._evaluation.is_next_probably_certified(
+                manifest.summaries, step.residual_factor
+            )
         )
         self._evaluation = Evaluation(
             self.job.head, self._problem, manifest.summaries, self._row_counts

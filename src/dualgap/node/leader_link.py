@@ -86,6 +86,7 @@ class LeaderLink:
         self.blobs = BlobClient(context.network)
         self.binding = ClusterBinding(context, disks)
         self.joined = asyncio.Event()
+        self.received_servers = asyncio.Event()
         self._context = context
         self._get_load = get_load
         self._leader_address: str | None = None
@@ -264,4 +265,5 @@ class LeaderLink:
             self._is_training = reply.is_training
             if reply.server_set is not None:
                 self.blobs.server_set, self._server_set_id = reply.server_set, reply.server_set_id
+                self.received_servers.set()
             await asyncio.sleep(reply.interval_seconds)

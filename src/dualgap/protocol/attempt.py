@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from dualgap.protocol.heartbeats import AttemptId
 from dualgap.protocol.manifest import DualGroup
 from dualgap.protocol.messages import Ready
-from dualgap.protocol.pacing import MAX_STRAGGLER_FRACTION, MIN_DEADLINE_SECONDS
 from dualgap.storage.digests import Digest
 
 
@@ -80,11 +79,6 @@ class Attempt:
         return elapsed_seconds > self.deadline_seconds and (
             self.has_ready_majority() or running_attempt != self.attempt_id
         )
-
-    def has_only_stragglers(self, elapsed_seconds: float) -> bool:
-        """Tell whether the few pending workers have had twice the time of most others."""
-        is_few = len(self.pending_workers) <= MAX_STRAGGLER_FRACTION * len(self.included)
-        return is_few and elapsed_seconds > max(self._min_wait_seconds, MIN_DEADLINE_SECONDS / 2)
 
     def is_worker_stalled(self, transfer_seconds: float) -> bool:
         """Tell whether a worker has waited for servers half as long as an isolated one."""

@@ -15,9 +15,6 @@ from dualgap.solver.parameters import ShardSummary
 from dualgap.solver.problem import Problem
 from dualgap.storage.digests import Digest
 
-# The factor by which the row residual typically falls in the last step of an opening.
-OPENING_RESIDUAL_DECAY = 0.3
-
 
 class Evaluation:
     def __init__(
@@ -78,10 +75,10 @@ class Evaluation:
             return True
         return abs(estimate.primal - best_dual) <= self._problem.target_gap
 
-    def is_opening_probably_certified(self, next_summaries: Sequence[ShardSummary]) -> bool:
-        """Tell whether the next version of an opening is likely to meet the target gap."""
+    def is_next_probably_certified(
+        self, next_summaries: Sequence[ShardSummary], residual_factor: float
+    ) -> bool:
+        """Tell whether the next version meets the target if its row residual changes as given."""
         sums, row_count = self.get_sums()
-        estimate = estimate_bounds(
-            self._problem, next_summaries, OPENING_RESIDUAL_DECAY * sums, row_count
-        )
+        estimate = estimate_bounds(self._problem, next_summaries, residual_factor * sums, row_count)
         return estimate.primal - estimate.dual <= self._problem.target_gap

@@ -26,10 +26,13 @@ FIRST_BUDGET_SWEEPS = 3
 # With two nonzeros per row it takes three times as long, because each row has a coordinate step.
 FIRST_BUDGET_ROW_SWEEPS = 6
 REPEATED_SWEEP_BUDGET_FACTOR = 1.7
-# Relative to the median of the workers that have finished. An interrupted sweep is lost, and an
-# interrupted first pass ends the opening, so both must tolerate a slower processor.
+# Relative to the median of the workers that have finished. Both must tolerate a slower processor,
+# and an interrupted sweep costs a round or an eviction.
 REVISED_SWEEP_BUDGET_FACTOR = 2.6
 REVISED_PASS_BUDGET_FACTOR = 2.2
+REVISED_WORKER_SHARE = 1 / 3
+# Loading a row takes about ten passes over it, so a larger backup would finish after the owners.
+MAX_BACKUP_SHARE = 0.15
 # Transfers vary too, so a pass may be longer by this share of the rest of a round.
 BUDGET_OVERHEAD_SHARE = 0.2
 MIN_BUDGET_SHARE = 0.1

@@ -183,7 +183,7 @@ def verify_step(previous: ShardState, current: ShardState, step: ShardStep) -> b
         return False
     if step.metric != current.metric:
         return False
-    expected = previous.create_successor(current.limbs, step)
+    expected = previous.create_successor(current.limbs, step, current.skipped_shares)
     return expected.summary == current.summary and _have_equal_bits(
         [*expected.anchor, expected.weights], [*current.anchor, current.weights]
     )

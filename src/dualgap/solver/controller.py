@@ -104,6 +104,8 @@ def plan_step(
         curvature_factor=curvature_factor,
         pass_count=pass_count,
         revisits_changed_rows=controller.safeguard.damping > 0,
+        reports_skipped_shares=controller.is_opening
+        and get_scheduled_step(problem, True, controller.step_count + 1) is not None,
         repair=choose_dual_repair(problem, summaries),
         feedback=controller.feedback,
         new_row_shift=controller.new_row_shift.value,

@@ -2,7 +2,7 @@
 
 import dataclasses
 import enum
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Hashable
 
 import numpy as np
 import xxhash
@@ -13,6 +13,7 @@ from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.solver.arrays import (
     RECORD_TYPE,
     Buffer,
+    Flags,
     Integers,
     allocate_aligned,
     allocate_sparse_sums,
@@ -30,13 +31,13 @@ from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.pass_runner import PassRunner, split_poll_ranges
 from dualgap.solver.problem import Problem
 from dualgap.solver.sweep import ColumnSums
-from dualgap.solver.updates import encode_sweep_update, extract_section
+from dualgap.solver.updates import encode_skipped_shares, encode_sweep_update, extract_section
 
 _NONZEROS_PER_POLL = 1_000_000
 
 
-class SweepInterruptedError(DualgapError):
-    """Unlike a pass, a sweep has no partial result."""
+class StepInterruptedError(DualgapError):
+    """Unlike a pass, a sweep or an evaluation has no partial result."""
 
 
 class _SlopeState(enum.Enum):
@@ -104,6 +105,8 @@ class LocalProblem:
         # The key is the checksum of the duals that the last sweep gave.
         self._new_rows: dict[int, NewRows] = {}
         self._slope_states = [_SlopeState.INVALID] * self._problem.shard_count
+        # At most one, keyed by its inputs. The model is constant until the sweep is complete.
+        self._interrupted_sweeps: dict[Hashable, LocalSweep] = {}
 
     def apply_model(self, shard_index: int, payload: Buffer) -> None:
         """Apply the result of ShardState.encode_model."""
@@ -167,6 +170,7 @@ class LocalProblem:
         self._validate_step(parameters, duals)
         if parameters.is_sweep:
             return self._run_sweep(parameters, duals, selected, should_stop)
+        self._interrupted_sweeps.clear()
         return self._run_solver(parameters, duals, seed, should_stop)
 
     def finish_step(self, parameters: StepParameters, duals: Integers, result: StepResult) -> None:
@@ -180,13 +184,27 @@ class LocalProblem:
             result.report = replace(result.report, changed_row_count=changed_count)
 
     def evaluate_blocks(
-        self, parameters: StepParameters, duals: Integers, selected: Collection[int]
+        self,
+        parameters: StepParameters,
+        duals: Integers,
+        selected: Collection[int],
+        should_stop: Callable[[float], bool] = lambda _: False,
     ) -> BlockSums:
         """Return the sums of the selected blocks at the applied model, by ascending id."""
         self._validate_step(parameters, duals)
         block_indices = self._find_blocks(selected)
-        self._passes.compute_margins(parameters, block_indices)
+        blocks_per_poll = self._count_items_per_poll(len(self.block_ids))
+        for start, stop in split_poll_ranges(len(block_indices), blocks_per_poll):
+            if start > 0 and should_stop(start / len(block_indices)):
+                raise StepInterruptedError(
+                    f"the evaluation stopped at block {start} of {len(block_indices)}"
+                )
+            self._passes.compute_margins(parameters, block_indices[start:stop])
         return self._sum_blocks(parameters, duals, block_indices)
+
+    def _count_items_per_poll(self, item_count: int) -> int:
+        """item_count is the number of rows or blocks in the matrix."""
+        return 1 + _NONZEROS_PER_POLL * item_count // max(1, self._local.rows.nonzero_count)
 
     def _validate_step(self, parameters: StepParameters, duals: Integers) -> None:
         if len(duals) != self.row_offsets[-1]:
@@ -224,43 +242,52 @@ class LocalProblem:
         selected: Collection[int] | None,
         should_stop: Callable[[float], bool],
     ) -> StepResult:
-        problem, rows = self._problem, self._local.rows
+        rows = self._local.rows
         is_block_selected = np.zeros(len(self.block_ids), bool)
         is_block_selected[self._find_blocks(selected)] = True
-        is_selected = np.repeat(is_block_selected, np.diff(self.row_offsets))
+        key = parameters.quantum, is_block_selected.tobytes(), _compute_checksum(duals)
+        sweep, self._interrupted_sweeps = self._interrupted_sweeps.get(key), {}
+        sweep = sweep or self._create_sweep(parameters, duals, is_block_selected)
+        row_count = rows.row_count - sweep.next_row
+        for start, stop in split_poll_ranges(row_count, self._count_items_per_poll(rows.row_count)):
+            # The budget is that of a whole sweep, so progress omits earlier attempts.
+            if start > 0 and should_stop(start / rows.row_count):
+                self._interrupted_sweeps[key] = sweep
+                raise StepInterruptedError(
+                    f"the sweep stopped at row {sweep.next_row} of {rows.row_count}"
+                )
+            sweep.add_rows(stop - start)
+        self._new_rows = {_compute_checksum(sweep.duals): sweep.new_rows}
+        return StepResult(
+            duals=sweep.duals if is_block_selected.any() else None,
+            updates=[encode_sweep_update(sweep.sums, shard) for shard in self._columns],
+            report=WorkerReport(
+                rows.row_count,
+                int(np.count_nonzero(sweep.is_selected)),
+                new_row_shift=sweep.shift,
+                starting_fit=sweep.fit,
+            ),
+            evaluated_block_ids=[],
+            processed_nonzero_count=int(self._count_block_nonzeros()[is_block_selected].sum()),
+        )
+
+    def _create_sweep(
+        self, parameters: StepParameters, duals: Integers, is_block_selected: Flags
+    ) -> LocalSweep:
+        problem = self._problem
         if parameters.reads_model:
             self._passes.compute_margins(parameters, np.flatnonzero(is_block_selected))
         else:
             self._margins.fill(problem.constant_margin)
-        sweep = LocalSweep(
+        return LocalSweep(
             problem,
             self._local,
             self._large_slots,
             parameters.quantum,
             duals,
             self._margins,
-            is_selected,
-        )
-        sums = ColumnSums(
-            problem, self.touched_feature_count, self._valued_count, self._large_slots
-        )
-        rows_per_poll = 1 + _NONZEROS_PER_POLL * rows.row_count // max(1, rows.nonzero_count)
-        for start, stop in split_poll_ranges(rows.row_count, rows_per_poll):
-            if start > 0 and should_stop(start / rows.row_count):
-                raise SweepInterruptedError(f"the sweep stopped at row {start} of {rows.row_count}")
-            sweep.add_rows(sums, slice(start, stop))
-        self._new_rows = {_compute_checksum(sweep.duals): sweep.new_rows}
-        return StepResult(
-            duals=sweep.duals if is_selected.any() else None,
-            updates=[encode_sweep_update(sums, shard) for shard in self._columns],
-            report=WorkerReport(
-                rows.row_count,
-                int(np.count_nonzero(is_selected)),
-                new_row_shift=sweep.shift,
-                starting_fit=sweep.fit,
-            ),
-            evaluated_block_ids=[],
-            processed_nonzero_count=int(self._count_block_nonzeros()[is_block_selected].sum()),
+            np.repeat(is_block_selected, np.diff(self.row_offsets)),
+            ColumnSums(problem, self.touched_feature_count, self._valued_count, self._large_slots),
         )
 
     def _count_block_nonzeros(self) -> Integers:
@@ -298,6 +325,10 @@ class LocalProblem:
             # This also resets the records for the next step.
             updates, column_movement = self._extract_sections()
         self._slope_states = [_SlopeState.PENDING] * self._problem.shard_count
+        if parameters.reports_skipped_shares:
+            progress = report.processed_row_count / max(1, report.row_count)
+            for index, shard in enumerate(self._columns):
+                updates[index] += encode_skipped_shares(shard, progress)
         # Rows of all blocks are interleaved, so only a complete pass evaluates any block.
         evaluated_count = len(self.block_ids) * (report.processed_row_count == len(duals))
         return StepResult(

@@ -24,8 +24,10 @@ class LocalSweep:
         base_duals: Integers,
         margins: Floats,
         is_selected: Flags,
+        sums: ColumnSums,
     ) -> None:
-        self._local, self._is_selected = local, is_selected
+        self._local, self.is_selected, self.sums = local, is_selected, sums
+        self.next_row = 0
         labels, weights = local.rows.labels, local.rows.weights
         self.duals = create_starting_duals(problem, quantum, base_duals, margins, labels, weights)
         is_derived = is_selected & (base_duals == UNSET_DUAL)
@@ -49,8 +51,10 @@ class LocalSweep:
         self.shift = self.new_rows.apply_own_shift(quantum, self.duals)
         np.copyto(self.duals, base_duals, where=~is_selected)
 
-    def add_rows(self, sums: ColumnSums, part: slice) -> None:
-        rows = self._local.rows
-        sums.add_rows(
-            self._local.matrix, self._is_selected, self.duals, rows.labels, rows.weights, part
+    def add_rows(self, row_count: int) -> None:
+        """Add row_count rows, from next_row on, to sums."""
+        rows, part = self._local.rows, slice(self.next_row, self.next_row + row_count)
+        self.next_row += row_count
+        self.sums.add_rows(
+            self._local.matrix, self.is_selected, self.duals, rows.labels, rows.weights, part
         )

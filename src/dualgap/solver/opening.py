@@ -29,21 +29,23 @@ class ScheduledStep(NamedTuple):
     """rho_ratio is relative to the initial rho_scale of a cold start.
 
     See Metric and StepParameters. Without a curvature_factor, the controller chooses it.
+    A step of the opening typically multiplies the row residual by residual_factor.
     """
 
     rho_ratio: float
     hessian_share: float
     curvature_factor: float | None = None
+    residual_factor: float = 0.3
 
 
 OPENING_STEPS = (
     ScheduledStep(0.031, 0.039, 0.53),
     ScheduledStep(0.019, 2.1, 0.71),
     ScheduledStep(0.056, 3.6, 0.96),
-    ScheduledStep(0.0032, 0.0094, 0.53),
-    ScheduledStep(0.0045, 0.00036, 0.53),
-    ScheduledStep(0.01, 0.0, 0.6),
-    ScheduledStep(0.01, 0.0, 0.6),
+    ScheduledStep(0.0032, 0.0094, 0.53, residual_factor=2.3),
+    ScheduledStep(0.0045, 0.00036, 0.53, residual_factor=0.45),
+    ScheduledStep(0.01, 0.0, 0.6, residual_factor=0.7),
+    ScheduledStep(0.01, 0.0, 0.6, residual_factor=0.7),
 )
 _WARM_OPENING_STEPS = (
     ScheduledStep(0.02, 0.012, 0.55),
@@ -74,13 +76,14 @@ def get_scheduled_step(
 def is_opening_suitable(
     problem: "Problem", block_count: int, reports: Sequence[WorkerReport]
 ) -> bool:
-    """reports are those of the step that completes the sweep."""
+    """reports are those of the step that completes the sweep, which may have only stragglers."""
+    row_count = max(1, sum(report.row_count for report in reports))
+    worker_count = round(len(reports) * problem.row_count / row_count)
     return (
         _has_schedules(problem)
         and not (problem.is_constrained or problem.large_columns)
-        and sum(report.row_count for report in reports) == problem.row_count
-        and len(reports) <= MAX_OPENING_WORKER_COUNT
-        and block_count >= MIN_OPENING_BLOCKS_PER_WORKER * len(reports)
+        and worker_count <= MAX_OPENING_WORKER_COUNT
+        and block_count >= MIN_OPENING_BLOCKS_PER_WORKER * worker_count
     )
 
 

@@ -128,6 +128,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     curvature_factor in (0.5, 1] over-relaxes the coordinate steps, which remain ascent steps.
     uses_local_momentum is false if any worker has lost its own, because they cancel only together.
     With revisits_changed_rows, all passes but the first visit only the rows whose dual it changed.
+    With reports_skipped_shares, each update includes its terms of skipped_shares.py.
     """
 
     is_sweep: bool
@@ -141,6 +142,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     uses_local_momentum: bool = True
     new_row_shift: float = 0.0
     revisits_changed_rows: bool = False
+    reports_skipped_shares: bool = False
 
 
 class WorkerReport(msgspec.Struct, frozen=True):

@@ -77,7 +77,9 @@ class PassRunner:
         for start, stop in split_poll_ranges(len(order), runs_per_poll):
             is_stopping = start > 0 and should_stop(start / len(order))
             progress = float(totals[0]) * row_progress
-            if is_stopping:
+            if is_stopping and parameters.reports_skipped_shares:
+                stop = start
+            elif is_stopping:
                 # The workers' slopes cancel only if each is added completely. A remainder would
                 # move the model of the frequent features far from the solution.
                 stop = min(len(order), start + 1 + int(_STOPPING_SHARE * len(order)))

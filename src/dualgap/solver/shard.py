@@ -58,6 +58,7 @@ from dualgap.solver.pivots import (
 from dualgap.solver.problem import Problem
 from dualgap.solver.retained_positions import RetainedPositions, choose_retained_positions
 from dualgap.solver.shard_statistics import ShardStatistics, decode_statistics
+from dualgap.solver.skipped_shares import compute_reached_center
 from dualgap.solver.sweep import (
     CHANNEL_COUNT,
     SHARED_CHANNEL,
@@ -84,6 +85,7 @@ class _StoredState(_StoredVersion, frozen=True):
     vectors: list[bytes]
     streaks: bytes
     drifts: bytes
+    skipped_shares: bytes = b""
 
 
 class ShardState(ABC):
@@ -98,6 +100,7 @@ class ShardState(ABC):
     drifts: Integers
     points: Floats
     weights: Floats
+    skipped_shares: Integers | None = None  # Of the step that gave this state.
     _pivot_solution: PivotSolution | None = None
 
     def __init__(
@@ -174,6 +177,7 @@ class ShardState(ABC):
     def _encode_state(
         self, metric: Metric | None, vectors: Sequence[Floats], streaks: bytes = b""
     ) -> bytes:
+        shares = self.skipped_shares
         stored = _StoredState(
             format_version=_FORMAT_VERSION,
             step_index=self.step_index,
@@ -183,6 +187,7 @@ class ShardState(ABC):
             vectors=[encode_floats(vector) for vector in vectors],
             streaks=streaks,
             drifts=encode_integers(self.drifts),
+            skipped_shares=b"" if shares is None else encode_integers(shares),
         )
         return msgspec.msgpack.encode(stored)
 
@@ -276,7 +281,7 @@ class ModelState(ShardState):
             self.codes,
             self.shard_index == 0,
             self.anchor,
-            self._compute_solution(self.limbs + self.retained.select_elements(total.limbs)),
+            self._compute_solution(*self._add_updates(total)),
         )
         return msgspec.structs.replace(
             super().reduce_updates(parameters, total),
@@ -293,9 +298,17 @@ class ModelState(ShardState):
         changes = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
         return measure_shared_movement(self.metric, self.codes, self.shard_index == 0, changes)
 
-    def _compute_solution(self, limbs: Integers) -> Floats:
+    def _add_updates(self, total: UpdateSum) -> tuple[Integers, Integers | None]:
+        """Return the limbs and the skipped_shares of the next state."""
+        select_elements, shares = self.retained.select_elements, total.get_skipped_shares()
+        limbs = self.limbs + select_elements(total.limbs[:1])
+        return limbs, None if shares is None else select_elements(shares)
+
+    def _compute_solution(self, limbs: Integers, skipped_shares: Integers | None) -> Floats:
         shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
-        center = self.anchor.solution if self.metric.is_initial else self.anchor.center
+        center = self.anchor.center
+        if self.metric.is_initial:
+            center = compute_reached_center(self.anchor, skipped_shares)
         sums = add_virtual_rows(
             self.problem, self.shard_index, self.retained, self.metric, self.codes, shared, center
         )
@@ -304,16 +317,23 @@ class ModelState(ShardState):
         )
 
     def apply_step(self, total: UpdateSum, step: ShardStep) -> ShardState:
-        return self.create_successor(self.limbs + self.retained.select_elements(total.limbs), step)
+        limbs, skipped_shares = self._add_updates(total)
+        return self.create_successor(limbs, step, skipped_shares)
 
-    def create_successor(self, limbs: Integers, step: ShardStep) -> "ModelState":
-        """Return the state after step, given its v."""
+    def create_successor(
+        self, limbs: Integers, step: ShardStep, skipped_shares: Integers | None = None
+    ) -> "ModelState":
+        """Return the state after step, given its v and its skipped_shares."""
         assert step.metric is not None
         has_intercept, anchor = self.shard_index == 0, self.anchor
         if step.mode in (AnchorMode.RESTART, AnchorMode.ROLL_BACK):
             is_accepted = step.mode == AnchorMode.RESTART
-            weights = self._compute_solution(limbs) if is_accepted else anchor.solution
-            return self._start_from_weights(weights, limbs, self.statistics, step)
+            weights = (
+                self._compute_solution(limbs, skipped_shares) if is_accepted else anchor.solution
+            )
+            state = self._start_from_weights(weights, limbs, self.statistics, step)
+            state.skipped_shares = skipped_shares
+            return state
         if step.mode == AnchorMode.EXTRAPOLATE:
             anchor = move_anchor(
                 step.rule,
@@ -322,7 +342,7 @@ class ModelState(ShardState):
                 self.codes,
                 has_intercept,
                 anchor,
-                self._compute_solution(limbs),
+                self._compute_solution(limbs, None),
             )
             release_pivot_slack(self.problem, self.retained, anchor, step.rule.hold_share)
         elif step.mode == AnchorMode.MOVE_TO_BASE:
@@ -391,9 +411,12 @@ def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffe
     average = vectors[2] if len(vectors) > 2 else np.empty(0)
     anchor = Anchor(vectors[0], vectors[1], streaks, average)
     drifts = decode_integers(stored.drifts).reshape(size)
-    return ModelState(
+    state = ModelState(
         *common, statistics, anchor, drifts, stored.metric, stored.summary.repair, stored.summary
     )
+    if stored.skipped_shares:
+        state.skipped_shares = decode_integers(stored.skipped_shares).reshape(size)
+    return state
 
 
 def assemble_weights(problem: Problem, shard_weights: Sequence[Floats]) -> tuple[Floats, float]:

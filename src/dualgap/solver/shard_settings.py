@@ -132,7 +132,8 @@ def apply_schedule(
     if step and problem.is_warm:
         metric, rule = adapt_warm_step(problem, controller, metric, rule)
     if controller.is_opening:
-        if sum(report.row_count for report in reports) < problem.row_count:
+        # The sweep may complete in a round that has only its stragglers.
+        if controller.step_count and sum(item.row_count for item in reports) < problem.row_count:
             # The missing rows' share of v, divided by a far smaller rho, would ruin the weights.
             step, mode = ScheduledStep(get_tuning(problem).warm_rho, 0.0), AnchorMode.ROLL_BACK
         elif step:

@@ -2,7 +2,8 @@
 
 A payload has one section per channel. A section is the integer sequence of the binary limbs of all
 touched positions, or the varint -1 if all are 0; then (position increment, high limb, low limb) as
-varints for each position with valued entries that changed; then a zero.
+varints for each position with valued entries that changed; then a zero. A solve step has the
+channel of v. With reports_skipped_shares, the binary limbs of a second channel hold those shares.
 """
 
 import numpy as np
@@ -23,6 +24,7 @@ from dualgap.solver.intrinsics import count_trailing_zeros, prefetch_upcoming
 from dualgap.solver.local_columns import ShardColumns
 from dualgap.solver.parameters import StepParameters
 from dualgap.solver.problem import Problem
+from dualgap.solver.skipped_shares import compute_skipped_shares
 from dualgap.solver.sweep import CHANNEL_COUNT, ColumnSums
 
 _ALL_ZERO = -1
@@ -34,8 +36,15 @@ class UpdateSum:
     def __init__(self, problem: Problem, shard_index: int, parameters: StepParameters) -> None:
         self._shard_index = shard_index
         self.change_count = 0
-        channel_count = CHANNEL_COUNT if parameters.is_sweep else 1
+        channel_count = (
+            CHANNEL_COUNT if parameters.is_sweep else 1 + parameters.reports_skipped_shares
+        )
         self.limbs = np.zeros((channel_count, LIMB_COUNT, problem.shard_size), np.int64)
+
+    def get_skipped_shares(self) -> Integers | None:
+        """Return those of a solve step (see skipped_shares.py), or None if all are 0."""
+        shares = self.limbs[1:, BINARY_LIMB]
+        return shares[0] if shares.any() else None
 
     def add_update(self, features: FeatureList, payload: Buffer, sign: int) -> None:
         """Add sign * update. A payload that does not match features leaves the sum unchanged."""
@@ -77,6 +86,12 @@ def extract_section(
             limbs[index, limb] = valued_sums[valued_records[index], limb]
             valued_sums[valued_records[index], limb] = 0
     return _encode_section(changes, limbs, valued_positions), movement
+
+
+def encode_skipped_shares(columns: ShardColumns, progress: float) -> bytes:
+    """Encode the second section of a pass that has added the fraction progress of its slopes."""
+    shares = compute_skipped_shares(columns.codes, columns.scale_codes, progress)
+    return _encode_section(shares, np.empty((0, 2), np.int64), columns.valued_positions).tobytes()
 
 
 def encode_sweep_update(sums: ColumnSums, columns: ShardColumns) -> bytes:

@@ -3,6 +3,8 @@
 import asyncio
 import math
 from collections.abc import Awaitable
+from contextlib import nullcontext
+from functools import partial
 
 import numpy as np
 import xxhash
@@ -14,14 +16,14 @@ from dualgap.node.duals import Duals, encode_duals
 from dualgap.node.phase_timer import PhaseTimer
 from dualgap.protocol.heartbeats import AttemptId
 from dualgap.protocol.manifest import DualGroup
-from dualgap.protocol.messages import Ready, ReviseBudget, RunAttempt, TransferFailure
-from dualgap.protocol.pacing import PassBudget
+from dualgap.protocol.messages import Ready, RunAttempt, TransferFailure
 from dualgap.solver.evaluation import encode_block_sums
 from dualgap.solver.local_problem import StepResult
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.worker.block_set import BlockSet, StartingDuals
 from dualgap.worker.shard_exchange import ShardExchange, ShardUnavailableError
+from dualgap.worker.step_budget import StepBudget
 
 # Bounds the time to reload a block's duals, and the disk space that a version retains.
 MAX_CHAIN_LENGTH = 12
@@ -39,17 +41,13 @@ class WorkerJob:
         self._lock = asyncio.Lock()
         self._transfer_timer: PhaseTimer | None = None
         self._attempt_id: AttemptId | None = None
-        self._budget = PassBudget(math.inf)
-
-    def revise_budget(self, request: ReviseBudget) -> None:
-        if request.attempt_id == self._attempt_id:
-            self._budget.seconds = request.budget_seconds
+        self._budget = StepBudget(math.inf)
 
     def get_transfer_seconds(self) -> float:
         return self._transfer_timer.get_elapsed_seconds() if self._transfer_timer else 0.0
 
-    async def run_attempt(self, request: RunAttempt) -> Ready | TransferFailure:
-        self._attempt_id, self._budget = request.attempt_id, PassBudget(request.budget_seconds)
+    async def run_attempt(self, request: RunAttempt, budget: StepBudget) -> Ready | TransferFailure:
+        self._attempt_id, self._budget = request.attempt_id, budget
         timer = PhaseTimer(self._context.get_monotonic_time)
         try:
             async with self._lock:
@@ -59,9 +57,10 @@ class WorkerJob:
                 payloads = await self._time_transfer(exchange.pull_model(request))
                 timer.end_phase("pull")
                 if request.is_evaluation:
-                    return await run_blocking(
-                        self._evaluate_blocks, request, exchange, payloads, start
-                    )
+                    with budget.run_timer():
+                        return await run_blocking(
+                            self._evaluate_blocks, request, exchange, payloads, start, timer
+                        )
                 return await self._stage_update(request, exchange, payloads, start, timer)
         except ShardUnavailableError as error:
             is_internal = isinstance(error.__cause__, InternalError)
@@ -90,12 +89,15 @@ class WorkerJob:
         exchange: ShardExchange,
         payloads: dict[int, bytes],
         start: StartingDuals,
+        timer: PhaseTimer,
     ) -> Ready:
         exchange.apply_model(request, payloads)
+        timer.end_phase("decode")
         block_ids = request.selected_block_ids or ()
         sums = self.blocks.local_problem.evaluate_blocks(
-            request.parameters, start.values, block_ids
+            request.parameters, start.values, block_ids, partial(self._should_stop, request, timer)
         )
+        timer.end_phase("pass")
         return Ready(
             request.attempt_id,
             request.base,
@@ -104,6 +106,7 @@ class WorkerJob:
             None,
             block_ids,
             encode_block_sums(sums),
+            phase_seconds=timer.phase_seconds,
         )
 
     async def _stage_update(
@@ -139,7 +142,8 @@ class WorkerJob:
         def sum_objective() -> None:
             self.blocks.local_problem.finish_step(request.parameters, start.values, result)
 
-        result = await run_blocking(compute_update)
+        with self._budget.run_timer() if request.parameters.is_sweep else nullcontext():
+            result = await run_blocking(compute_update)
         # The objective sums take about as long as encoding, sending and syncing the update.
         sending = asyncio.create_task(send_update())
         await gather_results([sending, run_computation(len(start.values), sum_objective)])
@@ -165,11 +169,12 @@ class WorkerJob:
             sent_byte_count=self._context.network.sent_byte_count,
         )
 
-    def _start_step(self, request: RunAttempt, duals: Duals, timer: PhaseTimer) -> StepResult:
-        def should_stop(progress: float) -> bool:
-            is_superseded = self._attempt_id != request.attempt_id
-            return is_superseded or self._budget.is_exhausted(timer.get_elapsed_seconds(), progress)
+    def _should_stop(self, request: RunAttempt, timer: PhaseTimer, progress: float) -> bool:
+        is_superseded = self._attempt_id != request.attempt_id
+        return is_superseded or self._budget.is_exhausted(timer.get_elapsed_seconds(), progress)
 
+    def _start_step(self, request: RunAttempt, duals: Duals, timer: PhaseTimer) -> StepResult:
+        should_stop = partial(self._should_stop, request, timer)
         # The seed depends on no node or job id, so equal assignments give equal models.
         seed = xxhash.xxh32_intdigest(f"{request.round}/{request.groups[0].block_ids[0]}".encode())
         return self.blocks.local_problem.start_step(

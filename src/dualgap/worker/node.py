@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time, start_shared_task
 from dualgap.errors import UnavailableError
@@ -18,11 +19,13 @@ from dualgap.protocol.messages import (
     RunAttempt,
     TransferFailure,
 )
+from dualgap.solver.local_problem import StepInterruptedError
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.disk import Disk
 from dualgap.worker.block_set import BlockSet, RetainedMatrix
 from dualgap.worker.job import WorkerJob
 from dualgap.worker.operations import add_operation_handlers
+from dualgap.worker.step_budget import StepBudget
 
 # An idle worker keeps its rows in memory for this long, which covers retraining every few hours.
 MATRIX_RETENTION_SECONDS = 12 * 3600.0
@@ -44,6 +47,7 @@ class Worker:
         self._load_id: AttemptId = (0, 0)
         self._attempt_id: AttemptId = (0, 0)
         self._attempt: asyncio.Task[Ready | TransferFailure] | None = None
+        self._budget = StepBudget(math.inf)
         context.router.add_handler(LoadBlocks, self._load_blocks)
         context.router.add_handler(ProbeServer, self._probe_server)
         context.router.add_handler(RunAttempt, self._run_attempt)
@@ -84,6 +88,8 @@ class Worker:
         )
 
     async def _load_blocks(self, request: LoadBlocks) -> float:
+        # The request can overtake the reply to this process's first heartbeat.
+        await self._link.received_servers.wait()
         self._link.record_work()
         if self._job is None or self._job.plan != request.plan:
             if request.attempt_id < self._load_id:
@@ -96,15 +102,15 @@ class Worker:
         return await self._job.blocks.load_blocks(request)
 
     async def _revise_budget(self, request: ReviseBudget) -> None:
-        if self._job is not None:
-            self._job.revise_budget(request)
+        if request.attempt_id == self._attempt_id:
+            self._budget.revise_seconds(request.budget_seconds)
 
     async def _evaluate_blocks(self, request: EvaluateBlocks) -> Ready | TransferFailure:
         """Use a temporary job, which leaves the worker's own matrix, model and momentum intact."""
         blocks = BlockSet(request.load.problem, self.blobs, self._block_cache, None)
         await blocks.load_blocks(request.load)
         job = WorkerJob(self._context, self.blobs, request.load.plan, blocks)
-        return await job.run_attempt(request.attempt)
+        return await job.run_attempt(request.attempt, StepBudget(math.inf))
 
     async def _probe_server(self, request: ProbeServer) -> None:
         network, timeout = self._context.network, request.timeout
@@ -121,11 +127,14 @@ class Worker:
         if request.attempt_id > self._attempt_id:
             if self._attempt is not None:
                 self._attempt.cancel()
-            self._attempt_id = request.attempt_id
-            self._attempt = start_shared_task(job.run_attempt(request))
-        attempt = self._attempt
+            self._attempt_id, self._budget = request.attempt_id, StepBudget(request.budget_seconds)
+            self._attempt = start_shared_task(job.run_attempt(request, self._budget))
+        attempt, budget = self._attempt, self._budget
         if request.attempt_id == self._attempt_id and attempt is not None:
-            await asyncio.wait([attempt])
+            outcomes: list[asyncio.Future[Any]] = [attempt, budget.expiry]
+            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
+            if not attempt.done():
+                raise StepInterruptedError(f"the step exceeded budget_seconds={budget.seconds:.3g}")
             if not attempt.cancelled():
                 return attempt.result()
         raise UnavailableError(f"attempt {request.attempt_id} was superseded by {self._attempt_id}")
