@@ -129,6 +129,19 @@ def generate_sentinels(seed: int, sentinel: float, pattern: str, row_count: int 
     return create_rows(matrix, labels)
 
 
+def generate_partial_sentinels(
+    seed: int, sentinel: float, shares: tuple[float, float], overlap: float, row_count: int = 800
+) -> Rows:
+    """Select shares of each class. In those rows, replace the share overlap of 4 columns."""
+    generator = np.random.default_rng(seed)
+    matrix = draw_small_columns(generator, row_count)
+    labels = draw_labels(generator, matrix)
+    is_selected = generator.random(row_count) < np.take(shares, labels.astype(int))
+    is_missing = is_selected[:, None] & (generator.random((row_count, 4)) < overlap)
+    matrix[:, :4] = np.where(is_missing, sentinel, matrix[:, :4])
+    return create_rows(matrix, labels)
+
+
 def generate_constants(seed: int, row_count: int = 800) -> Rows:
     """Return a table with a constant column, a nearly constant one and two one-hot fields."""
     generator = np.random.default_rng([seed, 1])
@@ -189,6 +202,12 @@ HARD_INPUTS = BASIC_INPUTS | {
     "999999999 in one class": lambda seed, _: generate_sentinels(seed, 999999999, "one class"),
     "-9999 in the same rows": lambda seed, _: generate_sentinels(seed, -9999, "same rows"),
     "-9999 in one class": lambda seed, _: generate_sentinels(seed, -9999, "one class"),
+    "999999999 in nearly the same rows": lambda seed, _: generate_partial_sentinels(
+        seed, 999999999, (0.9, 0.02), 0.99
+    ),
+    "-9999 in overlapping rows of one class": lambda seed, _: generate_partial_sentinels(
+        seed, -9999, (0.9, 0.0), 0.9
+    ),
     "60 large columns": lambda seed, _: generate_amounts(seed, 60),
     "30 pairs of timestamps": lambda seed, _: generate_event_pairs(seed, 30),
     "150 large columns": lambda seed, _: generate_amounts(seed, 150, 2000),

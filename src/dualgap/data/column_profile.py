@@ -10,6 +10,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.row_sample import (
+    MAX_SAMPLED_COLUMN_COUNT,
+    RowSample,
+    decode_sample,
+    encode_sample,
+    reduce_sample,
+)
 from dualgap.data.rows import Rows
 from dualgap.data.summary import ColumnProfile, RowSummary
 from dualgap.kernels import compile_lazy_kernel
@@ -21,7 +28,9 @@ def create_profile(rows: Rows, features: Sequence[int], labels: Sequence[float])
     columns = extract_columns(rows, features)
     classes = [columns[rows.labels == label] for label in labels] or [columns]
     ranges = np.array([(part.min(axis=0), part.max(axis=0)) for part in classes])
-    return _encode_profile(compute_factor(np.c_[np.ones(rows.row_count), columns]), ranges)
+    counts = np.ones(rows.row_count)
+    samples = [RowSample(rows.labels, counts, columns)] if _is_sampled(features, labels) else []
+    return _encode_profile(compute_factor(np.c_[counts, columns]), ranges, samples)
 
 
 def merge_profiles(
@@ -32,7 +41,14 @@ def merge_profiles(
         return None
     factor: Floats = np.zeros((0, len(features) + 1))
     ranges = np.full((len(labels) or 1, 2, len(features)), [[np.inf], [-np.inf]])
-    for part in sorted(parts, key=lambda part: (part.large_columns, part.profile, part.row_count)):
+    has_samples = _is_sampled(features, labels) and all(
+        part.profile is None or part.profile.sample for part in parts
+    )
+    samples = []
+    for part in sorted(
+        parts,
+        key=lambda part: (part.large_columns, part.profile, part.row_count, part.label_weights),
+    ):
         part_factor, part_ranges = decode_profile(part)
         selection = np.equal.outer([-1, *dict(part.large_columns)], [-1, *features])
         factor = compute_factor(np.vstack([factor, part_factor @ selection]))
@@ -40,7 +56,22 @@ def merge_profiles(
             merged = ranges[labels.index(label) if labels else 0]
             lower, upper = limits @ selection[1:, 1:]
             merged[:] = np.minimum(merged[0], lower), np.maximum(merged[1], upper)
-    return _encode_profile(factor, ranges)
+        if has_samples:
+            sample = get_sample(part)
+            samples.append(sample._replace(values=sample.values @ selection[1:, 1:]))
+    return _encode_profile(factor, ranges, samples)
+
+
+def _is_sampled(features: Sequence[int], labels: Sequence[float]) -> bool:
+    return bool(labels) and len(features) <= MAX_SAMPLED_COLUMN_COUNT
+
+
+def get_sample(summary: RowSummary) -> RowSample:
+    if summary.profile is not None:
+        return decode_sample(summary.profile.sample, len(summary.large_columns))
+    labels = np.array([label for label, _ in summary.label_weights])
+    counts = np.full(len(labels), summary.row_count / len(labels))
+    return RowSample(labels, counts, np.zeros((len(labels), 0)))
 
 
 def decode_profile(summary: RowSummary) -> tuple[Floats, Floats]:
@@ -60,8 +91,12 @@ def compute_factor(matrix: Floats) -> Floats:
     return factor
 
 
-def _encode_profile(factor: Floats, ranges: Floats) -> ColumnProfile:
-    return ColumnProfile(factor[np.triu_indices(len(factor))].tobytes(), ranges.tobytes())
+def _encode_profile(factor: Floats, ranges: Floats, samples: Sequence[RowSample]) -> ColumnProfile:
+    sample = b""
+    if samples:
+        union = RowSample(*map(np.concatenate, zip(*samples, strict=True)))
+        sample = encode_sample(reduce_sample(union))
+    return ColumnProfile(factor[np.triu_indices(len(factor))].tobytes(), ranges.tobytes(), sample)
 
 
 def extract_columns(rows: Rows, features: Sequence[int]) -> Floats:

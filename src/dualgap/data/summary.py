@@ -36,10 +36,12 @@ class ColumnProfile(NamedTuple):
 
     factor is the upper triangle of R in QR = [1, columns], without row weights. ranges holds the
     columns' minima and maxima for each label, or for all rows if there are more than 2 labels.
+    sample is that of row_sample.py. It is empty with more labels or too many columns.
     """
 
     factor: bytes
     ranges: bytes
+    sample: bytes = b""
 
 
 class RowSummary(msgspec.Struct, frozen=True):

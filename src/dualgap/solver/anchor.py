@@ -8,12 +8,13 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Bytes, Codes, Floats
+from dualgap.solver.arrays import Bytes, Codes, Floats, Integers
 from dualgap.solver.model_function import compute_column_metric, compute_weight
 from dualgap.solver.parameters import AnchorRule, Metric
 from dualgap.solver.penalty import apply_soft_threshold
 
 _MAX_STREAK = 255
+_DRIFT_MOMENTUM = 1.3
 
 
 class Anchor(NamedTuple):
@@ -143,3 +144,13 @@ def move_anchor(
             attraction = rule.damping * (share if rule.rare_attraction else 1.0)
             center[position] += attraction * (average[position] - weight)
     return Anchor(center, solution, streaks, average)
+
+
+def accelerate_drift(
+    rule: AnchorRule, elements: Integers, previous: Anchor, anchor: Anchor
+) -> None:
+    """Apply rule.drift_streak in place to elements of anchor, the successor of previous."""
+    if rule.drift_streak:
+        elements = elements[anchor.streaks[elements] >= min(_MAX_STREAK, rule.drift_streak)]
+        changes = anchor.solution[elements] - previous.solution[elements]
+        anchor.center[elements] = anchor.solution[elements] + _DRIFT_MOMENTUM * changes

@@ -62,6 +62,8 @@ class Auditor:
         self._user_model = assemble_weights(problem, [shard.get_weights() for shard in shards])
         weights, _ = self._user_model
         self._model = convert_user_weights(problem, weights), float(shards[0].get_weights()[0])
+        large_features = [column.feature for column in problem.large_columns]
+        self._slot_weights = np.append(0.0, self._model[0][large_features])
         self._repair = choose_dual_repair(problem, [shard.summary for shard in shards])
         # Indexed by feature, with the intercept last: rolling by one gives column order.
         column_count = problem.shard_size * problem.shard_count
@@ -93,6 +95,7 @@ class Auditor:
             self._repair,
             matrix,
             self._large_slots,
+            self._slot_weights,
             labels,
             weights,
             duals,

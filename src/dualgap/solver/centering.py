@@ -28,7 +28,6 @@ from dualgap.solver.double_double import add_exactly
 from dualgap.solver.fixed_point import EPSILON
 from dualgap.solver.intrinsics import cast_to_float, fuse_multiply_add
 from dualgap.solver.model_function import compute_column_metric, compute_weight
-from dualgap.solver.outliers import linearize_penalties, list_penalty_signs
 from dualgap.solver.parameters import Metric
 from dualgap.solver.pivots import (
     PivotSolution,
@@ -136,16 +135,12 @@ def add_virtual_rows(
         positions = retained.find_elements(np.append(0, features + 1))
         values = np.append(1.0, -offsets)
         if solution is None:
-            penalty_signs = list_penalty_signs(problem)
-            signs = np.array([0.0, *(penalty_signs.get(key, 0.0) for key, _ in problem.offsets)])
-            dual = _solve_virtual_dual(metric, codes, shared, center, positions, values, signs)
+            dual = _solve_virtual_dual(metric, codes, shared, center, positions, values)
         else:
             dual = -solution.subgradients[0]
         shared[positions] += dual * values
         error = 16 * EPSILON * float(abs(dual) + abs(shared[0]))
-    effective_shared = shared.copy() if solution or problem.has_outliers else shared
-    if problem.has_outliers:
-        linearize_penalties(problem, shard_index, retained, metric, codes, effective_shared, center)
+    effective_shared = shared.copy() if solution else shared
     if solution is not None:
         effective_shared[solution.elements] = solution.effective_shared
     return VirtualRowSums(shared, error, effective_shared, solution)
@@ -164,7 +159,6 @@ def _solve_virtual_dual(
     center: Floats,
     positions: Integers,
     values: Floats,
-    penalty_signs: Floats,
 ) -> float:
     """The margin increases with the dual. Bisecting the dual's bits finds the root at any scale."""
     columns = [compute_column_metric(metric, codes[index], index == 0) for index in positions]
@@ -173,13 +167,7 @@ def _solve_virtual_dual(
         margin = 0.0
         for index, position in enumerate(positions):
             total = shared[position] + dual * values[index]
-            column, sign = columns[index], penalty_signs[index]
-            weight = compute_weight(column, total, center[position])
-            if sign:
-                weight = (
-                    total + column.rho * center[position] - sign * column.l1
-                ) / column.strength
-            margin += values[index] * weight
+            margin += values[index] * compute_weight(columns[index], total, center[position])
         return margin
 
     sign = -1.0 if compute_margin(0.0) > 0 else 1.0

@@ -33,7 +33,7 @@ from dualgap.solver.evaluation import (
     REPAIRED_RESIDUAL,
     SUM_COUNT,
 )
-from dualgap.solver.fixed_point import EPSILON
+from dualgap.solver.fixed_point import EPSILON, PRODUCT_ERROR
 from dualgap.solver.large_columns import bound_dual_cost, linearize_conjugate
 from dualgap.solver.parameters import DualRepair, LargeColumnTerms, ShardSummary
 from dualgap.solver.penalty import compute_conjugate, compute_penalty
@@ -45,7 +45,6 @@ from dualgap.solver.sweep import ColumnStatistics
 # A bound, in multiples of EPSILON, on the error of one classification row's loss or dual term that
 # is not relative to the term. The entropy's slope reaches log(1 / EPSILON) = 36 near its ends.
 _ROW_ERROR = 256
-_PRODUCT_ERROR = 16 * EPSILON
 
 
 class Bounds(msgspec.Struct, frozen=True):
@@ -91,7 +90,7 @@ def summarize_shard(
     # to sum_i |alpha_i * x_ij|, which the Cauchy-Schwarz inequality bounds.
     fixed_error = 2 * problem.row_count * problem.product_scales.resolution * problem.dual_unit
     max_dual = problem.max_rms_dual or problem.dual_unit * problem.limit_scale
-    norm_error = _PRODUCT_ERROR * max_dual * math.sqrt(problem.weight_sum)
+    norm_error = PRODUCT_ERROR * max_dual * math.sqrt(problem.weight_sum)
     columns = problem.locate_large_columns(shard_index)
     large_elements = retained.find_elements(columns)
     features = [column.feature for column in columns.values()]
@@ -101,7 +100,7 @@ def summarize_shard(
     large_errors = np.array([virtual_errors.pop(feature, 0.0) for feature in features])
     fixed_error += max(virtual_errors.values(), default=0.0)
     by_element = dict(zip(large_elements.tolist(), columns.values(), strict=True))
-    bound_norms = partial(bound_column_norms, problem, by_element, statistics.square_sums)
+    bound_norms = partial(bound_column_norms, problem, by_element, statistics.square_sums, weights)
     user_weights, large_shared = restore_weights(solution, weights), np.empty(len(columns))
     penalty, conjugate, max_magnitude, product, repaired_product, margin_norm, nonzero_count = (
         _sum_column_terms(
@@ -117,14 +116,11 @@ def summarize_shard(
             weights,
             user_weights,
             np.append(large_elements, -1),
-            bound_norms(large_elements, weights[large_elements]),
+            bound_norms(large_elements, EPSILON * weights[large_elements]),
             large_shared,
         )
     )
-    signs = np.array([column.outlier_limit for column in columns.values()])
-    # The outliers' products have one sign, so they sum to at most |v_j| plus the other products.
-    large_errors += (signs != 0) * _PRODUCT_ERROR * abs(large_shared)
-    large_errors += fixed_error + norm_error * bound_norms(large_elements, signs)
+    large_errors += fixed_error + norm_error * bound_norms(large_elements, np.zeros(len(columns)))
     subgradients = np.zeros(len(columns))
     if solution is not None:
         elements = solution.elements
@@ -222,15 +218,15 @@ def _choose_dual_scale(problem: Problem, summaries: Sequence[ShardSummary]) -> t
     """Return the scale of the second repair step, and an upper bound on g* after it."""
     conjugate = math.fsum(summary.conjugate for summary in summaries)
     max_magnitude = max(summary.max_magnitude for summary in summaries) * (1 + 4 * EPSILON)
-    if max_magnitude <= problem.l1:
-        return 1.0, 0.0
+    if max_magnitude * problem.max_dual_scale <= problem.l1:
+        return problem.max_dual_scale, 0.0
     scale = problem.l1 / max_magnitude
     product = math.fsum(summary.repaired_product for summary in summaries)
     constant_loss_sum = problem.constant_loss * problem.weight_sum
     scaling_cost = (1 - scale) * abs(product) + (1 - scale) ** 2 * constant_loss_sum
     if problem.l2 == 0 or (scale > 0 and scaling_cost < conjugate):
         return scale, 0.0
-    return 1.0, conjugate
+    return problem.max_dual_scale, conjugate
 
 
 def _bound_conjugate(
@@ -269,12 +265,6 @@ def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Fl
     loss_error = (
         margin_error * math.sqrt(sums[MARGIN_SENSITIVITY]) + (margin_error * term_count) ** 2
     )
-    if problem.has_outliers:
-        # margin_norm omits terms of one sign. They sum to at most |margin| plus the other terms,
-        # and |margin| times the slope of the loss is at most the loss plus 1.
-        loss_error = 4 * loss_error + 2 * EPSILON * term_count * (
-            sums[LOSS_SUM] + problem.weight_sum
-        )
     primal = (sums[LOSS_SUM] + penalty + loss_error) * (1 + relative_error) + row_error
     dual_error = relative_error * (sums[DUAL_MAGNITUDE] + conjugate) + row_error
     dual = float(sums[DUAL_SUM] - conjugate - dual_error) / problem.weight_sum

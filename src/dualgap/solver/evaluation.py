@@ -28,7 +28,7 @@ from dualgap.solver.losses import (
     compute_dual_term,
     compute_loss,
 )
-from dualgap.solver.outliers import measure_outliers
+from dualgap.solver.outliers import bound_margin_errors, measure_outlier_sizes
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
 from dualgap.solver.vectors import sum_elements
@@ -37,8 +37,8 @@ LOSS_SUM, DUAL_SUM, DUAL_MAGNITUDE, MARGIN_SENSITIVITY, ROW_RESIDUAL, REPAIRED_R
 DUAL_ERROR, CURVATURE_SUM = 6, 7
 SUM_COUNT = 8
 _BATCH_SIZE = 64
-# The residual of a row counts as if its outliers exceeded their limits by at most this factor.
-_MAX_OUTLIER_RATIO = 1000.0
+# Beyond this size of its outliers, a row's residual counts only logarithmically.
+_MAX_OUTLIER_SIZE = 100.0
 
 
 def count_sums(problem: Problem) -> int:
@@ -64,6 +64,7 @@ def compute_block_sums(
     repair: DualRepair,
     matrix: Matrix,
     large_slots: Slots,
+    slot_weights: Floats,
     labels: Floats,
     weights: Floats,
     duals: Integers,
@@ -71,7 +72,10 @@ def compute_block_sums(
     starts: Integers,
     stops: Integers,
 ) -> BlockSums:
-    """Return the sums of the row ranges starts[k]:stops[k]."""
+    """Return the sums of the row ranges starts[k]:stops[k]. slot_weights are of the model."""
+    if problem.has_outliers:
+        sizes = measure_outlier_sizes(problem, matrix, large_slots)
+        margins = margins - labels * bound_margin_errors(problem, matrix, large_slots, slot_weights)
     sum_ranges = partial(
         _compute_block_sums,
         LOSS_CODES[problem.objective.loss],
@@ -89,18 +93,24 @@ def compute_block_sums(
     )
     sums = sum_ranges(starts, stops)
     if problem.has_outliers:
-        rows, ratios, _ = measure_outliers(problem, matrix, large_slots, weights)
+        rows = np.flatnonzero(sizes > _MAX_OUTLIER_SIZE)
         residuals = [ROW_RESIDUAL, REPAIRED_RESIDUAL]
-        excess = sum_ranges(rows, rows + 1)[:, residuals] * np.maximum(
-            0.0, 1 - _MAX_OUTLIER_RATIO / ratios[:, None]
-        )
-        for block_sums, limits in zip(sums, rows.searchsorted([starts, stops]).T, strict=True):
-            block_sums[residuals] -= excess[slice(*limits)].sum(axis=0)
+        excess = sum_ranges(rows, rows + 1)[:, residuals]
+        excess *= 1 - _MAX_OUTLIER_SIZE / sizes[rows, None]
+        for block_sums, start, stop in zip(sums, starts, stops, strict=True):
+            totals = excess[slice(*rows.searchsorted([start, stop]))].sum(axis=0).clip(0.0)
+            unit = (
+                problem.target_gap * problem.weight_sum * max(1, stop - start) / problem.row_count
+            )
+            block_sums[residuals] -= totals - unit * np.log1p(totals / unit)
     if not problem.large_columns:
         return BlockSums(sums, np.zeros(0))
     move_sums = compute_move_sums(
         problem, repair, matrix, large_slots, labels, weights, duals, starts, stops
     )
+    if problem.has_outliers:
+        products = abs(duals) * problem.dual_unit * sizes
+        move_sums[-1] = sum(products[block].sum() for block in map(slice, starts, stops))
     return BlockSums(sums, move_sums)
 
 

@@ -22,6 +22,8 @@ from dualgap.solver.vectors import Vector, convert_lanes, round_lanes
 BINARY_LIMB, HIGH_LIMB, LOW_LIMB = range(3)
 LIMB_COUNT = 3
 EPSILON = 2.0**-52
+# The floating-point error of a repaired v_j, relative to sum_i |alpha_i * x_ij|.
+PRODUCT_ERROR = 16 * EPSILON
 _MAX_SUM = 2.0**61
 _MAX_DUAL = 2.0**51  # Duals and their differences convert to float64 exactly.
 

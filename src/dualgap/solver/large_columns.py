@@ -24,25 +24,27 @@ import numpy as np
 
 from dualgap.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.arrays import Floats, Integers, Matrix, Slots
-from dualgap.solver.fixed_point import EPSILON
+from dualgap.solver.fixed_point import EPSILON, PRODUCT_ERROR
 from dualgap.solver.losses import HINGE, LOSS_CODES, SQUARED, compute_dual_term
 from dualgap.solver.parameters import DualRepair, LargeColumnTerms
 from dualgap.solver.pivots import list_pivot_terms
 from dualgap.solver.problem import Problem
 
 # The sums over the rows: of d_i * slope_i^2, of d_i * x_ij^2 over all other columns, and then the
-# lower triangle of G by rows. Slot 0 of G is the intercept.
+# lower triangle of G by rows. Slot 0 of G is the intercept. A job with outliers appends the sum of
+# |alpha_i| times the row's size.
 _SLOPE_SUM, _OTHER_SUM, _GRAM_START = range(3)
-# Subtracting this from the smallest eigenvalue of G, scaled to a unit diagonal, covers every
-# rounding error in this module except that of summing over the rows.
-_EIGENVALUE_MARGIN = 1e-6
-_MAX_INVERSE_TRACE = 1e8
+# With a unit diagonal and k slots, the products in G, its factorization and a forward substitution
+# are together exact for a matrix within this multiple of k^2 * EPSILON.
+_ELIMINATION_ERROR = 32
+# This covers the rounding errors of the explicit inverse of the factor.
+_INVERSE_FACTOR = 1.25
 _MIN_PIVOT_TERM_COUNT = 16
 
 
 def count_move_sums(problem: Problem) -> int:
     size = len(problem.large_columns) + 1
-    return _GRAM_START + size * (size + 1) // 2 if problem.large_columns else 0
+    return _GRAM_START + size * (size + 1) // 2 + problem.has_outliers if size > 1 else 0
 
 
 def assign_slots(problem: Problem, features: np.ndarray) -> Slots:
@@ -74,7 +76,7 @@ def compute_move_sums(
         repair,
         matrix,
         slots,
-        _list_scales(problem),
+        problem.list_slot_scales(),
         labels,
         weights,
         duals,
@@ -103,14 +105,16 @@ def bound_dual_cost(
     coefficients = _list_coefficients(problem)
     pivots = np.flatnonzero(coefficients.any(axis=1))
     pivot_error = 2 * max(_MIN_PIVOT_TERM_COUNT, len(pivots)) * EPSILON
+    scales = problem.list_slot_scales()
+    if problem.has_outliers:
+        errors[1:] += PRODUCT_ERROR * sums[-1] * scales[1:]
     # Now shared is v of an original column, provided that its pivots reach their targets.
     errors += pivot_error * abs(subgradients) @ abs(coefficients)
     shared += subgradients @ coefficients
     targets = l2 * weights + np.clip(shared - l2 * weights, -l1, l1)
     targets[0], targets[pivots] = 0.0, subgradients[pivots]
-    scales = _list_scales(problem)
     gram = np.zeros((len(scales), len(scales)))
-    gram[np.tri(len(scales), dtype=bool)] = sums[_GRAM_START:]
+    gram[np.tri(len(scales), dtype=bool)] = sums[_GRAM_START : len(sums) - problem.has_outliers]
     gram += np.tril(gram, -1).T
     norms = scales * np.sqrt(gram.diagonal())
     costs = []
@@ -165,37 +169,34 @@ def _generate_moves(
     """
     if not (changes[0] or errors[0]):
         yield [], 0.0
-    margin = _EIGENVALUE_MARGIN + 2 * len(gram) * EPSILON * problem.row_count
+    count = len(gram)
+    margin = count * EPSILON * (2 * problem.row_count + _ELIMINATION_ERROR * count)
     inverse_roots = 1 / np.sqrt(np.maximum(gram.diagonal(), 1e-200))
-    lower_gram = gram * inverse_roots * inverse_roots[:, None] - margin * np.eye(len(gram))
-    changes, errors = changes * inverse_roots, errors * inverse_roots
-    # inverse is L^-1, with a row for each of slots.
-    inverse, solution = np.zeros_like(gram), np.zeros(len(gram))
+    lower_gram = gram * inverse_roots * inverse_roots[:, None] - margin * np.eye(count)
+    errors = errors * inverse_roots
+    table = np.c_[lower_gram, np.eye(count), changes * inverse_roots]
+    # Row s of reduced is that of L^-1 times table, for each s in slots.
+    reduced, solution = np.zeros_like(table), np.zeros(count)
     slots: list[int] = []
     trace = square_length = 0.0
     order = (np.argsort(-norms[1:], kind="stable") + 1).tolist()
     for slot in [0] * problem.has_intercept_column + order:
-        projection = inverse @ lower_gram[slot]
-        remainder = lower_gram[slot, slot] - projection @ projection
-        row = -projection @ inverse
-        row[slot] = 1.0
-        if not row @ row < remainder * (_MAX_INVERSE_TRACE - trace):
+        remainder = table[slot] - reduced[:, slot].copy() @ reduced
+        row = remainder[count:-1]
+        if not row @ row < remainder[slot] * (1 / margin - trace):
             if slot == 0:
                 return
             continue
-        inverse[slot] = row = row / math.sqrt(remainder)
+        reduced[slot] = remainder / math.sqrt(remainder[slot])
+        row, change = reduced[slot, count:-1], reduced[slot, -1]
         slots = [*slots, slot]
         trace += row @ row
-        square_length += (abs(row @ changes) + abs(row) @ errors) ** 2
-        solution += (row @ changes) * row
+        square_length += (abs(change) + _INVERSE_FACTOR * abs(row) @ errors) ** 2
+        solution += change * row
         error = trace * (2 * margin * np.linalg.norm(solution) + np.linalg.norm(errors[slots]))
         size = abs(solution) @ inverse_roots + error * np.linalg.norm(inverse_roots[slots])
-        if size <= 1 or problem.class_labels is None:
+        if _INVERSE_FACTOR * size <= 1 or problem.class_labels is None:
             yield slots, math.sqrt(square_length)
-
-
-def _list_scales(problem: Problem) -> Floats:
-    return np.array([1.0, *(column.scale for column in problem.large_columns)])
 
 
 @compile_kernel()

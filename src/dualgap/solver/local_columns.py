@@ -15,7 +15,7 @@ from dualgap.solver.intrinsics import count_set_bits
 from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.model_function import encode_scales
-from dualgap.solver.outliers import measure_outliers
+from dualgap.solver.outliers import sum_clipped_squares
 from dualgap.solver.problem import Problem
 
 
@@ -43,7 +43,7 @@ def list_shard_columns(problem: Problem, local: LocalMatrix) -> list[ShardColumn
     square_sums = local.get_square_sums()
     if problem.has_outliers:
         slots = assign_slots(problem, local.numbering.get_features())
-        *_, clipped_sums = measure_outliers(problem, local.matrix, slots, local.rows.weights)
+        clipped_sums = sum_clipped_squares(problem, local.matrix, slots, local.rows.weights)
         square_sums = np.where(slots, clipped_sums[slots], square_sums)
     scale_codes = encode_scales(square_sums, rounds_up=False)
 

@@ -26,6 +26,7 @@ from dualgap.solver.losses import (
 )
 from dualgap.solver.row_operations import (
     RowSums,
+    measure_secant_curvature,
     prefetch_entries,
     prefetch_records,
     sum_row,
@@ -38,6 +39,7 @@ from dualgap.solver.vectors import sum_elements
 # Prefetch distances in rows. Each stage reads what the stage before it has fetched.
 _ROW_DISTANCE, _ENTRY_DISTANCE, _RECORD_DISTANCE = 64, 28, 12
 _ONE = np.uint64(1)
+_MIN_STEP_GROWTH = 1.2
 
 # Steps depend on each other, so the latency of one step limits the pass. All per-row work that does
 # not feed the next step is therefore done in vectorized loops before and after a batch of rows.
@@ -94,9 +96,11 @@ def run_pass(
     records: Records,
     valued_sums: Integers,
     base_margins: Floats,
+    margin_shifts: Floats,
 ) -> tuple[int, int, float, float]:
     """Update duals, the records' changes, valued_sums and base_margins for the given runs.
 
+    margin_shifts is empty, or that of outliers.py.
     Return the number of rows, the number of nonzeros, the rounding residual and the row movement.
     """
     order, row_count = _expand_runs(run_starts, settings.run_length, len(duals))
@@ -109,7 +113,17 @@ def run_pass(
         _load_batch(settings, rows, size, labels, weights, duals, batch)
         progress = settings.initial_progress + start * settings.row_progress
         nonzero_count += _solve_batch(
-            settings, rows, size, progress, batch, matrix, duals, records, valued_sums, base_margins
+            settings,
+            rows,
+            size,
+            progress,
+            batch,
+            matrix,
+            duals,
+            records,
+            valued_sums,
+            base_margins,
+            margin_shifts,
         )
         _measure_steps(settings.loss, size, batch)
         rounding_residual += sum_elements(batch, _RESIDUAL, size)
@@ -158,6 +172,7 @@ def _solve_batch(
     records: Records,
     valued_sums: Integers,
     base_margins: Floats,
+    margin_shifts: Floats,
 ) -> int:
     """Take one coordinate step for each row, and return the number of nonzeros."""
     binary_offsets, valued_offsets = matrix.binary_offsets, matrix.valued_offsets
@@ -172,6 +187,14 @@ def _solve_batch(
         else:
             sums = sum_row(matrix, row, records, progress)
         base_margins[row] = sums[0]
+        if len(margin_shifts) and margin_shifts[row] and settings.takes_steps:
+            # Over-relaxation would carry a weight across the whole interval in which it is 0.
+            curvature = sums[2] / settings.curvature_factor
+            sums = sums[0], sums[1] - batch[_LABEL + index] * margin_shifts[row], curvature
+            if settings.has_thresholds:
+                sums = _reduce_curvature(
+                    settings, sums, index, batch, matrix, row, records, progress
+                )
         count = _take_step(settings, sums, index, batch) if settings.takes_steps else 0.0
 
         # These execute during the step's latency, and a misprediction below does not discard them.
@@ -198,11 +221,40 @@ def _solve_batch(
     return int(nonzero_count)
 
 
+@compile_kernel(_nrt=False)
+def _reduce_curvature(
+    settings: PassSettings,
+    sums: RowSums,
+    index: int,
+    batch: Floats,
+    matrix: Matrix,
+    row: np.uint64,
+    records: Records,
+    progress: np.float32,
+) -> RowSums:
+    """Halve the curvature while it still bounds the mean curvature over the resulting step.
+
+    A weight of 0 adds no curvature. With its outlier included, the step would be far too short to
+    take v_j across the soft threshold.
+    """
+    step, _, _ = _compute_step(settings, sums, index, batch)
+    while True:
+        trial_sums = sums[0], sums[1], sums[2] / 2
+        trial_step, _, _ = _compute_step(settings, trial_sums, index, batch)
+        if not abs(trial_step) > _MIN_STEP_GROWTH * abs(step):
+            return sums
+        offset_step = trial_step * batch[_WEIGHT + index] * settings.safety_factor
+        if measure_secant_curvature(matrix, row, records, progress, offset_step) > trial_sums[2]:
+            return sums
+        sums, step = trial_sums, trial_step
+
+
 @compile_inline_kernel
-def _take_step(settings: PassSettings, sums: RowSums, index: int, batch: Floats) -> float:
-    """Record the step of one row in batch, and return it as a number of quanta."""
-    weight, step_unit = batch[_WEIGHT + index], settings.quantum * settings.dual_unit
-    margin = sums[0] + sums[1]
+def _compute_step(
+    settings: PassSettings, sums: RowSums, index: int, batch: Floats
+) -> tuple[float, float, float]:
+    """Return the step per unit of row weight, the margin and the curvature."""
+    margin, weight = sums[0] + sums[1], batch[_WEIGHT + index]
     curvature = sums[2] * (weight * (settings.safety_factor * settings.curvature_factor))
     step = compute_coordinate_step(
         settings.loss,
@@ -212,6 +264,14 @@ def _take_step(settings: PassSettings, sums: RowSums, index: int, batch: Floats)
         margin,
         curvature,
     )
+    return step, margin, curvature
+
+
+@compile_inline_kernel
+def _take_step(settings: PassSettings, sums: RowSums, index: int, batch: Floats) -> float:
+    """Record the step of one row in batch, and return it as a number of quanta."""
+    weight, step_unit = batch[_WEIGHT + index], settings.quantum * settings.dual_unit
+    step, margin, curvature = _compute_step(settings, sums, index, batch)
     count = 0.0 if np.isnan(step) else np.rint(step * (weight * (1.0 / step_unit)))
     count = min(batch[_MAX_COUNT + index], max(batch[_MIN_COUNT + index], count))
     batch[_MARGIN + index], batch[_CURVATURE + index] = margin, curvature

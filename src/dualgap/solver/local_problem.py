@@ -26,7 +26,7 @@ from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_sweep import LocalSweep
 from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_model_payload
 from dualgap.solver.new_rows import NewRows
-from dualgap.solver.outliers import shift_outlier_weights
+from dualgap.solver.outliers import compute_margin_shifts
 from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.pass_runner import PassRunner, split_poll_ranges
 from dualgap.solver.problem import Problem
@@ -96,8 +96,9 @@ class LocalProblem:
         self.touched_feature_count = record_count
         self._large_slots = assign_slots(self._problem, local.numbering.get_features())
         self._model_indices = [NO_BASE] * self._problem.shard_count
+        shifts = compute_margin_shifts(self._problem, local.matrix, self._large_slots)
         self._passes = PassRunner(
-            self._problem, local, self._records, self._valued_sums, self._margins
+            self._problem, local, self._records, self._valued_sums, self._margins, shifts
         )
         # The slopes are valid if the last step was committed, and every shard has advanced once.
         self._stepped_checksum: int | None = None
@@ -222,11 +223,16 @@ class LocalProblem:
     def _sum_blocks(
         self, parameters: StepParameters, duals: Integers, block_indices: Integers
     ) -> BlockSums:
+        indices = np.flatnonzero(self._large_slots)
+        points, thresholds = self._records["point"][indices], self._records["threshold"][indices]
+        slot_weights = np.zeros(len(self._problem.large_columns) + 1)
+        slot_weights[self._large_slots[indices]] = points - points.clip(-thresholds, thresholds)
         return compute_block_sums(
             self._problem,
             parameters.repair,
             self._local.matrix,
             self._large_slots,
+            slot_weights,
             self._local.rows.labels,
             self._local.rows.weights,
             np.require(duals, np.int64, ["C", "W"]),
@@ -317,10 +323,9 @@ class LocalProblem:
             )
         try:
             self._shift_new_rows(parameters, new_duals, checksum)
-            with shift_outlier_weights(self._problem, self._records, self._large_slots):
-                report, nonzero_count = self._passes.visit_rows(
-                    parameters, new_duals, has_slopes, seed, should_stop, _NONZEROS_PER_POLL
-                )
+            report, nonzero_count = self._passes.visit_rows(
+                parameters, new_duals, has_slopes, seed, should_stop, _NONZEROS_PER_POLL
+            )
         finally:
             # This also resets the records for the next step.
             updates, column_movement = self._extract_sections()

@@ -5,7 +5,7 @@ import numpy as np
 from dualgap.solver.arrays import Flags, Floats, Integers, Slots
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.new_rows import NewRows
-from dualgap.solver.outliers import measure_outliers
+from dualgap.solver.outliers import measure_outlier_sizes
 from dualgap.solver.parameters import StartingFit
 from dualgap.solver.problem import Problem
 from dualgap.solver.starting_fit import convert_to_cold, measure_fit
@@ -45,8 +45,7 @@ class LocalSweep:
             np.copyto(self.duals, cold_duals, where=is_derived)
             is_derived &= problem.objective.loss != "hinge"  # Its cold duals are 0.
         if problem.has_outliers:
-            outlier_rows, *_ = measure_outliers(problem, local.matrix, large_slots, weights)
-            self.duals[outlier_rows] = 0
+            self.duals[measure_outlier_sizes(problem, local.matrix, large_slots) > 0] = 0
         self.new_rows = NewRows(problem, is_derived, self.duals, margins, labels, weights)
         self.shift = self.new_rows.apply_own_shift(quantum, self.duals)
         np.copyto(self.duals, base_duals, where=~is_selected)

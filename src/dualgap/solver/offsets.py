@@ -1,21 +1,21 @@
 """Chooses the change of variables of centering.py, and the columns of large_columns.py.
 
-Only factor, outlier_limit and the maxima must be true bounds. The other choices affect the
-number of rounds.
+Only factor and the maxima must be true bounds. The other choices affect the number of rounds.
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.data.column_profile import compute_factor, decode_profile
+from dualgap.data.column_profile import compute_factor, decode_profile, get_sample
 from dualgap.data.objective import Objective
-from dualgap.data.summary import MIN_LARGE_VALUE, MIN_SENTINEL_VALUE, DenseColumn, RowSummary
+from dualgap.data.summary import MIN_LARGE_VALUE, DenseColumn, RowSummary
 from dualgap.solver.arrays import Floats
 from dualgap.solver.fixed_point import floor_to_power_of_two
+from dualgap.solver.separation import choose_outlier_limits, find_outlier_columns, separate_rows
 
 # (feature index, offset), by ascending index.
 Offsets = tuple[tuple[int, float], ...]
@@ -40,16 +40,13 @@ _MIN_PIVOT_DEVIATION, _MIN_PIVOT_PENALTY_RATIO = 32.0, 1e4
 _TIE_EXPONENT = 0.05
 # The relative accuracy of a profile's factor.
 _PROFILE_ERROR = 2.0**-44
-# The factor by which the outliers of a column exceed the entries that both classes have.
-_MIN_OUTLIER_RATIO = 8.0
 
 
 class LargeColumn(NamedTuple):
     """scale is a typical transformed entry. factor brings all entries into the ordinary range.
 
     pivots lists (feature, coefficient) of the original columns that are subtracted from this one.
-    outlier_limit is 0 unless outliers.py applies. Then label * entry has the sign of outlier_limit
-    wherever the entry's magnitude exceeds |outlier_limit| by more than any ordinary entry.
+    outlier_limit, unless 0, is the magnitude beyond which an entry is an outlier; see outliers.py.
     """
 
     feature: int
@@ -87,10 +84,12 @@ def choose_offsets(columns: Sequence[DenseColumn], previous: Offsets | None) -> 
 
 
 def needs_virtual_rows(summary: RowSummary, fit_intercept: bool) -> bool:
-    objective = Objective("logistic", 0.0, 0.0, fit_intercept)
-    plan = plan_columns(summary, choose_offsets(summary.dense_columns, None), objective, True, 1)
-    has_pivots = any(column.pivots for column in plan.large_columns)
-    return has_pivots or (bool(plan.offsets) and not fit_intercept)
+    offsets = choose_offsets(summary.dense_columns, None)
+    objectives = (Objective(loss, 0.0, 0.0, fit_intercept) for loss in ("squared", "logistic"))
+    return any(
+        any(column.pivots for column in plan.large_columns) or (plan.offsets and not fit_intercept)
+        for plan in (plan_columns(summary, offsets, objective, True, 1) for objective in objectives)
+    )
 
 
 def plan_columns(
@@ -104,17 +103,24 @@ def plan_columns(
     coefficients = np.zeros((len(features), len(features)))
     if summary.profile is not None:
         factor, ranges = decode_profile(summary)
+        sample, can_saturate = get_sample(summary), is_anchored and objective.loss != "squared"
+        separation = separate_rows(sample, objective.fit_intercept) if can_saturate else None
         # Row 0 holds the means. The other rows are a root of the covariance.
         moments = factor[:, 1:] / factor[0, 0]
+        if separation:
+            moments = separation.moments
+            shifts = moments[0] * (abs(moments[0]) > np.linalg.norm(moments[1:], axis=0))
         if is_anchored and shard_count == 1:
             coefficients = _choose_coefficients(moments, objective.l2)
         shifts, scales = _center_columns(moments, coefficients, shifts, objective.fit_intercept)
-        if is_anchored and objective.loss != "squared":
-            for index, shift, limit in _find_outlier_columns(ranges, objective.fit_intercept):
+        if separation:
+            entries = sample.values - sample.values @ coefficients - shifts
+            limits = choose_outlier_limits(entries, separation.is_separable, scales)
+        elif can_saturate and not summary.profile.sample:
+            for index, shift, limit in find_outlier_columns(ranges, objective.fit_intercept):
                 can_center = objective.fit_intercept or shard_count == 1 or not shift
                 if can_center and not coefficients[:, index].any():
-                    shifts[index], limits[index] = shift, limit
-                    scales[index] = max(1.0, abs(limit) / 4)
+                    shifts[index], limits[index], scales[index] = shift, limit, max(1.0, limit / 4)
         bounds = np.where(
             coefficients.any(axis=0),
             maxima + 2 * maxima @ abs(coefficients) + abs(shifts),
@@ -163,24 +169,6 @@ def _center_columns(
     return offsets, np.maximum(1.0, np.hypot(means - offsets, deviations))
 
 
-def _find_outlier_columns(
-    ranges: Floats, fit_intercept: bool
-) -> Iterator[tuple[int, float, float]]:
-    """Yield the index, the offset and the outlier_limit of each column that has outliers."""
-    for index, (minima, maxima) in enumerate(ranges.T.tolist() if len(ranges) == 2 else ()):
-        lower, upper = max(minima), min(maxima)
-        width = max(1.0, abs(upper - lower))
-        center = (lower + upper) / 2 if abs(lower + upper) > width else 0.0
-        if not fit_intercept:
-            width = max(width, 2 * abs(center))  # The constraint b' = m.w keeps the weight small.
-        # A positive weight misclassifies the first extreme, and a negative weight the second.
-        extremes = [max(maxima[label] - center, center - minima[1 - label]) for label in (0, 1)]
-        limit = max(width, min(extremes))
-        is_sentinel = max(*maxima, -min(minima)) > MIN_SENTINEL_VALUE
-        if is_sentinel and max(extremes) > _MIN_OUTLIER_RATIO * limit:
-            yield index, center, math.copysign(limit, extremes[1] - extremes[0])
-
-
 def _choose_coefficients(moments: Floats, l2: float) -> Floats:
     """Return C such that the columns of X - X C are not nearly collinear.
 
@@ -189,7 +177,7 @@ def _choose_coefficients(moments: Floats, l2: float) -> Floats:
     """
     roots, identity = moments[1:], np.eye(moments.shape[1])
     deviations = np.linalg.norm(roots, axis=0)
-    errors = _PROFILE_ERROR * np.linalg.norm(moments, axis=0)
+    errors = _PROFILE_ERROR * np.maximum(1.0, np.linalg.norm(moments, axis=0))
     min_deviation = max(_MIN_PIVOT_DEVIATION, math.sqrt(_MIN_PIVOT_PENALTY_RATIO * l2))
     factor = compute_factor(np.vstack([roots, np.diag(errors)]) / (deviations + errors))
     # Two columns explain each other equally well. The larger sentinel then has less relative noise.

@@ -1,29 +1,26 @@
-"""Extreme entries that only one class has, such as a sentinel that occurs only in negative rows.
+"""Extreme entries that classify their rows, such as a sentinel that only negative rows have.
 
-A tiny weight with the sign of the column's outlier_limit classifies those rows perfectly. They then
-have no curvature, and act only as a constraint on that sign. Therefore:
+Those rows have no curvature at the solution. Each acts as a constraint on the sign of its margin.
+A row's size is the sum of its entries' excesses over their outlier_limit, in units of their scale.
 
-- S_j and S_kj clip the entries at the limit, so that the weight moves at the scale of the others;
-- the duals of those rows start at 0, and their residuals are scaled down for the controller;
-- the pass sees the weight shifted toward the wrong sign, so that the model keeps the right one.
+- S_j and S_kj clip the entries at the limit, so that a weight moves at the scale of the others.
+- The duals of those rows start at 0, and their residuals are scaled down for the controller.
+- The pass sees each margin lowered in proportion to the size, so that the model keeps its sign.
+- The evaluation lowers it far less, to cover the rounding errors that the clipped S_j omits.
 """
-
-import contextlib
-import math
-from collections.abc import Iterator
 
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.arrays import Codes, Floats, Integers, Matrix, Records, Slots
-from dualgap.solver.model_function import compute_column_metric
-from dualgap.solver.parameters import Metric
+from dualgap.solver.arrays import Floats, Matrix, Slots
+from dualgap.solver.offsets import LargeColumn
 from dualgap.solver.problem import Problem
-from dualgap.solver.retained_positions import RetainedPositions
 
-# The change of a typical margin by the shifts of all weights, relative to the target gap.
+# The shift of a margin per unit of size, relative to the target gap.
 _SHIFT_SHARE = 0.2
-_LINEARIZATION_SHARE = 0.02
+# The covered error of a weight times its scale: relative to the target gap, but above its grid.
+_WEIGHT_ERROR_SHARE, _MIN_WEIGHT_ERROR = 2.0**-18, 2.0**-40
+_MAX_RELATIVE_ERROR = 2.0**-24
 
 
 def list_outlier_limits(problem: Problem) -> Floats:
@@ -32,80 +29,58 @@ def list_outlier_limits(problem: Problem) -> Floats:
     return np.array([np.inf, *limits])
 
 
-@contextlib.contextmanager
-def shift_outlier_weights(problem: Problem, records: Records, slots: Slots) -> Iterator[None]:
-    """Shift the local weights for one pass, and remove their thresholds. The base is unchanged."""
-    if not problem.has_outliers:
-        yield
-        return
-    shifts = [np.sign(column.outlier_limit) / column.scale for column in problem.large_columns]
-    factor = _SHIFT_SHARE * problem.target_gap / np.count_nonzero(shifts)
-    record_shifts = (factor * np.array([0.0, *shifts], np.float32))[slots]
-    indices = np.flatnonzero(record_shifts)
-    points, thresholds = records["point"][indices], records["threshold"][indices]
-    records["point"][indices] -= np.clip(points, -thresholds, thresholds)
-    records["threshold"][indices] = 0.0
-    records["offset"][indices] -= record_shifts[indices]
-    try:
-        yield
-    finally:
-        records["offset"][indices] += record_shifts[indices]
-        records["point"][indices], records["threshold"][indices] = points, thresholds
+def bound_weight_error(problem: Problem, column: LargeColumn, weight: float) -> float:
+    """Return the error of the column's weight that bound_margin_errors covers."""
+    max_error = max(_MIN_WEIGHT_ERROR, _WEIGHT_ERROR_SHARE * problem.target_gap) / column.scale
+    return min(max_error, _MAX_RELATIVE_ERROR * abs(weight))
 
 
-def list_penalty_signs(problem: Problem) -> dict[int, float]:
-    """Return the sign s of each feature whose L1 penalty the solver replaces by l1 * s * w_j.
-
-    The steps of the outliers' duals are far too short to take v_j across the soft threshold. They
-    allow a weight of the wrong sign only up to about 1 / outlier, whose penalty must be negligible.
-    """
-    max_cost = _LINEARIZATION_SHARE * problem.target_gap * problem.max_ordinary_value
-    pivots = {pivot for column in problem.large_columns for pivot, _ in column.pivots}
-    return {
-        column.feature: math.copysign(1.0, column.outlier_limit)
-        for column in problem.large_columns
-        if column.outlier_limit
-        and column.feature not in pivots
-        and problem.objective.l1 * column.factor < max_cost
-    }
+def bound_margin_errors(
+    problem: Problem, matrix: Matrix, slots: Slots, slot_weights: Floats
+) -> Floats:
+    """Return a bound on the rounding error that outliers add to each row's margin."""
+    pairs = zip(problem.large_columns, slot_weights[1:].tolist(), strict=True)
+    weight_errors = np.array([0.0, *(bound_weight_error(problem, *pair) for pair in pairs)])
+    term_counts = np.diff(matrix.binary_offsets + matrix.valued_offsets) + 2.0
+    return term_counts * _sum_excesses(matrix, slots, list_outlier_limits(problem), weight_errors)
 
 
-def linearize_penalties(
-    problem: Problem,
-    shard_index: int,
-    retained: RetainedPositions,
-    metric: Metric,
-    codes: Codes,
-    shared: Floats,
-    center: Floats,
-) -> None:
-    """Change shared so that the model function gives the weights for list_penalty_signs."""
-    signs = problem.locate_features(shard_index, list_penalty_signs(problem).items())
-    for index, sign in zip(retained.find_elements(signs), signs.values(), strict=True):
-        column = compute_column_metric(metric, codes[index], False)
-        if sign * (shared[index] + column.rho * center[index]) < column.l1:
-            shared[index] -= 2 * sign * column.l1
-
-
-def measure_outliers(
-    problem: Problem, matrix: Matrix, slots: Slots, weights: Floats
-) -> tuple[Integers, Floats, Floats]:
-    """Return the rows with outliers, their largest ratio to a limit, and S_kj of each slot."""
+def measure_outlier_sizes(problem: Problem, matrix: Matrix, slots: Slots) -> Floats:
     limits = list_outlier_limits(problem)
-    ratios, square_sums = np.ones(len(weights)), np.zeros(len(limits))
-    _measure_entries(matrix, slots, weights, limits, ratios, square_sums)
-    rows = np.flatnonzero(ratios > 1)
-    return rows, ratios[rows], square_sums
+    return _sum_excesses(matrix, slots, limits, 1 / problem.list_slot_scales())
+
+
+def compute_margin_shifts(problem: Problem, matrix: Matrix, slots: Slots) -> Floats:
+    """Return each row's shift for the pass. The result is empty in a job without outliers."""
+    column_count = sum(column.outlier_limit != 0 for column in problem.large_columns)
+    if not column_count:
+        return np.zeros(0)
+    sizes = measure_outlier_sizes(problem, matrix, slots)
+    return sizes * (_SHIFT_SHARE * problem.target_gap / column_count)
+
+
+def sum_clipped_squares(problem: Problem, matrix: Matrix, slots: Slots, weights: Floats) -> Floats:
+    """Return S_kj of each slot."""
+    return _sum_clipped_squares(matrix, slots, weights, list_outlier_limits(problem))
 
 
 @compile_kernel()
-def _measure_entries(
-    matrix: Matrix, slots: Slots, weights: Floats, limits: Floats, ratios: Floats, sums: Floats
-) -> None:
+def _sum_excesses(matrix: Matrix, slots: Slots, limits: Floats, factors: Floats) -> Floats:
+    sums = np.zeros(len(matrix.valued_offsets) - 1)
+    for row in range(len(sums)):
+        for entry in range(matrix.valued_offsets[row], matrix.valued_offsets[row + 1]):
+            slot = slots[matrix.valued_indices[entry]]
+            sums[row] += max(0.0, abs(matrix.values[entry]) - limits[slot]) * factors[slot]
+    return sums
+
+
+@compile_kernel()
+def _sum_clipped_squares(matrix: Matrix, slots: Slots, weights: Floats, limits: Floats) -> Floats:
+    sums = np.zeros(len(limits))
     for row in range(len(weights)):
         for entry in range(matrix.binary_offsets[row], matrix.binary_offsets[row + 1]):
             sums[slots[matrix.binary_indices[entry]]] += weights[row]
         for entry in range(matrix.valued_offsets[row], matrix.valued_offsets[row + 1]):
-            slot, value = slots[matrix.valued_indices[entry]], abs(matrix.values[entry])
-            sums[slot] += weights[row] * min(value, limits[slot]) ** 2
-            ratios[row] = max(ratios[row], value / limits[slot])
+            slot = slots[matrix.valued_indices[entry]]
+            sums[slot] += weights[row] * min(abs(matrix.values[entry]), limits[slot]) ** 2
+    return sums

@@ -71,6 +71,9 @@ class AnchorRule(NamedTuple):
     the weights moves by the share damping in each step, and attracts the anchor by that share.
     If rare_attraction is not 0, the attraction is multiplied by it and by f_j / (1 + f_j).
 
+    A large column's rho_j is far too large while the loss of its largest entries is flat. So after
+    drift_streak steps without a restart, unless that is 0, its momentum exceeds 1.
+
     Without these terms, the anchor c moves by relaxation * (z - c).
     """
 
@@ -85,6 +88,7 @@ class AnchorRule(NamedTuple):
     streak_friction: float = 0.0
     rare_attraction: float = 0.0
     relaxation: float = 1.0
+    drift_streak: float = 0.0
 
 
 class DualRepair(NamedTuple):

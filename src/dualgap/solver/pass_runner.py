@@ -40,8 +40,9 @@ class PassRunner:
         records: Records,
         valued_sums: Integers,
         margins: Floats,
+        margin_shifts: Floats,
     ) -> None:
-        self._problem, self._local = problem, local
+        self._problem, self._local, self._margin_shifts = problem, local, margin_shifts
         self._records, self._valued_sums, self._margins = records, valued_sums, margins
         self._run_length = min(_MAX_RUN_LENGTH, max(1, local.rows.row_count // _MIN_RUN_COUNT))
         self._resumed_order: Integers | None = None
@@ -156,4 +157,5 @@ class PassRunner:
             self._records,
             self._valued_sums,
             self._margins,
+            self._margin_shifts,
         )

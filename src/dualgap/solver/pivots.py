@@ -22,7 +22,6 @@ from numpy.typing import NDArray
 from dualgap.solver.anchor import Anchor
 from dualgap.solver.arrays import Codes, Floats, Integers
 from dualgap.solver.model_function import compute_column_metric
-from dualgap.solver.outliers import list_penalty_signs
 from dualgap.solver.parameters import Metric
 from dualgap.solver.problem import Problem
 from dualgap.solver.retained_positions import RetainedPositions
@@ -31,7 +30,6 @@ Decimals = NDArray[np.object_]
 _CONTEXT = decimal.Context(prec=114, traps=[])
 # The certificate holds for any weights, so ending the search early could only cost rounds.
 _MAX_SIGN_ITERATIONS = 200
-_OUTLIER_SPACING_COUNT = 4
 
 
 class PivotSolution(NamedTuple):
@@ -72,31 +70,24 @@ def solve_pivots(
     rows = _list_virtual_rows(problem, problem.is_constrained)
     elements = retained.find_elements(rows.columns)
     columns = [compute_column_metric(metric, codes[index], index == 0) for index in elements]
-    _, rho, strengths, model_l1, _, spacings = np.array(columns).T
+    _, rho, strengths, model_l1, _, _ = np.array(columns).T
     center, l1 = center[elements], model_l1.copy()
     # A pivot's weight can be as large as those of its reduced columns, so it needs their margin.
     l1[rows.pivots] = (metric.l1 + np.where(rows.matrix != 0, l1, 0.0).max(axis=1)) / 2
     l1[elements == 0] = np.finfo(float).max
-    penalty_signs = list_penalty_signs(problem)
-    slopes = l1 * [penalty_signs.get(column - 1, 0.0) for column in rows.columns]
-    l1 -= abs(slopes)
     with decimal.localcontext(_CONTEXT):
         exact_rho, exact_center = _convert_floats(rho), _convert_floats(center)
-        linear = _convert_floats(shared[elements] - slopes) + exact_rho * exact_center
+        linear = _convert_floats(shared[elements]) + exact_rho * exact_center
         exact_center[rows.pivots] = rows.matrix @ exact_center
         signs = np.sign(exact_center.astype(float)).astype(np.int64) * (elements != 0)
         weights, subgradients = _minimize_objective(
             rows, linear, exact_rho, _convert_floats(l1), Decimal(metric.l2), signs
         )
     solver_weights = _invert_rows(rows, weights)
-    # Workers must not round a weight in the direction that lowers the loss of its outliers.
-    limits = {column.feature + 1: column.outlier_limit for column in problem.large_columns}
-    directions = np.sign([limits.get(column, 0.0) for column in rows.columns])
-    targets = solver_weights - _OUTLIER_SPACING_COUNT * directions * spacings
     totals = np.where(
-        targets == 0,
+        solver_weights == 0,
         np.clip(subgradients, -model_l1, model_l1),
-        strengths * targets + np.copysign(model_l1, targets),
+        strengths * solver_weights + np.copysign(model_l1, solver_weights),
     )
     weights = np.where(elements == 0, solver_weights, weights)
     return PivotSolution(elements, weights, solver_weights, totals - rho * center, subgradients)

@@ -10,10 +10,12 @@ from collections.abc import Iterable
 from typing import Literal, TypeVar, get_args
 
 import msgspec
+import numpy as np
 
 from dualgap.data.objective import Objective
 from dualgap.data.summary import MIN_LARGE_VALUE, RowSummary
 from dualgap.errors import InvalidInputError
+from dualgap.solver.arrays import Floats
 from dualgap.solver.fixed_point import (
     EPSILON,
     ProductScales,
@@ -44,6 +46,8 @@ _ROUNDING_SHARE = 1e-4
 # Workers do not see the constraint b' = m.w. Its dual therefore converges only at the rate
 # rho_j / H_j of the centered columns, which a lasso would lower without limit.
 _MIN_OFFSET_SHARE = 0.01
+# The share of the target gap that moves hinge duals off their limit, for large_columns.py.
+_INTERIOR_SHARE = 0.1
 _MIN_MAX_WEIGHT = 1e-30
 _MAX_SINGLE_SHARD_FEATURES = 2**21
 
@@ -58,6 +62,7 @@ class Problem(msgspec.Struct, frozen=True):
     large_columns ascends by feature; see large_columns.py.
     min_offset_share, unless 0, is the smallest rho_j / H_j of a centered column.
     max_rms_dual, unless 0, limits the duals that have a bound; see certificate.py.
+    max_dual_scale multiplies the duals in the certificate.
     min_variance_share limits the reduction of M_j for nearly constant columns; 1 turns it off.
     """
 
@@ -83,6 +88,7 @@ class Problem(msgspec.Struct, frozen=True):
     max_rms_dual: float = 0.0
     min_variance_share: float = 1.0
     min_offset_share: float = 0.0
+    max_dual_scale: float = 1.0
 
     @property
     def is_warm(self) -> bool:
@@ -130,6 +136,10 @@ class Problem(msgspec.Struct, frozen=True):
     def shard_size(self) -> int:
         """The number of positions in each shard. Positions past the last column stay zero."""
         return self.feature_count // self.shard_count + 1
+
+    def list_slot_scales(self) -> Floats:
+        """Return the scales of the intercept and of the large columns."""
+        return np.array([1.0, *(column.scale for column in self.large_columns)])
 
     def locate_large_columns(self, shard_index: int) -> dict[int, LargeColumn]:
         """Return the shard's large columns by position."""
@@ -228,6 +238,10 @@ def create_problem(
         offsets=columns.offsets,
         large_columns=columns.large_columns,
         max_rms_dual=max_rms_dual,
+        max_dual_scale=1
+        - _INTERIOR_SHARE
+        * min(1.0, target_gap)
+        * (objective.loss == "hinge" and bool(columns.large_columns)),
         min_offset_share=_MIN_OFFSET_SHARE
         * (is_lasso and bool(columns.offsets) and not objective.fit_intercept),
         min_variance_share=TUNINGS[objective.loss].min_variance_share,

@@ -127,6 +127,24 @@ def _add_thresholded(
 
 
 @compile_inline_kernel
+def measure_secant_curvature(
+    matrix: Matrix, row: np.uint64, records: Records, progress: np.float32, offset_step: float
+) -> float:
+    """Bound the mean curvature over a step. Valued entries count while their weight is not 0."""
+    curvature = np.float64(_load_intercept(matrix, records)[1][_GAIN])
+    for entry in range(matrix.binary_offsets[row], matrix.binary_offsets[row + _ONE]):
+        curvature += records[matrix.binary_indices[entry]].gain
+    for entry in range(matrix.valued_offsets[row], matrix.valued_offsets[row + _ONE]):
+        record, value = records[matrix.valued_indices[entry]], matrix.values[entry]
+        change = record.gain * offset_step * value
+        start = np.sign(change) * (record.point + (record.offset + record.slope * progress))
+        zero_length = min(abs(change), record.threshold - start) + min(0, record.threshold + start)
+        zero_share = zero_length / abs(change) if zero_length > 0 else 0.0
+        curvature += value * value * record.gain * (1 - zero_share)
+    return float(curvature)
+
+
+@compile_inline_kernel
 def update_binary_entries(
     matrix: Matrix, row: np.uint64, change: int, offset_step: float, records: Records
 ) -> None:

@@ -11,6 +11,7 @@ import numpy as np
 from dualgap.errors import FormatVersionError
 from dualgap.solver.anchor import (
     Anchor,
+    accelerate_drift,
     create_anchor,
     measure_shared_movement,
     measure_step,
@@ -344,6 +345,9 @@ class ModelState(ShardState):
                 anchor,
                 self._compute_solution(limbs, None),
             )
+            large_columns = self.problem.locate_large_columns(self.shard_index)
+            elements = self.retained.find_elements(large_columns)
+            accelerate_drift(step.rule, elements, self.anchor, anchor)
             release_pivot_slack(self.problem, self.retained, anchor, step.rule.hold_share)
         elif step.mode == AnchorMode.MOVE_TO_BASE:
             anchor = Anchor(self.weights, self.weights, anchor.streaks, np.empty(0))

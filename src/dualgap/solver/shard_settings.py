@@ -25,6 +25,8 @@ from dualgap.solver.scaling import get_tuning
 from dualgap.solver.warm_steps import adapt_warm_step, get_scale_offset_share
 
 _HOLD_EXPONENT = 3
+# The share of the steps so far keeps a slow rotation from counting as a drift.
+_DRIFT_STREAK, _DRIFT_STREAK_SHARE = 40, 0.2
 # Until the safeguard damps all features, a loss with rare_attraction damps the rare ones.
 _RARE_DAMPING_STEP, _RARE_DAMPING_SCALE, _MAX_RARE_DAMPING = 10, 14.0, 0.5
 
@@ -65,6 +67,8 @@ def create_anchor_rule(
         damping=damping,
         relaxation=controller.safeguard.relaxation,
         rare_attraction=rare_attraction,
+        drift_streak=(_DRIFT_STREAK + _DRIFT_STREAK_SHARE * controller.step_count)
+        * (controller.safeguard.step_share == 1),
     )
 
 

@@ -14,7 +14,7 @@ from dualgap.solver.feature_lists import decode_feature_list
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.model_function import compute_column_metric
-from dualgap.solver.outliers import measure_outliers
+from dualgap.solver.outliers import measure_outlier_sizes, sum_clipped_squares
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard import create_shard_state, decode_shard_state
 from dualgap.solver.starting_fit import measure_fit
@@ -60,7 +60,9 @@ def load_kernels() -> None:
         local.apply_model(0, shard.encode_model(features, previous))
         duals = duals if result.duals is None else result.duals
     local.evaluate_blocks(parameters, duals, [0])
-    measure_outliers(problem, LocalMatrix(problem).matrix, np.zeros(0, np.uint16), np.zeros(0))
+    empty_matrix, slots = LocalMatrix(problem).matrix, np.zeros(0, np.uint16)
+    measure_outlier_sizes(problem, empty_matrix, slots)
+    sum_clipped_squares(problem, empty_matrix, slots, np.zeros(0))
     measure_fit(problem, np.zeros(2), rows.labels, rows.weights, duals > 0)
     compute_column_metric(shard.metric, shard.codes[0], False)
     measure_shared_movement(shard.metric, shard.codes, False, np.zeros(0))

@@ -1,0 +1,88 @@
+"""A small weighted sample of a few columns, which keeps each rare combination of extreme values.
+
+A stratum holds the rows of one class whose entries have the same signs and orders of magnitude,
+relative to each column's typical entries. The sample of a union is the sample of the samples.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+
+MAX_SAMPLED_COLUMN_COUNT = 64
+# The entries of a stratum differ by at most this factor, unless they are typical.
+STRATUM_RATIO = 4.0
+_TYPICAL_DISTANCE_COUNT = 8.0
+_SCALE_ROW_COUNT = 512
+# Each class keeps a constant number plus a number per column: of strata, and of further rows.
+_MIN_STRATUM_COUNT, _STRATA_PER_COLUMN = 16, 3
+_MIN_FURTHER_ROW_COUNT = 16
+
+
+class RowSample(NamedTuple):
+    """Row i of values represents counts[i] rows that have labels[i]."""
+
+    labels: Floats
+    counts: Floats
+    values: Floats
+
+
+def encode_sample(sample: RowSample) -> bytes:
+    return np.column_stack(sample).tobytes()
+
+
+def decode_sample(content: bytes, column_count: int) -> RowSample:
+    table = np.frombuffer(content).reshape(-1, column_count + 2)
+    return RowSample(table[:, 0], table[:, 1], table[:, 2:])
+
+
+def estimate_typical_entries(values: Floats) -> tuple[Floats, Floats]:
+    """Return each column's center, and a typical distance from it that is at least 1.
+
+    Both are medians of the distinct entries, among which a sentinel is rare even if most rows
+    have it.
+    """
+    centers, distances = np.zeros((2, values.shape[1]))
+    for index, column in enumerate(values[:: 1 + len(values) // _SCALE_ROW_COUNT].T):
+        entries = np.unique(column)
+        middle = (len(entries) - 1) // 2
+        centers[index] = min(entries[middle], entries[-1 - middle], key=abs)
+        distances[index] = np.sort(abs(entries - centers[index]))[middle]
+    return centers, np.maximum(1.0, distances)
+
+
+def reduce_sample(sample: RowSample) -> RowSample:
+    centers, distances = estimate_typical_entries(sample.values)
+    ratios = (sample.values - centers) / (_TYPICAL_DISTANCE_COUNT * distances)
+    rows, columns = np.nonzero(abs(ratios) > 1)
+    ratios = ratios[rows, columns]
+    levels = np.copysign(np.ceil(np.emath.logn(STRATUM_RATIO, abs(ratios))), ratios)
+    multipliers = np.random.default_rng(0).integers(2**40, size=len(centers))
+    keys = np.bincount(rows, levels * multipliers[columns], len(sample.labels))
+    parts = []
+    for label in np.unique(sample.labels):
+        rows = np.flatnonzero(sample.labels == label)
+        selected, counts = _select_rows(keys[rows], sample.counts[rows], sample.values[rows])
+        parts.append((rows[selected], counts))
+    rows, counts = map(np.concatenate, zip(*parts, strict=True))
+    return RowSample(sample.labels[rows], counts, sample.values[rows])
+
+
+def _select_rows(keys: np.ndarray, counts: Floats, values: Floats) -> tuple[np.ndarray, Floats]:
+    """Return the indices and the new counts of one class's rows. keys identifies their strata."""
+    column_count = values.shape[1]
+    _, first_rows, strata = np.unique(keys, return_index=True, return_inverse=True)
+    totals = np.bincount(strata, counts)
+    stratum_count = _MIN_STRATUM_COUNT + _STRATA_PER_COLUMN * column_count
+    further_count = min(len(keys), _MIN_FURTHER_ROW_COUNT + column_count)
+    extreme_rows = np.append(values.argmin(axis=0), values.argmax(axis=0))
+    selections = [
+        first_rows[np.argsort(-totals, kind="stable")[:stratum_count]],
+        np.random.default_rng(0).choice(len(keys), further_count, replace=False),
+        np.flatnonzero(keys == 0)[:_MIN_FURTHER_ROW_COUNT],
+        extreme_rows[keys[extreme_rows] != 0],
+    ]
+    rows = np.unique(np.concatenate(selections))
+    return rows, totals[strata[rows]] / np.bincount(strata[rows])[strata[rows]]

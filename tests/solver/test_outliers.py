@@ -1,0 +1,91 @@
+"""Tables whose extreme entries classify some rows certify, with true bounds in every round."""
+
+import numpy as np
+import pytest
+
+from benchmarks.hard_inputs import (
+    create_objective,
+    draw_labels,
+    draw_small_columns,
+    generate_partial_sentinels,
+)
+from dualgap.data.column_profile import get_sample
+from dualgap.data.matrices import create_rows
+from dualgap.data.row_sample import MAX_SAMPLED_COLUMN_COUNT
+from dualgap.data.rows import slice_rows
+from dualgap.data.summary import merge_summaries, summarize_rows
+from dualgap.solver.audit import verify_step
+from dualgap.solver.separation import separate_rows
+from tests.solver.problems import compute_objective, create_simulation
+from tests.solver.test_ill_conditioned_columns import solve_precisely
+
+SENTINEL = 999999999.0
+
+
+def generate_patterns(patterns: dict[str, int], row_count: int = 400):
+    """A pattern such as "1101+" names the columns with a sentinel, and the class of its rows."""
+    generator = np.random.default_rng(0)
+    matrix = draw_small_columns(generator, row_count)
+    labels = draw_labels(generator, matrix)
+    names = np.repeat([*patterns], [*patterns.values()])
+    for row, name in zip(generator.permutation(row_count), names, strict=False):
+        matrix[row, [index for index in range(4) if name[index] == "1"]] = SENTINEL
+        labels[row] = name[-1] == "+"
+    return create_rows(matrix, labels)
+
+
+def assert_certifies(rows, loss, penalty, fit_intercept, max_round_count):
+    objective = create_objective(rows, loss, penalty, fit_intercept)
+    reference = compute_objective(rows, objective, *solve_precisely(rows, objective))
+    simulation = create_simulation(rows, objective)
+    for record in simulation.run_rounds(max_round_count):
+        if record.bounds:
+            primal = compute_objective(rows, objective, *simulation.get_model(record.base))
+            assert record.bounds.dual <= min(reference, primal) and primal <= record.bounds.primal
+            assert verify_step(record.base[0], simulation.shards[0], record.step)
+    assert record.gap <= 1e-4
+    assert simulation.audit_state().mismatches == []
+    return simulation.problem
+
+
+@pytest.mark.parametrize("fit_intercept", [True, False])
+@pytest.mark.parametrize(
+    ("sentinel", "shares", "overlap", "loss", "penalty"),
+    [
+        (SENTINEL, (0.9, 0.02), 0.99, "logistic", "l1"),
+        (SENTINEL, (0.3, 0.0), 0.9, "hinge", "both"),
+        (SENTINEL, (0.3, 0.0), 0.5, "logistic", "l2"),
+        (-9999, (0.9, 0.0), 0.9, "logistic", "l1"),
+        (SENTINEL, (0.3, 0.0), 1.0, "squared", "l2"),
+    ],
+)
+def test_overlapping_sentinels_certify(sentinel, shares, overlap, loss, penalty, fit_intercept):
+    rows = generate_partial_sentinels(1, sentinel, shares, overlap, 400)
+    assert_certifies(rows, loss, penalty, fit_intercept, 600)
+
+
+def test_hinge_loss_certifies_with_one_sentinel_in_each_class():
+    """The two rows' losses have a constant sum, and both duals are at their limits."""
+    rows = generate_patterns({"1000+": 1, "1000-": 1, "0110+": 1, "0110-": 1})
+    assert_certifies(rows, "hinge", "l2", True, 600)
+
+
+def test_table_too_wide_for_a_sample_certifies_with_a_sentinel_in_one_class():
+    generator = np.random.default_rng(0)
+    matrix = generator.normal(0, 1e4, (400, MAX_SAMPLED_COLUMN_COUNT + 1))
+    labels = draw_labels(generator, matrix[:, :5])
+    matrix[np.flatnonzero(labels)[:9], 0] = 1e12
+    rows = create_rows(matrix, labels)
+    assert not summarize_rows(rows).profile.sample
+    assert assert_certifies(rows, "logistic", "l2", True, 300).has_outliers
+
+
+def test_merged_sample_shows_which_rare_patterns_are_separable():
+    patterns = {"1111+": 9000, "1111-": 6000, "1101+": 1, "1101-": 1, "1011+": 1, "0111-": 2}
+    rows = generate_patterns(patterns, 20_000)
+    parts = [summarize_rows(slice_rows(rows, row, row + 500)) for row in range(0, 20_000, 500)]
+    sample = get_sample(merge_summaries([merge_summaries(parts[:9]), *parts[9:]]))
+    assert len(sample.labels) < 100 and sample.counts.sum() == pytest.approx(20_000)
+    is_separable = separate_rows(sample, fit_intercept=True).is_separable
+    separable_patterns = {tuple(row) for row in sample.values[is_separable] == SENTINEL}
+    assert separable_patterns == {(1, 0, 1, 1), (0, 1, 1, 1)}
