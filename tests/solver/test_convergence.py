@@ -305,7 +305,7 @@ def test_column_of_magnitude_1e20_certifies(single_pass):
 def test_unsolvable_column_is_reported_instead_of_running_to_the_round_limit(single_pass):
     rows = transform_rows(0, lambda matrix: np.c_[matrix, 1e28 * np.cos(np.arange(len(matrix)))])
     simulation = create_simulation(rows, create_objective(rows, "logistic", "l2"))
-    with pytest.raises(NotCertifiedError, match=r"row norm 7\.1e\+27.*rescale"):
+    with pytest.raises(NotCertifiedError, match=r"features \[30\] are too large.*rescale"):
         list(simulation.run_rounds(2000))
 
 

@@ -9,11 +9,13 @@ from benchmarks.hard_inputs import (
     draw_small_columns,
     generate_partial_sentinels,
 )
-from dualgap.data.column_profile import get_sample
+from benchmarks.matrices import convert_to_csr
+from dualgap.data.column_profile import decode_profile, get_sample
 from dualgap.data.matrices import create_rows
 from dualgap.data.row_sample import MAX_SAMPLED_COLUMN_COUNT
 from dualgap.data.rows import slice_rows
 from dualgap.data.summary import merge_summaries, summarize_rows
+from dualgap.errors import NotCertifiedError
 from dualgap.solver.audit import verify_step
 from dualgap.solver.separation import separate_rows
 from tests.solver.problems import compute_objective, create_simulation
@@ -84,8 +86,39 @@ def test_merged_sample_shows_which_rare_patterns_are_separable():
     patterns = {"1111+": 9000, "1111-": 6000, "1101+": 1, "1101-": 1, "1011+": 1, "0111-": 2}
     rows = generate_patterns(patterns, 20_000)
     parts = [summarize_rows(slice_rows(rows, row, row + 500)) for row in range(0, 20_000, 500)]
-    sample = get_sample(merge_summaries([merge_summaries(parts[:9]), *parts[9:]]))
+    summary = merge_summaries([merge_summaries(parts[:9]), *parts[9:]])
+    sample, (factor, _) = get_sample(summary), decode_profile(summary)
     assert len(sample.labels) < 100 and sample.counts.sum() == pytest.approx(20_000)
-    is_separable = separate_rows(sample, fit_intercept=True).is_separable
+    is_separable = separate_rows(sample, factor, fit_intercept=True).is_separable
     separable_patterns = {tuple(row) for row in sample.values[is_separable] == SENTINEL}
     assert separable_patterns == {(1, 0, 1, 1), (0, 1, 1, 1)}
+
+
+def test_heavy_tailed_counters_are_not_outliers():
+    generator = np.random.default_rng(0)
+    factors = generator.normal(size=(20_000, 13))
+    rows = create_rows(np.exp(2 + 2 * factors).round(), draw_labels(generator, factors))
+    problem = create_simulation(rows, create_objective(rows, "logistic", "l2")).problem
+    assert problem.large_columns and not problem.has_outliers and problem.shard_count == 2
+
+
+def test_warm_start_on_several_shards_keeps_the_offsets_of_outlier_columns():
+    rows = generate_patterns({"1000-": 5, "0010-": 5, "0001-": 5})
+    objective = create_objective(rows, "logistic", "l2")
+    previous = create_simulation(rows, objective)
+    *_, cold_record = previous.run_rounds(300)
+    matrix = convert_to_csr(rows, 9).toarray()
+    matrix[:10, 2:4] += 1
+    simulation = create_simulation(create_rows(matrix, rows.labels), objective, previous=previous)
+    problem = simulation.problem
+    assert problem.is_warm and problem.has_outliers and problem.shard_count == 2
+    *_, record = simulation.run_rounds(cold_record.index)
+    assert record.gap <= 1e-4
+
+
+@pytest.mark.parametrize("sentinel", [-9.2e18, 1e29])
+def test_shared_sentinel_beyond_float64_fails_with_its_features(sentinel):
+    rows = generate_partial_sentinels(1, sentinel, (0.3, 0.1), 1.0, 100)
+    simulation = create_simulation(rows, create_objective(rows, "logistic", "l2"), 1)
+    with pytest.raises(NotCertifiedError, match=r"features \[0, 1, 2, 3\].*sentinel"):
+        list(simulation.run_rounds(4000))

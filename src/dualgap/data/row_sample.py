@@ -7,6 +7,7 @@ relative to each column's typical entries. The sample of a union is the sample o
 from typing import NamedTuple
 
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
@@ -17,8 +18,8 @@ STRATUM_RATIO = 4.0
 _TYPICAL_DISTANCE_COUNT = 8.0
 _SCALE_ROW_COUNT = 512
 # Each class keeps a constant number plus a number per column: of strata, and of further rows.
-_MIN_STRATUM_COUNT, _STRATA_PER_COLUMN = 16, 3
-_MIN_FURTHER_ROW_COUNT = 16
+_MIN_STRATUM_COUNT, _STRATA_PER_COLUMN = 16, 2
+_MIN_FURTHER_ROW_COUNT, _MIN_TYPICAL_ROW_COUNT = 12, 8
 
 
 class RowSample(NamedTuple):
@@ -30,11 +31,11 @@ class RowSample(NamedTuple):
 
 
 def encode_sample(sample: RowSample) -> bytes:
-    return np.column_stack(sample).tobytes()
+    return zstandard.compress(np.column_stack(sample).tobytes())
 
 
 def decode_sample(content: bytes, column_count: int) -> RowSample:
-    table = np.frombuffer(content).reshape(-1, column_count + 2)
+    table = np.frombuffer(content and zstandard.decompress(content)).reshape(-1, column_count + 2)
     return RowSample(table[:, 0], table[:, 1], table[:, 2:])
 
 
@@ -81,7 +82,7 @@ def _select_rows(keys: np.ndarray, counts: Floats, values: Floats) -> tuple[np.n
     selections = [
         first_rows[np.argsort(-totals, kind="stable")[:stratum_count]],
         np.random.default_rng(0).choice(len(keys), further_count, replace=False),
-        np.flatnonzero(keys == 0)[:_MIN_FURTHER_ROW_COUNT],
+        np.flatnonzero(keys == 0)[:_MIN_TYPICAL_ROW_COUNT],
         extreme_rows[keys[extreme_rows] != 0],
     ]
     rows = np.unique(np.concatenate(selections))

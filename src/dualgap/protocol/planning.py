@@ -3,6 +3,8 @@
 import math
 from collections.abc import Collection, Mapping
 
+from msgspec.structs import replace
+
 from dualgap.data.objective import resolve_objective
 from dualgap.data.sampling import reweight_summary
 from dualgap.data.specification import FeatureSpecification, require_same_specification
@@ -76,6 +78,11 @@ def create_plan(
     )
     problem = plan_warm_start(problem, previous_problem)
     source = previous_problem if problem.is_warm else None
+    # Every worker reads the plan, and none needs the profiles.
+    partitions = tuple(
+        replace(partition, summary=replace(partition.summary, profile=None))
+        for partition in partitions
+    )
     return Plan(options.job_id, problem, source, specification, partitions)
 
 

@@ -13,12 +13,13 @@ from dualgap.solver.precision import Precision
 from dualgap.solver.problem import Problem
 from dualgap.solver.safeguard import Safeguard
 
-# (row norm, steps without progress) beyond which a job with a large gap fails.
-_UNSOLVED_TIMEOUTS = (1e5, 2000), (1e15, 300)
+# (ratio of a column's largest entry to its scale, steps without progress) beyond which a job fails,
+# because float64 weights and duals are too coarse for both: with a large gap, and with any gap.
+_UNSOLVED_LIMITS, _UNRESOLVED_LIMITS = (1e16, 300), (1e14, 2000)
+# Beyond this value, the profile can lose the difference of two columns, and with it their scale.
+_MAX_RESOLVED_VALUE = 1e19
 _UNSOLVED_GAP_SHARE = 0.1
-# Beyond this norm, float64 weights cannot cancel the entries that several columns share.
-_MAX_CANCELLING_NORM, _CANCELLING_TIMEOUT = 1e17, 300
-_TRANSFORMED_TIMEOUT = 4000
+_MAX_LISTED_FEATURE_COUNT = 10
 # A job with an unreachable target runs until its gap is this share of the objective, or this
 # multiple of the summation error, so that its last model is accurate.
 _FINAL_GAP_SHARE, _FINAL_ERROR_RATIO = 1e-8, 10
@@ -49,6 +50,17 @@ def require_reachable_gap(problem: Problem, primal: float, dual: float) -> None:
 def require_progress(problem: Problem, safeguard: Safeguard, precision: Precision) -> None:
     """Stop early if large values or rounding errors keep the bound from improving."""
     stalled_step_count = safeguard.step_count - safeguard.gap_step
+    # safeguard.gap discounts the cost of large columns.
+    is_unsolved = safeguard.gap > discount_cost(
+        problem, _UNSOLVED_GAP_SHARE * problem.constant_loss
+    )
+    for max_ratio, timeout in [_UNRESOLVED_LIMITS, _UNSOLVED_LIMITS][: 1 + is_unsolved]:
+        if stalled_step_count > timeout and (features := _find_wide_ranges(problem, max_ratio)):
+            raise NotCertifiedError(
+                f"the gap has not improved in {stalled_step_count} rounds, and the values of "
+                f"features {features[:_MAX_LISTED_FEATURE_COUNT]} are too large for the precision "
+                "of the solver; replace sentinel values by empty cells, or rescale those columns"
+            )
     if (
         problem.objective.loss == "squared"
         and precision.error < _CONVERGED_ERROR_SHARE * problem.constant_loss
@@ -58,20 +70,12 @@ def require_progress(problem: Problem, safeguard: Safeguard, precision: Precisio
             f"the model has converged, but float64 rounding errors have kept the gap above "
             f"{problem.target_gap:g} for {stalled_step_count} rounds; raise the gap or the penalty"
         )
-    row_norm = math.sqrt(precision.row_norm)
-    unsolved_gap = _UNSOLVED_GAP_SHARE * problem.constant_loss
-    is_unsolved = safeguard.gap > unsolved_gap and any(
-        row_norm > max_norm and stalled_step_count > timeout
-        for max_norm, timeout in _UNSOLVED_TIMEOUTS
-    )
-    if (problem.has_pivots or problem.has_outliers) and not is_unsolved:
-        # safeguard.gap discounts the cost of large columns, and row_norm omits outliers.
-        timeout = _CANCELLING_TIMEOUT if row_norm > _MAX_CANCELLING_NORM else _TRANSFORMED_TIMEOUT
-        is_unsolved = stalled_step_count > timeout
-        is_unsolved &= safeguard.gap > discount_cost(problem, unsolved_gap)
-    if is_unsolved:
-        raise NotCertifiedError(
-            f"the gap has not improved in {stalled_step_count} rounds, and the feature values are "
-            f"very large (root mean square row norm {row_norm:.1e}); rescale the largest columns, "
-            "and replace sentinel values by empty cells"
-        )
+
+
+def _find_wide_ranges(problem: Problem, max_ratio: float) -> list[int]:
+    features = set()
+    for column in problem.large_columns:
+        max_value = problem.max_ordinary_value / column.factor
+        if max_value > min(_MAX_RESOLVED_VALUE, max_ratio * column.scale):
+            features |= {column.feature, *dict(column.pivots)}
+    return sorted(features)

@@ -93,7 +93,12 @@ def needs_virtual_rows(summary: RowSummary, fit_intercept: bool) -> bool:
 
 
 def plan_columns(
-    summary: RowSummary, offsets: Offsets, objective: Objective, is_anchored: bool, shard_count: int
+    summary: RowSummary,
+    offsets: Offsets,
+    objective: Objective,
+    is_anchored: bool,
+    shard_count: int,
+    previous_offsets: Offsets = (),
 ) -> ColumnPlan:
     features = [feature for feature, _ in summary.large_columns]
     maxima = np.array([value for _, value in summary.large_columns])
@@ -104,12 +109,19 @@ def plan_columns(
     if summary.profile is not None:
         factor, ranges = decode_profile(summary)
         sample, can_saturate = get_sample(summary), is_anchored and objective.loss != "squared"
-        separation = separate_rows(sample, objective.fit_intercept) if can_saturate else None
+        separation = (
+            separate_rows(sample, factor, objective.fit_intercept) if can_saturate else None
+        )
         # Row 0 holds the means. The other rows are a root of the covariance.
         moments = factor[:, 1:] / factor[0, 0]
         if separation:
             moments = separation.moments
-            shifts = moments[0] * (abs(moments[0]) > np.linalg.norm(moments[1:], axis=0))
+            shifts = np.array([dict(previous_offsets).get(feature, 0.0) for feature in features])
+            max_distances = np.linalg.norm(moments[1:], axis=0) + 2 * _RESIDUAL_MEAN
+            is_distant = abs(moments[0] - shifts) > max_distances
+            shifts = (
+                np.where(is_distant, moments[0] - _RESIDUAL_MEAN, shifts) * objective.fit_intercept
+            )
         if is_anchored and shard_count == 1:
             coefficients = _choose_coefficients(moments, objective.l2)
         shifts, scales = _center_columns(moments, coefficients, shifts, objective.fit_intercept)

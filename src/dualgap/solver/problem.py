@@ -201,7 +201,14 @@ def create_problem(
     if method == "anchored" and (objective.fit_intercept or shard_count == 1):
         previous_offsets = previous.offsets if previous and not previous.has_pivots else None
         offsets = choose_offsets(summary.dense_columns, previous_offsets)
-    columns = plan_columns(summary, offsets, objective, method == "anchored", shard_count)
+    columns = plan_columns(
+        summary,
+        offsets,
+        objective,
+        method == "anchored",
+        shard_count,
+        previous.offsets if previous and shard_count > 1 else (),
+    )
     class_labels = None if objective.loss == "squared" else _get_class_labels(objective, summary)
     constant_margin, constant_loss, curvature = _fit_constant_model(objective, summary)
     limit_scale = choose_limit_scale(summary.weight_sum, summary.max_weight)

@@ -21,6 +21,8 @@ _MIN_EXTREME_DISTANCE = 32.0
 # The weight of all rows with extreme entries, relative to that of the ordinary rows.
 _BARRIER_WEIGHT = 0.25
 _MIN_SEPARATED_MARGIN = 8.0
+# Heavy tails overstate a scale by less. They cost few rounds, and outliers lengthen the messages.
+_MIN_SCALE_RATIO = 16.0
 # The square root of the penalty on the weights of constant and duplicate columns.
 _MIN_DEVIATION = 0.1
 # A Newton step at most doubles the margin of a separable row.
@@ -39,8 +41,8 @@ class Separation(NamedTuple):
     moments: Floats
 
 
-def separate_rows(sample: RowSample, fit_intercept: bool) -> Separation | None:
-    """Return None if no row is separable."""
+def separate_rows(sample: RowSample, full_factor: Floats, fit_intercept: bool) -> Separation | None:
+    """Return None unless full_factor, that of all rows, overstates a curvature severely."""
     if not len(sample.labels):
         return None
     centers, distances = estimate_typical_entries(sample.values)
@@ -50,9 +52,9 @@ def separate_rows(sample: RowSample, fit_intercept: bool) -> Separation | None:
         return None
     matrix = np.c_[np.ones(len(is_extreme)), sample.values]
     shares = sample.counts / sample.counts.sum()
-    roots = matrix[~is_extreme] * np.sqrt(shares[~is_extreme, None])
-    roots = np.vstack([roots, _MIN_DEVIATION * np.eye(len(centers) + 1)])
-    roots[-len(centers) - 1, 1:] = _MIN_DEVIATION * centers
+    penalty = _MIN_DEVIATION * np.eye(len(centers) + 1)
+    penalty[0, 1:] = _MIN_DEVIATION * centers
+    roots = np.vstack([matrix[~is_extreme] * np.sqrt(shares[~is_extreme, None]), penalty])
     signs = np.where(sample.labels == sample.labels.max(), 1.0, -1.0)
     columns = slice(not fit_intercept, None)
     margins = np.zeros(len(matrix))
@@ -64,6 +66,9 @@ def separate_rows(sample: RowSample, fit_intercept: bool) -> Separation | None:
         return None
     shares[is_separable] = _BARRIER_WEIGHT / is_extreme.sum() / (1 + margins[is_separable]) ** 2
     factor = compute_factor(matrix * np.sqrt(shares[:, None]))
+    ratios = full_factor @ np.linalg.inv(compute_factor(np.vstack([factor, penalty])))
+    if np.linalg.norm(ratios, 2) < _MIN_SCALE_RATIO * abs(full_factor[0, 0]):
+        return None
     moments = factor[:, 1:] / factor[0, 0]
     if not fit_intercept:
         # Workers do not see the constraint b' = m.w, so it would undo the steps of separable rows.
