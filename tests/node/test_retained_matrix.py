@@ -15,7 +15,7 @@ LOAD_SECONDS = 4.0
 RETENTION_SECONDS = 20.0
 
 
-def run_two_jobs(monkeypatch, idle_seconds=0.0, deleted=(), **options):
+def run_two_jobs(monkeypatch, idle_seconds=0.0, deleted=(), loses_worker=False, **options):
     """Return the second job, and the number of blocks that were decoded for it."""
     scenario = Scenario(
         0,
@@ -35,12 +35,16 @@ def run_two_jobs(monkeypatch, idle_seconds=0.0, deleted=(), **options):
     async def run_job(name, **options):
         job_options = JobOptions(name, name, ("window",), gap=0.01, **options)
         await client.send_change(api.SubmitJob(job_options))
+        if loses_worker and name == "first":
+            await wait_until(lambda: states[-1].find_job(name).round_count)
+            simulation.cluster.machines["worker-0"].begin_outage(loses_power=False)
         await wait_until(lambda: states[-1].find_job(name).state == "certified")
 
     async def run_jobs():
         await wait_until(lambda: states[-1].datasets)
         await run_job("first")
-        assert len(loaded_blocks) == BLOCK_COUNT
+        assert len(loaded_blocks) >= BLOCK_COUNT
+        assert (len(loaded_blocks) > BLOCK_COUNT) == loses_worker
         loaded_blocks.clear()
         if deleted:
             await client.send_change(api.DeleteDataset("window", deleted))
@@ -72,6 +76,10 @@ def test_second_job_decodes_only_blocks_that_are_not_retained(
 def test_matrix_is_reused_after_a_partition_is_deleted(monkeypatch, identity):
     # Balancing may move one block to another worker.
     assert run_two_jobs(monkeypatch, deleted=(identity,))[1] <= 1
+
+
+def test_matrix_with_appended_blocks_is_reused(monkeypatch):
+    assert run_two_jobs(monkeypatch, loses_worker=True)[1] == 0
 
 
 def test_deadline_covers_a_reload_although_nothing_was_loaded(monkeypatch):

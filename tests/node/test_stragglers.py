@@ -19,7 +19,7 @@ DELAY_SECONDS = 0.3
 run_attempt, evaluate_blocks = Worker._run_attempt, Worker._evaluate_blocks
 
 
-def run_job():
+def run_job(**options):
     """Return the requests and reports until the certificate, which the simulator audits."""
     simulation = Simulation(
         Scenario(
@@ -27,6 +27,7 @@ def run_job():
             worker_count=WORKER_COUNT,
             initial_partitions=("large",),
             constants={"solver.local_problem._NONZEROS_PER_POLL": 4},
+            **options,
         )
     )
     calls, states = [], simulation.history.states
@@ -98,3 +99,19 @@ def test_first_pass_of_a_late_worker_gets_the_revised_budget(monkeypatch):
     monkeypatch.setattr("dualgap.protocol.pacing.REVISED_PASS_BUDGET_FACTOR", -1e6)
     run_job()
     assert 0 < reports[0].processed_row_count < reports[0].row_count
+
+
+def test_evaluation_that_ends_an_opening_does_not_wait_for_a_straggler(monkeypatch):
+    async def evaluate_slowly(worker, request):
+        if not request.is_evaluation or worker._context.node_id != "worker-0":
+            return await run_attempt(worker, request)
+        asyncio.get_running_loop().slowdown_factor = 100
+        slow_reports.append(await run_attempt(worker, request))
+        return slow_reports[-1]
+
+    slow_reports = []
+    monkeypatch.setattr(Worker, "_run_attempt", evaluate_slowly)
+    monkeypatch.setattr("dualgap.solver.opening.MIN_OPENING_BLOCKS_PER_WORKER", 0)
+    calls = run_job(target_gap=0.03)
+    assert any(isinstance(request, EvaluateBlocks) for request, _ in calls)
+    assert not any(reply in slow_reports for _, reply in calls)

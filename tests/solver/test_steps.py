@@ -16,6 +16,7 @@ from dualgap.solver.certificate import compute_bounds
 from dualgap.solver.codecs import encode_integers
 from dualgap.solver.controller import plan_step
 from dualgap.solver.feature_lists import decode_feature_list, encode_feature_list
+from dualgap.solver.local_problem import StepInterruptedError
 from dualgap.solver.shard import decode_shard_state
 from dualgap.solver.updates import UpdateSum
 from tests.solver.problems import create_simulation, generate_rows, train_and_check_bounds
@@ -255,3 +256,27 @@ def test_click_job_meets_the_traffic_targets():
     assert sum(record.model_byte_count for record in records) <= 2 * touched_count
     assert sum(record.update_byte_count for record in records) <= 2 * touched_count
     assert max(dual_sizes) <= len(duals)
+
+
+def test_stopped_sweep_resumes_only_with_the_same_blocks():
+    simulation = create_click_simulation(1)
+    (worker,) = simulation.workers
+    parameters = plan_step(simulation.problem, simulation.controller, [], 1)
+
+    def run_sweep(selected, stop_progress=1.0):
+        polls = []
+
+        def should_stop(progress):
+            polls.append(progress)
+            return progress > stop_progress
+
+        result = worker.local.run_step(parameters, worker.duals, selected, 0, should_stop)
+        return result.updates, result.duals.tolist(), polls[-1]
+
+    for selected in (None, worker.local.block_ids[:3]):
+        expected = run_sweep(selected)
+        with pytest.raises(StepInterruptedError):
+            run_sweep(None, stop_progress=0.5)
+        resumed = run_sweep(selected)
+        assert resumed[:2] == expected[:2]
+        assert (resumed[2] < 0.5) == (selected is None)

@@ -30,7 +30,7 @@ _CHUNK_SIZE = 2**16
 
 
 class LocalMatrix:
-    """rows and matrix are views of the same arrays, in the order of block_ids, which ascends.
+    """rows and matrix are views of the same arrays, in the order of block_ids.
 
     The intercept has the feature index problem.feature_count.
     """
@@ -55,10 +55,12 @@ class LocalMatrix:
         """Announce the size after the next changes, so that those need not reallocate."""
         self._buffer.reserve_capacity(row_count, nonzero_count)
 
-    def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
-        """added is emptied, to release its memory. After an exception the matrix is empty."""
+    def change_blocks(
+        self, added: dict[int, Rows], removed: Collection[int], appends: bool = False
+    ) -> None:
+        """See RowBuffer.change_blocks. After an exception the matrix is empty."""
         try:
-            self._change_blocks(added, {*removed, *added}.intersection(self.block_ids))
+            self._change_blocks(added, {*removed, *added}.intersection(self.block_ids), appends)
         except BaseException:
             self._clear_blocks()
             raise
@@ -92,7 +94,9 @@ class LocalMatrix:
             self._validate_indices(self.rows)
             self._number_blocks(set(self.block_ids))
 
-    def _change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
+    def _change_blocks(
+        self, added: dict[int, Rows], removed: Collection[int], appends: bool
+    ) -> None:
         for block_id in added:
             added[block_id] = self._convert_block(added[block_id])
         if removed:
@@ -101,7 +105,7 @@ class LocalMatrix:
         if self._removed_nonzero_count > _MAX_REMOVED_SHARE * self._nonzero_count:
             self._restore_feature_indices()
             unnumbered_ids.update(self.block_ids)
-        self._buffer.change_blocks(added, removed)
+        self._buffer.change_blocks(added, removed, appends)
         self._number_blocks(unnumbered_ids)
 
     def _validate_indices(self, rows: Rows) -> None:

@@ -62,7 +62,7 @@ class StepResult:
 
 
 class LocalProblem:
-    """Duals are concatenated in the order of block_ids, which ascends.
+    """Duals are concatenated in the order of block_ids.
 
     Only apply_model, for distinct shards, may run in several threads at once.
     """
@@ -76,7 +76,7 @@ class LocalProblem:
         local = self._local
         # An empty problem holds no memory, and is a consistent state if the change fails.
         self.load_matrix(LocalMatrix(self._problem))
-        local.change_blocks(added, removed)
+        local.change_blocks(added, removed, appends=True)
         self.load_matrix(local)
 
     def load_matrix(self, local: LocalMatrix) -> None:
@@ -191,7 +191,7 @@ class LocalProblem:
         selected: Collection[int],
         should_stop: Callable[[float], bool] = lambda _: False,
     ) -> BlockSums:
-        """Return the sums of the selected blocks at the applied model, by ascending id."""
+        """Return the sums of the selected blocks at the applied model, ordered as block_ids."""
         self._validate_step(parameters, duals)
         block_indices = self._find_blocks(selected)
         blocks_per_poll = self._count_items_per_poll(len(self.block_ids))

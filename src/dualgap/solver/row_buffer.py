@@ -37,7 +37,7 @@ _Move = tuple[list[int], list[int], list[int]]
 
 
 class RowBuffer:
-    """Blocks are stored in the order of block_ids, which ascends."""
+    """Blocks are stored in the order of block_ids."""
 
     def __init__(self) -> None:
         self.block_ids: list[int] = []
@@ -89,8 +89,14 @@ class RowBuffer:
         growth = self._expected_nonzero_count / max(1, sizes[_BINARY] + sizes[_VALUED])
         return int(sizes[dimension] * max(1.0, growth))
 
-    def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
-        """added is emptied block by block, to release its memory."""
+    def change_blocks(
+        self, added: dict[int, Rows], removed: Collection[int], appends: bool = False
+    ) -> None:
+        """added is emptied block by block, to release its memory.
+
+        Blocks are inserted by id, which makes the result independent of their order of arrival.
+        With appends they follow the retained blocks, because moving those takes half a pass.
+        """
         old_ids, old_starts = np.array(self.block_ids, np.int64), self._starts
         retained = np.flatnonzero(~np.isin(old_ids, [*removed, *added]))
         added_sizes = [
@@ -99,7 +105,10 @@ class RowBuffer:
         ]
         sizes = np.vstack([np.diff(old_starts, axis=0)[retained], *added_sizes])
         block_ids = np.append(old_ids[retained], np.fromiter(added, np.int64))
-        order = block_ids.argsort()
+        # The running maximum keeps the retained blocks in their order.
+        keys = block_ids.copy()
+        keys[: len(retained)] = -1 if appends else np.maximum.accumulate(old_ids[retained])
+        order = keys.argsort(kind="stable")
         self.block_ids = block_ids[order].tolist()
         self._starts = np.vstack([old_starts[0], sizes[order]]).cumsum(axis=0)
         starts, added_starts = np.split(self._starts[order.argsort()], [len(retained)])

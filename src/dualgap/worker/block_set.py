@@ -62,7 +62,7 @@ class RetainedMatrix(NamedTuple):
         """Map ids in matrix to ids in blocks. A block that is out of order is not matched."""
         ids_by_key = {block.key: block.block_id for block in blocks}
         new_ids, last_id = {}, -1
-        for block_id, key in zip(self.matrix.block_ids, self.block_keys, strict=True):
+        for block_id, key in sorted(zip(self.matrix.block_ids, self.block_keys, strict=True)):
             if ids_by_key.get(key, -1) > last_id:
                 new_ids[block_id] = last_id = ids_by_key[key]
         return new_ids
@@ -172,7 +172,8 @@ class BlockSet:
             for block_id in group.block_ids:
                 self._duals[block_id] = {state: self._duals[block_id][state]}
         row_counts = [block.reference.row_count for block in self.get_assigned_blocks()]
-        for block_id, values in zip(staged.block_ids, split_duals(duals, row_counts), strict=True):
+        parts = split_duals(duals, row_counts)
+        for block_id, values in zip(self.local_problem.block_ids, parts, strict=True):
             self._duals[block_id][staged.state] = _BlockDuals(staged.state, values)
 
     async def _reuse_matrix(self, blocks: Sequence[Block]) -> float:
@@ -242,5 +243,7 @@ async def _concatenate_duals(parts: Sequence[Duals]) -> Duals:
     """Unless blocks have moved, parts are the consecutive views of one staged array."""
     row_count, whole = sum(map(len, parts)), parts[0].base
     if whole is not None and len(whole) == row_count and all(part.base is whole for part in parts):
-        return whole
+        addresses = [part.ctypes.data for part in parts]
+        if addresses == sorted(addresses):
+            return whole
     return await run_computation(row_count, lambda: np.concatenate(parts))

@@ -77,7 +77,7 @@ class WorkerJob:
 
     async def _assign_blocks(self, request: RunAttempt) -> ShardExchange:
         block_ids = sorted(block_id for group in request.groups for block_id in group.block_ids)
-        if self._exchange is None or block_ids != self.blocks.local_problem.block_ids:
+        if self._exchange is None or block_ids != sorted(self.blocks.local_problem.block_ids):
             self._exchange = None
             await self.blocks.assign_blocks(block_ids)
             self._exchange = ShardExchange(self._context, self.blocks.local_problem)
@@ -93,7 +93,8 @@ class WorkerJob:
     ) -> Ready:
         exchange.apply_model(request, payloads)
         timer.end_phase("decode")
-        block_ids = request.selected_block_ids or ()
+        selected = set(request.selected_block_ids or ())
+        block_ids = tuple(filter(selected.__contains__, self.blocks.local_problem.block_ids))
         sums = self.blocks.local_problem.evaluate_blocks(
             request.parameters, start.values, block_ids, partial(self._should_stop, request, timer)
         )
@@ -195,5 +196,5 @@ class WorkerJob:
         else:
             content, location = encode_duals(blocks, new_duals, None)
             chain = (location,)
-        block_ids = tuple(self.blocks.local_problem.block_ids)
+        block_ids = tuple(sorted(self.blocks.local_problem.block_ids))
         return content, DualGroup(self._context.node_id, chain, block_ids)
