@@ -56,6 +56,14 @@ def print_rounds(status: JobStatus) -> None:
         )
 
 
+def describe_disturbances(status: JobStatus) -> str:
+    """Return the fewest workers of a pass, and the mean count of blocks in incomplete passes."""
+    passes = [record for record in status.rounds if record.version][1:]
+    worker_count = min(record.included_workers for record in passes)
+    block_count = statistics.mean(record.unevaluated_block_count for record in passes)
+    return f"workers={worker_count} incomplete_blocks={block_count:.0f}"
+
+
 def run_series(
     client: Client, dataset: str, arguments: argparse.Namespace, on_round: RoundCallback
 ) -> None:
@@ -70,6 +78,7 @@ def run_series(
             print_rounds(status)
         print(
             f"{scenario}: {job.state} rounds={job.round_count} seconds={job.elapsed_seconds:.2f}",
+            describe_disturbances(status),
             flush=True,
         )
     for scenario, values in seconds.items():

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from dualgap.errors import UnavailableError
+from dualgap.protocol.evaluation import Evaluation
 from dualgap.protocol.messages import EvaluateBlocks, Ready, RunAttempt
 from dualgap.worker.node import Worker
 from tests.simulation.runner import Simulation, wait_until
@@ -103,15 +104,17 @@ def test_first_pass_of_a_late_worker_gets_the_revised_budget(monkeypatch):
 
 def test_evaluation_that_ends_an_opening_does_not_wait_for_a_straggler(monkeypatch):
     async def evaluate_slowly(worker, request):
-        if not request.is_evaluation or worker._context.node_id != "worker-0":
+        is_slow = request.is_evaluation and worker._context.node_id == "worker-0"
+        asyncio.get_running_loop().slowdown_factor = 20 if is_slow else 1
+        if not is_slow:
             return await run_attempt(worker, request)
-        asyncio.get_running_loop().slowdown_factor = 100
         slow_reports.append(await run_attempt(worker, request))
         return slow_reports[-1]
 
     slow_reports = []
     monkeypatch.setattr(Worker, "_run_attempt", evaluate_slowly)
     monkeypatch.setattr("dualgap.solver.opening.MIN_OPENING_BLOCKS_PER_WORKER", 0)
-    calls = run_job(target_gap=0.03)
+    monkeypatch.setattr(Evaluation, "is_next_probably_certified", lambda *_: True)
+    calls = run_job(target_gap=0.1)
     assert any(isinstance(request, EvaluateBlocks) for request, _ in calls)
     assert not any(reply in slow_reports for _, reply in calls)

@@ -37,6 +37,8 @@ MAX_BACKUP_SHARE = 0.15
 BUDGET_OVERHEAD_SHARE = 0.2
 MIN_BUDGET_SHARE = 0.1
 MAX_BUDGET_OVERRUN = 1.3
+# The first rows of every pass are slow, because the caches are cold.
+WARMUP_BUDGET_SHARE = 0.05
 # Time differences below this are scheduling noise.
 NOISE_SECONDS = 0.02
 # A worker is slow if its relative speed is below SPEED_TOLERANCE in this many consecutive rounds.
@@ -68,7 +70,8 @@ class PassBudget:
     def is_exhausted(self, seconds: float, progress: float) -> bool:
         interval_seconds, self._previous_seconds = seconds - self._previous_seconds, seconds
         self._max_interval_seconds = max(self._max_interval_seconds, interval_seconds)
-        limit = self.seconds * max(MIN_BUDGET_SHARE, MAX_BUDGET_OVERRUN * progress)
+        share = max(MIN_BUDGET_SHARE, WARMUP_BUDGET_SHARE + MAX_BUDGET_OVERRUN * progress)
+        limit = share * self.seconds
         return seconds > self.seconds or seconds - self._max_interval_seconds > limit
 
 
