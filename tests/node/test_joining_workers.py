@@ -1,4 +1,4 @@
-"""Workers that join just before a job's blocks are assigned, in the simulator."""
+"""Workers that are new, restarted or slow when a job's blocks are loaded, in the simulator."""
 
 import asyncio
 
@@ -62,6 +62,28 @@ def test_job_starts_without_a_few_uncached_workers(monkeypatch, new_count, expec
     monkeypatch.setattr("dualgap.protocol.scheduler.DISPENSABLE_WORKER_SHARE", 1 / WORKER_COUNT)
     monkeypatch.setattr(BlockSet, "_load_batch", load_batch_slowly)
     simulation.run_scenario(run_jobs)
+
+
+@pytest.mark.parametrize(("slowdown", "expected_count"), [(1.5, 8), (10, 7)])
+def test_job_waits_only_for_a_load_that_will_end_in_time(monkeypatch, slowdown, expected_count):
+    """Each worker loads five blocks, one at a time. The timeout of the last is 2.2 loads."""
+    simulation, load_batch = create_simulation(8), BlockSet._load_batch
+
+    async def load_batch_slowly(self, blocks):
+        is_slow = asyncio.get_running_loop().name == "worker-0"
+        await asyncio.sleep(LOAD_SECONDS / 5 * (slowdown if is_slow else 1))
+        await load_batch(self, blocks)
+
+    async def check_sweep():
+        await asyncio.sleep(5.0)
+        sweep = (await run_job(simulation, "job", gap=0.01)).recent_rounds[0]
+        assert sweep.included_workers == expected_count
+        assert sweep.elapsed_seconds < 2 * LOAD_SECONDS
+
+    for name in ("MAX_READ_BATCH_BYTES", "CONCURRENT_READ_BATCHES"):
+        monkeypatch.setattr(f"dualgap.worker.block_set.{name}", 1)
+    monkeypatch.setattr(BlockSet, "_load_batch", load_batch_slowly)
+    simulation.run_scenario(check_sweep)
 
 
 def test_load_may_overtake_the_first_heartbeat_reply_of_a_restarted_worker(monkeypatch):

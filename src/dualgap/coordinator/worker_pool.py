@@ -14,6 +14,7 @@ from dualgap.errors import DualgapError, NotCertifiedError
 from dualgap.protocol.block_table import BlockTable
 from dualgap.protocol.heartbeats import AttemptId, NodeIdentity
 from dualgap.protocol.manifest import DualGroup, GroupIndex, Manifest, Plan
+from dualgap.protocol.membership import Member
 from dualgap.protocol.messages import LoadBlocks, ProbeServer
 from dualgap.protocol.pacing import Pacing, compute_load_timeout_factor
 from dualgap.protocol.scheduler import BlockScheduler, Loads
@@ -28,17 +29,23 @@ MAX_ERRORS_PER_WORKER = 5
 MAX_NEW_WORKER_SHARE = 0.1
 # The share of a deadline that a worker has to answer a probe: about that of a missed heartbeat.
 PROBE_DEADLINES = 0.4
+# If more loads lag, the servers are probably the limit, and they accelerate as the others end.
+MAX_PREDICTED_LOAD_SHARE = 0.15
 
 
 @dataclass
 class CallBatch:
-    """Calls that started together. One is late if it takes far longer than most of them."""
+    """Calls that started together. One is late if it takes far longer than most of them.
+
+    With predicts_loads, a load is late as soon as its progress shows that it will be.
+    """
 
     start_time: float
     size: int
     eviction_reason: str
     finished_count: int = 0
     expiry_time: float = math.inf
+    predicts_loads: bool = False
     saved_seconds: list[float] = field(default_factory=list)
 
     def record_reply(self) -> bool:
@@ -49,6 +56,12 @@ class CallBatch:
     def set_expiry(self, time: float, min_seconds: float, factor: float = 4) -> None:
         seconds = max(min_seconds, factor * (time - self.start_time))
         self.expiry_time = min(self.expiry_time, self.start_time + seconds)
+
+    def is_late(self, time: float, member: Member) -> bool:
+        if self.predicts_loads:
+            seconds = (member.last_heartbeat_time - self.start_time) / member.load.load_progress
+            time = max(time, self.start_time + seconds)
+        return time > self.expiry_time
 
 
 class WorkerPool:
@@ -148,7 +161,7 @@ class WorkerPool:
             if available.get(worker_id) is not identity:
                 self.evict_worker(worker_id, "absent, restarted or drained")
         for worker_id, batch in list(self._calls.values()):
-            if batch is not None and membership.time > batch.expiry_time:
+            if batch is not None and batch.is_late(membership.time, membership.members[worker_id]):
                 self.evict_worker(worker_id, batch.eviction_reason)
                 available.pop(worker_id, None)
         if len(available) > len(self.workers):
@@ -285,8 +298,9 @@ class WorkerPool:
                 pacing.load_seconds = max(pacing.load_seconds, seconds)
             batch.set_expiry(time, min_seconds)
         elif is_first_load and batch.expiry_time < math.inf:
-            factor = compute_load_timeout_factor(1 - batch.finished_count / batch.size)
-            batch.set_expiry(time, min_seconds, factor)
+            pending_share = 1 - batch.finished_count / batch.size
+            batch.set_expiry(time, min_seconds, compute_load_timeout_factor(pending_share))
+            batch.predicts_loads = pending_share <= MAX_PREDICTED_LOAD_SHARE
         if self.scheduler.count_unowned_blocks() == 0:
             logger.info("blocks_loaded workers=%d seconds=%.2f", len(self.workers), seconds)
             self.changes.notify_waiters()

@@ -84,6 +84,7 @@ class BlockSet:
         retained: RetainedMatrix | None,
     ) -> None:
         self.local_problem = LocalProblem(problem)
+        self.load_progress = 1.0
         self._problem = problem
         self._blobs = blobs
         self._block_cache = block_cache
@@ -219,7 +220,13 @@ class BlockSet:
                 block = self._blocks[block_id]
                 batches.setdefault(byte_count // batch_bytes, []).append(block)
                 byte_count += block.reference.location.length
-        await map_concurrently(self._load_batch, batches.values(), CONCURRENT_READ_BATCHES)
+
+        async def load_numbered_batch(item: tuple[int, list[Block]]) -> None:
+            self.load_progress = item[0] / len(batches)
+            await self._load_batch(item[1])
+
+        items = list(enumerate(batches.values(), start=1))
+        await map_concurrently(load_numbered_batch, items, CONCURRENT_READ_BATCHES)
 
     async def _load_batch(self, blocks: Sequence[Block]) -> None:
         locations = [block.reference.location for block in blocks]
@@ -236,7 +243,8 @@ class BlockSet:
             if self._is_matrix_assigned:
                 self._unassigned_rows.update(rows)
             else:
-                await run_blocking(self._matrix.change_blocks, rows, ())
+                is_later_load = self._load_seconds > 0
+                await run_blocking(self._matrix.change_blocks, rows, (), is_later_load)
 
 
 async def _concatenate_duals(parts: Sequence[Duals]) -> Duals:

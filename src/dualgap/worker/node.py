@@ -85,6 +85,7 @@ class Worker:
             self._disk.get_free_byte_count(),
             running_attempt=self._attempt_id if self._is_attempt_running() else None,
             transfer_seconds=self._job.get_transfer_seconds() if self._job else 0.0,
+            load_progress=self._job.blocks.load_progress if self._job else 1.0,
         )
 
     async def _load_blocks(self, request: LoadBlocks) -> float:
