@@ -84,6 +84,18 @@ def test_interrupted_passes_cost_one_round_and_pass_the_audit(partitions, monkey
     assert simulation.audit_state().mismatches == []
 
 
+@pytest.mark.parametrize(("slow_count", "expected_step_count"), [(1, 6), (2, 5), (3, 4), (6, 4)])
+def test_third_step_is_repeated_if_a_worker_skips_two_passes(
+    partitions, slow_count, expected_step_count
+):
+    simulation = create_simulation(partitions)
+    simulation.run_round()
+    for index in range(6):
+        simulation.run_round(slow={0} if index < slow_count else ())
+    assert simulation.controller.step_count == expected_step_count
+    assert list(simulation.run_rounds(25))[-1].gap <= 1e-4
+
+
 @pytest.mark.parametrize(
     "options", [{"blocks_per_worker": 64}, {"loss": "hinge"}, {"method": "cocoa+"}], ids=str
 )

@@ -17,7 +17,7 @@ from dualgap.solver.failure_checks import require_finite_values, require_progres
 from dualgap.solver.intercept_feedback import choose_feedback
 from dualgap.solver.mixing import Mixing, has_few_blocks, observe_mixing
 from dualgap.solver.new_rows import merge_shifts
-from dualgap.solver.opening import get_scheduled_step, is_opening_suitable
+from dualgap.solver.opening import get_scheduled_step, is_opening_suitable, should_repeat_step
 from dualgap.solver.parameters import (
     AnchorMode,
     InterceptFeedback,
@@ -170,8 +170,7 @@ def decide_step(
         if not controller.safeguard.is_conservative:
             hold_share = choose_hold_share(problem, summaries, reductions)
         controller = replace(
-            controller,
-            step_count=controller.step_count + 1,
+            _advance_step(problem, controller, reports),
             safety_factor=adapt_safety_factor(
                 controller.safeguard, controller.safety_factor, reports, reductions
             ),
@@ -193,6 +192,15 @@ def decide_step(
         / (problem.row_count * controller.safety_factor),
         repair=choose_intercept_repair(problem, *reductions[0].intercept_sums),
     )
+
+
+def _advance_step(
+    problem: Problem, controller: ControllerState, reports: Sequence[WorkerReport]
+) -> ControllerState:
+    step = get_scheduled_step(problem, controller.is_opening, controller.step_count)
+    if step and should_repeat_step(step, controller.repetition_count, reports):
+        return replace(controller, repetition_count=controller.repetition_count + 1)
+    return replace(controller, step_count=controller.step_count + 1)
 
 
 def _count_passes(problem: Problem) -> int:

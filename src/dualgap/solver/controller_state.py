@@ -18,6 +18,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     safety_factor is that of StepParameters for the anchored method.
     friction_factor estimates by how much H_j overstates the curvature of nearly separable rows.
     While is_opening, the next step is one of the opening; see opening.py.
+    repetition_count counts its repeated steps, which step_count omits.
     """
 
     step_count: int = 0
@@ -35,6 +36,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     new_row_shift: NewRowShift = NewRowShift()
     starting_fit: StartingFit = StartingFit()
     mixing: Mixing = Mixing()
+    repetition_count: int = 0
 
 
 def get_acceleration(problem: Problem, controller: ControllerState) -> float:

@@ -69,6 +69,7 @@ class LocalProblem:
 
     def __init__(self, problem: Problem) -> None:
         self._problem = problem
+        self._skipped_pass_count = 0.0
         self.load_matrix(LocalMatrix(problem))
 
     def change_blocks(self, added: dict[int, Rows], removed: Collection[int]) -> None:
@@ -330,8 +331,9 @@ class LocalProblem:
             # This also resets the records for the next step.
             updates, column_movement = self._extract_sections()
         self._slope_states = [_SlopeState.PENDING] * self._problem.shard_count
+        progress = report.processed_row_count / report.row_count if report.row_count else 1.0
+        self._skipped_pass_count += 1 - progress
         if parameters.reports_skipped_shares:
-            progress = report.processed_row_count / max(1, report.row_count)
             for index, shard in enumerate(self._columns):
                 updates[index] += encode_skipped_shares(shard, progress)
         # Rows of all blocks are interleaved, so only a complete pass evaluates any block.
@@ -339,7 +341,9 @@ class LocalProblem:
         return StepResult(
             duals=new_duals,
             updates=updates,
-            report=replace(report, column_movement=column_movement),
+            report=replace(
+                report, column_movement=column_movement, skipped_pass_count=self._skipped_pass_count
+            ),
             evaluated_block_ids=self.block_ids[:evaluated_count],
             processed_nonzero_count=nonzero_count,
         )

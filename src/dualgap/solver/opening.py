@@ -12,6 +12,7 @@ large rho, which resolves the workers' disagreement, and the third a small one, 
 feature residual.
 """
 
+import math
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -23,6 +24,7 @@ if TYPE_CHECKING:  # Imports of files read the limits below, and must not load N
 # Beyond these limits the workers' rows differ too much, and the adaptive controller is faster.
 MAX_OPENING_WORKER_COUNT = 32
 MIN_OPENING_BLOCKS_PER_WORKER = 120
+_MAX_REPETITION_COUNT = 2
 
 
 class ScheduledStep(NamedTuple):
@@ -30,18 +32,21 @@ class ScheduledStep(NamedTuple):
 
     See Metric and StepParameters. Without a curvature_factor, the controller chooses it.
     A step of the opening typically multiplies the row residual by residual_factor.
+    It is repeated while a worker has skipped more than max_skipped_passes beyond those repetitions,
+    because the later steps have too small a rho to reconcile that worker's duals.
     """
 
     rho_ratio: float
     hessian_share: float
     curvature_factor: float | None = None
     residual_factor: float = 0.3
+    max_skipped_passes: float = math.inf
 
 
 OPENING_STEPS = (
     ScheduledStep(0.031, 0.039, 0.53),
     ScheduledStep(0.019, 2.1, 0.71),
-    ScheduledStep(0.056, 3.6, 0.96),
+    ScheduledStep(0.056, 3.6, 0.96, max_skipped_passes=1.4),
     ScheduledStep(0.0032, 0.0094, 0.53, residual_factor=2.3),
     ScheduledStep(0.0045, 0.00036, 0.53, residual_factor=0.45),
     ScheduledStep(0.01, 0.0, 0.6, residual_factor=0.7),
@@ -71,6 +76,14 @@ def get_scheduled_step(
         if not problem.l2:
             steps = steps[:-1]  # Feasible duals take longer than the rows, and need a small rho.
     return steps[step_count] if step_count < len(steps) else None
+
+
+def should_repeat_step(
+    step: ScheduledStep, repetition_count: int, reports: Sequence[WorkerReport]
+) -> bool:
+    limit = step.max_skipped_passes + repetition_count
+    is_behind = any(report.skipped_pass_count > limit for report in reports)
+    return is_behind and repetition_count < _MAX_REPETITION_COUNT
 
 
 def is_opening_suitable(

@@ -150,11 +150,12 @@ class StepParameters(msgspec.Struct, frozen=True):
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
-    """The float fields are in sum-loss units.
+    """Residuals and movements are in sum-loss units.
 
     rounding_residual estimates the gap that the quantum left in the rows. row_movement is
     sum_i curvature_i * step_i^2 of the last pass, and column_movement is
-    sum_j gain_j * (the worker's change of v_j)^2.
+    sum_j gain_j * (the worker's change of v_j)^2. skipped_pass_count sums the fractions that the
+    worker's interrupted passes have omitted in this job.
     """
 
     row_count: int
@@ -165,6 +166,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     changed_row_count: int = 0
     new_row_shift: NewRowShift = NewRowShift()
     starting_fit: StartingFit = StartingFit()
+    skipped_pass_count: float = 0.0
 
 
 class ColumnTotals(NamedTuple):
