@@ -15,7 +15,7 @@ from dualgap.errors import FormatVersionError, InvalidInputError
 
 # The first byte is not ASCII, which distinguishes a call from an HTTP request on the same port.
 MAGIC = b"\xd6G"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 # Magic, format version, kind, call id, message size, offset of this frame in the message.
 HEADER = struct.Struct("<2sBBQII")
 CHUNK_SIZE = 256 << 10
