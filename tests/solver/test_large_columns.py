@@ -75,7 +75,9 @@ def test_gap_is_true_in_every_round(loss, l1, l2, scale, fit_intercept):
     objective = Objective(loss, l1, l2, fit_intercept)
     optimum = compute_objective(rows, objective, *solve_standardized(matrix, rows, objective))
     simulation = create_simulation(rows, objective, target_gap=1e-6)
-    assert len(simulation.problem.large_columns) == 4
+    columns = simulation.problem.large_columns
+    assert [column.feature for column in columns if column.factor < 1] == [8, 9, 10, 11]
+    assert len(columns) == (12 if loss == "hinge" else 4)
     record = train_and_check_bounds(simulation, rows, optimum, 3000 if loss == "hinge" else 200)
     assert record.gap <= 1e-6
     assert optimum <= record.bounds.primal + 1e-9, "the reference solver did not converge"

@@ -75,9 +75,9 @@ def measure_step(
     has_intercept: bool,
     anchor: Anchor,
     solution: Floats,
-) -> tuple[float, float, float]:
-    """Return movement, margin_norm and slack_cost of ShardReduction."""
-    movement = margin_norm = slack_cost = 0.0
+) -> tuple[float, float, float, float, float]:
+    """Return movement, margin_norm, slack_cost, radial_slope and square_norm of ShardReduction."""
+    movement = margin_norm = slack_cost = radial_slope = square_norm = 0.0
     for position in range(len(solution)):
         is_intercept = has_intercept and position == 0
         hessian, rho = compute_column_metric(metric, codes[position], is_intercept)[:2]
@@ -85,7 +85,9 @@ def measure_step(
         margin_norm += 0.0 if is_intercept else np.sqrt(hessian) * abs(solution[position])
         shrinkage = (anchor.center[position] - solution[position]) * solution[position]
         slack_cost += 0.0 if is_intercept else rho * max(0.0, shrinkage)
-    return movement, margin_norm, slack_cost
+        radial_slope -= rho * shrinkage
+        square_norm += rho * solution[position] ** 2
+    return movement, margin_norm, slack_cost, radial_slope, square_norm
 
 
 @compile_kernel()
@@ -141,7 +143,7 @@ def move_anchor(
         if rule.damping:
             average[position] = previous[position] + rule.damping * (weight - previous[position])
             share = rule.rare_attraction * friction / (1.0 + friction)
-            attraction = rule.damping * (share if rule.rare_attraction else 1.0)
+            attraction = rule.damping * (share if rule.rare_attraction else rule.attraction)
             center[position] += attraction * (average[position] - weight)
     return Anchor(center, solution, streaks, average)
 
@@ -154,3 +156,10 @@ def accelerate_drift(
         elements = elements[anchor.streaks[elements] >= min(_MAX_STREAK, rule.drift_streak)]
         changes = anchor.solution[elements] - previous.solution[elements]
         anchor.center[elements] = anchor.solution[elements] + _DRIFT_MOMENTUM * changes
+
+
+def scale_anchor(rule: AnchorRule, anchor: Anchor) -> None:
+    """Apply rule.scale in place. Momentum and damping therefore ignore this part of the step."""
+    if rule.scale != 1.0:
+        for vector in (anchor.center, anchor.solution, anchor.average):
+            vector *= rule.scale

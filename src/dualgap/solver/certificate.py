@@ -59,7 +59,7 @@ def choose_intercept_repair(
 ) -> DualRepair:
     """Return the repair that makes the duals sum to 0. The arguments are the intercept's sums."""
     # This repair would multiply the tiny duals of outliers. large_columns.py replaces it.
-    if dual_sum == 0 or problem.has_outliers:
+    if dual_sum == 0 or problem.moves_dual_sum:
         return DualRepair()
     if problem.class_labels is None:
         return DualRepair(1.0, -dual_sum / positive_sum, 0.0)
@@ -132,7 +132,7 @@ def summarize_shard(
         weights[elements] = solution.solver_weights
     fields = large_shared, large_errors, user_weights[large_elements], subgradients
     terms = [*map(LargeColumnTerms, features, *(field.tolist() for field in fields))]
-    if problem.has_outliers and problem.has_intercept_column and shard_index == 0:
+    if problem.moves_dual_sum and problem.has_intercept_column and shard_index == 0:
         dual_sum = float(shared[0])
         terms.append(
             LargeColumnTerms(-1, dual_sum, virtual_row_error + EPSILON * abs(dual_sum), 0.0)

@@ -34,6 +34,7 @@ from dualgap.solver.precision import (
     refine_precision,
 )
 from dualgap.solver.problem import Problem
+from dualgap.solver.radial_step import choose_radial_step
 from dualgap.solver.rho import (
     STALLED_RHO_CHANGE,
     compute_residual_imbalance,
@@ -171,6 +172,13 @@ def decide_step(
             hold_share = choose_hold_share(problem, summaries, reductions)
         controller = replace(
             _advance_step(problem, controller, reports),
+            radial_step=choose_radial_step(
+                controller.radial_step,
+                controller.safeguard,
+                reductions,
+                hold_share,
+                dual_movement + primal_movement,
+            ),
             safety_factor=adapt_safety_factor(
                 controller.safeguard, controller.safety_factor, reports, reductions
             ),

@@ -6,6 +6,7 @@ from dualgap.solver.mixing import Mixing, adapt_tuning
 from dualgap.solver.parameters import InterceptFeedback, NewRowShift, StartingFit
 from dualgap.solver.precision import Precision
 from dualgap.solver.problem import Problem
+from dualgap.solver.radial_step import RadialStep
 from dualgap.solver.safeguard import Safeguard
 from dualgap.solver.scaling import get_tuning
 from dualgap.solver.tuning import Tuning
@@ -37,6 +38,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     starting_fit: StartingFit = StartingFit()
     mixing: Mixing = Mixing()
     repetition_count: int = 0
+    radial_step: RadialStep = RadialStep()
 
 
 def get_acceleration(problem: Problem, controller: ControllerState) -> float:

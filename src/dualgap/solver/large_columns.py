@@ -13,17 +13,19 @@ exactly r. With length^2 = r.t = sum_i d_i (h_i.t)^2, by the Cauchy-Schwarz ineq
 - v_j of any other column changes by at most length * sqrt(sum_i d_i x_ij^2);
 - the dual terms fall by at most length * sqrt(sum_i d_i slope_i^2) + length^2 / 2.
 
-The columns are the transformed ones of centering.py. In a job with outliers, the move also makes
-the duals sum to 0.
+The columns are the transformed ones of centering.py. With Problem.moves_dual_sum, the move also
+makes the duals sum to 0. With Problem.projects_duals, the move of dual_projection.py replaces it.
 """
 
 import math
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from dualgap.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.arrays import Floats, Integers, Matrix, Slots
+from dualgap.solver.dual_projection import generate_projections
 from dualgap.solver.fixed_point import EPSILON, PRODUCT_ERROR
 from dualgap.solver.losses import HINGE, LOSS_CODES, SQUARED, compute_dual_term
 from dualgap.solver.parameters import DualRepair, LargeColumnTerms
@@ -40,10 +42,25 @@ _ELIMINATION_ERROR = 32
 # This covers the rounding errors of the explicit inverse of the factor.
 _INVERSE_FACTOR = 1.25
 _MIN_PIVOT_TERM_COUNT = 16
+# A slack below this share of l1 does not lower a column's priority in dual_projection.py.
+_MIN_SLACK_SHARE = 1e-3
+
+
+class _Move(NamedTuple):
+    """The columns in slots reach their targets, and the others change by changes within errors.
+
+    other_change bounds the norm of the change of all unlisted columns.
+    """
+
+    slots: Sequence[int]
+    changes: Floats
+    errors: Floats
+    row_cost: float
+    other_change: float = 0.0
 
 
 def count_move_sums(problem: Problem) -> int:
-    size = len(problem.large_columns) + 1
+    size = len(problem.large_columns) + 1 + problem.projects_duals
     return _GRAM_START + size * (size + 1) // 2 + problem.has_outliers if size > 1 else 0
 
 
@@ -73,10 +90,11 @@ def compute_move_sums(
         problem.dual_unit,
         problem.limit_scale,
         problem.constant_margin,
+        problem.projects_duals * problem.row_count / problem.weight_sum,
         repair,
         matrix,
         slots,
-        problem.list_slot_scales(),
+        _list_scales(problem),
         labels,
         weights,
         duals,
@@ -105,9 +123,9 @@ def bound_dual_cost(
     coefficients = _list_coefficients(problem)
     pivots = np.flatnonzero(coefficients.any(axis=1))
     pivot_error = 2 * max(_MIN_PIVOT_TERM_COUNT, len(pivots)) * EPSILON
-    scales = problem.list_slot_scales()
+    scales = _list_scales(problem)
     if problem.has_outliers:
-        errors[1:] += PRODUCT_ERROR * sums[-1] * scales[1:]
+        errors[1:] += PRODUCT_ERROR * sums[-1] * scales[1 : len(errors)]
     # Now shared is v of an original column, provided that its pivots reach their targets.
     errors += pivot_error * abs(subgradients) @ abs(coefficients)
     shared += subgradients @ coefficients
@@ -116,12 +134,15 @@ def bound_dual_cost(
     gram = np.zeros((len(scales), len(scales)))
     gram[np.tri(len(scales), dtype=bool)] = sums[_GRAM_START : len(sums) - problem.has_outliers]
     gram += np.tril(gram, -1).T
-    norms = scales * np.sqrt(gram.diagonal())
     costs = []
-    moves = _generate_moves(problem, gram, norms, (targets - shared) / scales, errors / scales)
-    for slots, length in moves:
-        magnitudes = abs(shared) + errors + length * norms
-        misses = abs(shared - targets) + errors + length * norms
+    if problem.projects_duals:
+        slacks = l1 - abs(targets - l2 * weights)
+        moves = _generate_projected_moves(problem, gram, targets - shared, errors, slacks)
+    else:
+        moves = _generate_bounded_moves(problem, gram, targets - shared, errors, sums)
+    for slots, changes, move_errors, row_cost, other_change in moves:
+        magnitudes = abs(shared + changes) + errors + move_errors
+        misses = abs(shared + changes - targets) + errors + move_errors
         magnitudes[slots], misses[slots] = abs(targets[slots]), 0.0
         # A pivot that misses its target changes its reduced columns, which may be pivots too.
         for _ in pivots:
@@ -129,11 +150,10 @@ def bound_dual_cost(
             if not misses.any():
                 break
             magnitudes += misses
-        other_change = length * math.sqrt(sums[_OTHER_SUM])
-        row_cost = length * (math.sqrt(sums[_SLOPE_SUM]) + length / 2)
         largest = max(max_magnitude + other_change, magnitudes.max())
         # The dual terms are concave and 0 at 0, so scaling by s keeps at least s times their sum.
-        costs.append(row_cost + (max(0.0, dual_sum) * (1 - l1 / largest) if largest > l1 else 0.0))
+        lost_share = 1 - l1 / largest if largest > l1 else 0.0
+        costs.append(row_cost + lost_share * max(0.0, dual_sum - row_cost))
         if l2:
             other_excess = math.sqrt(2 * l2 * conjugate) + other_change
             excess = math.hypot(other_excess, *np.maximum(magnitudes - l1, 0.0))
@@ -159,7 +179,38 @@ def _list_coefficients(problem: Problem) -> Floats:
     return coefficients
 
 
-def _generate_moves(
+def _generate_projected_moves(
+    problem: Problem, gram: Floats, changes: Floats, errors: Floats, slacks: Floats
+) -> Iterator[_Move]:
+    """A column may miss its target by its slack at no cost."""
+    if not (changes[0] or errors[0]):
+        yield _Move([], 0 * changes, 0 * errors, 0.0)
+    scales = _list_scales(problem) * (problem.weight_sum / problem.row_count)
+    norms = (scales * np.sqrt(gram.diagonal()))[:-1]
+    risks = norms / np.maximum(_MIN_SLACK_SHARE * problem.l1 or 1.0, slacks)
+    order = np.argsort(-risks[1:], kind="stable") + 1
+    order = order[(norms + errors > slacks)[order]]  # No feasible move exceeds a column's norm.
+    if problem.has_intercept_column:
+        order = np.append(0, order)
+    requests = np.append(changes, 0.0) / scales, np.append(errors, 0.0) / scales
+    for slots, *results in generate_projections(gram, problem.summation_error, order, *requests):
+        if 0 in slots or not problem.has_intercept_column:
+            changes, errors = results * scales
+            yield _Move(slots.tolist(), changes[:-1], errors[:-1], errors[-1] - changes[-1])
+
+
+def _generate_bounded_moves(
+    problem: Problem, gram: Floats, changes: Floats, errors: Floats, sums: Floats
+) -> Iterator[_Move]:
+    scales = _list_scales(problem)
+    norms = scales * np.sqrt(gram.diagonal())
+    for slots, length in _generate_lengths(problem, gram, norms, changes / scales, errors / scales):
+        row_cost = length * (math.sqrt(sums[_SLOPE_SUM]) + length / 2)
+        other_change = length * math.sqrt(sums[_OTHER_SUM])
+        yield _Move(slots, 0 * changes, length * norms, row_cost, other_change)
+
+
+def _generate_lengths(
     problem: Problem, gram: Floats, norms: Floats, changes: Floats, errors: Floats
 ) -> Iterator[tuple[list[int], float]]:
     """Yield growing sets of slots that can move by any r within errors of changes, and the length.
@@ -199,12 +250,18 @@ def _generate_moves(
             yield slots, math.sqrt(square_length)
 
 
+def _list_scales(problem: Problem) -> Floats:
+    """With projects_duals, the last slot is the label's."""
+    return np.append(problem.list_slot_scales(), [1.0] * problem.projects_duals)
+
+
 @compile_kernel()
 def _add_move_sums(
     loss: int,
     dual_unit: float,
     limit_scale: float,
     label_center: float,
+    projection_scale: float,
     repair: DualRepair,
     matrix: Matrix,
     slots: Slots,
@@ -216,6 +273,7 @@ def _add_move_sums(
     stops: Integers,
     sums: Floats,
 ) -> None:
+    """projection_scale multiplies each p_i of dual_projection.py, and is 0 in other jobs."""
     entries = np.empty(len(scales))
     for block in range(len(starts)):
         for row in range(starts[block], stops[block]):
@@ -237,7 +295,10 @@ def _add_move_sums(
             for slot in range(len(entries)):
                 entries[slot] /= scales[slot]
                 max_entry = max(max_entry, abs(entries[slot]))
-            distance *= weight / max_entry
+            if projection_scale:
+                entries[-1], distance = label, (distance * weight * projection_scale) ** 2
+            else:
+                distance *= weight / max_entry
             sums[_SLOPE_SUM] += distance * slope * slope
             sums[_OTHER_SUM] += distance * other_sum
             _add_outer_product(entries, distance, sums[_GRAM_START:])

@@ -69,7 +69,8 @@ class AnchorRule(NamedTuple):
 
     Slow problems, above all linear programs, rotate around their solution. A running average of
     the weights moves by the share damping in each step, and attracts the anchor by that share.
-    If rare_attraction is not 0, the attraction is multiplied by it and by f_j / (1 + f_j).
+    If rare_attraction is not 0, the attraction is multiplied by it and by f_j / (1 + f_j), and
+    otherwise by attraction. scale multiplies the resulting anchor; see radial_step.py.
 
     A large column's rho_j is far too large while the loss of its largest entries is flat. So after
     drift_streak steps without a restart, unless that is 0, its momentum exceeds 1.
@@ -89,6 +90,8 @@ class AnchorRule(NamedTuple):
     rare_attraction: float = 0.0
     relaxation: float = 1.0
     drift_streak: float = 0.0
+    attraction: float = 1.0
+    scale: float = 1.0
 
 
 class DualRepair(NamedTuple):
@@ -184,6 +187,7 @@ class ShardReduction(msgspec.Struct, frozen=True):
     For the weights z before the anchor moves, movement is sum_j rho_j * (change of z_j)^2, and
     margin_norm is sum_j sqrt(H_j) * |z_j|. slack_cost is sum_j slack_j * |z_j| (see AnchorRule).
     shared_movement is sum_j (change of v_j)^2 / (l2 + rho_j) in a damped job, and otherwise 0.
+    radial_slope is the slope of radial_step.py, and square_norm is sum_j rho_j * z_j^2.
     """
 
     columns: ColumnTotals
@@ -192,6 +196,8 @@ class ShardReduction(msgspec.Struct, frozen=True):
     margin_norm: float = 0.0
     slack_cost: float = 0.0
     shared_movement: float = 0.0
+    radial_slope: float = 0.0
+    square_norm: float = 0.0
 
 
 class ShardStep(msgspec.Struct, frozen=True):

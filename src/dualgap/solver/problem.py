@@ -50,6 +50,8 @@ _MIN_OFFSET_SHARE = 0.01
 _INTERIOR_SHARE = 0.1
 _MIN_MAX_WEIGHT = 1e-30
 _MAX_SINGLE_SHARD_FEATURES = 2**21
+# The number of ordinary columns by which projects_duals may enlarge the workers' Gram matrix.
+_MAX_PROJECTED_ORDINARY_COUNT = 64
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -64,6 +66,7 @@ class Problem(msgspec.Struct, frozen=True):
     max_rms_dual, unless 0, limits the duals that have a bound; see certificate.py.
     max_dual_scale multiplies the duals in the certificate.
     min_variance_share limits the reduction of M_j for nearly constant columns; 1 turns it off.
+    With projects_duals, large_columns lists every column; see dual_projection.py.
     """
 
     objective: Objective
@@ -89,6 +92,7 @@ class Problem(msgspec.Struct, frozen=True):
     min_variance_share: float = 1.0
     min_offset_share: float = 0.0
     max_dual_scale: float = 1.0
+    projects_duals: bool = False
 
     @property
     def is_warm(self) -> bool:
@@ -111,6 +115,11 @@ class Problem(msgspec.Struct, frozen=True):
     @property
     def has_outliers(self) -> bool:
         return any(column.outlier_limit for column in self.large_columns)
+
+    @property
+    def moves_dual_sum(self) -> bool:
+        """Whether the move of large_columns.py, not the first repair, makes the duals sum to 0."""
+        return self.has_outliers or self.projects_duals
 
     @property
     def max_ordinary_value(self) -> float:
@@ -224,6 +233,14 @@ def create_problem(
     # Products with integer values stay exact, which keeps their updates short.
     tolerance = min(tolerance * summary.weight_sum / dual_unit, 2.0 * summary.row_count)
     is_lasso = objective.loss == "squared" and not objective.l2
+    large_columns = {column.feature: column for column in columns.large_columns}
+    projects_duals = (
+        objective.loss == "hinge"
+        and bool(large_columns)
+        and feature_count - len(large_columns) <= _MAX_PROJECTED_ORDINARY_COUNT
+    )
+    for feature in range(feature_count * projects_duals):
+        large_columns.setdefault(feature, LargeColumn(feature, scale=1.0, factor=1.0))
     return Problem(
         objective=objective,
         method=method,
@@ -243,7 +260,8 @@ def create_problem(
         square_scales=choose_product_scales(columns.max_ordinary_value**2, summary.row_count, 0.0),
         previous_dual_unit=None,
         offsets=columns.offsets,
-        large_columns=columns.large_columns,
+        large_columns=tuple(sorted(large_columns.values())),
+        projects_duals=projects_duals,
         max_rms_dual=max_rms_dual,
         max_dual_scale=1
         - _INTERIOR_SHARE

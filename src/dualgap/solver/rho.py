@@ -50,11 +50,12 @@ def sum_dual_movements(
     elif parameters.pass_count > 1:
         weight = tuning.movement_ratio
     weight /= parameters.safety_factor  # The columns' movement contains its square.
-    # Rounding suppresses steps. Without its term, a coarse quantum would drive rho to 0.
+    # Rounding suppresses steps. Without its term, a coarse quantum would drive rho to 0. The term
+    # of the finest quantum cannot fall, so it would raise rho without limit.
     return sum(
         row_weight * report.row_movement
         + weight * report.column_movement
-        + report.rounding_residual
+        + report.rounding_residual * (parameters.quantum > 1)
         for report in reports
     )
 

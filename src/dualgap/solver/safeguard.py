@@ -24,7 +24,7 @@ _FALLBACK_TIMEOUT, _DIMINISHING_TIMEOUT_FACTOR = 200, 4
 _FALLBACK_GAP_SHARE = 0.1
 # Damping starts after this many steps, if the job has stalled never, once or more often.
 _DAMPING_STEPS = 250, 100, 60
-_DAMPING_SCALE, _MAX_DAMPING = 10.0, 0.25
+_DAMPING_SCALE, MAX_DAMPING = 10.0, 0.25
 # ADMM is stable up to a relaxation of 1.618. Momentum lowers that limit.
 _MAX_RELAXATION, _RELAXATION_PER_ACCELERATION = 1.55, 0.3
 _DIVERGENCE_RATIO = 4.0
@@ -70,7 +70,7 @@ class Safeguard(msgspec.Struct, frozen=True):
         start = _DAMPING_STEPS[(self.acceleration < 1) + (self.acceleration < _ACCELERATION_FACTOR)]
         if self.step_count <= start and not self.divergence_step:
             return 0.0
-        return self.step_share * min(_MAX_DAMPING, _DAMPING_SCALE / self.step_count)
+        return self.step_share * min(MAX_DAMPING, _DAMPING_SCALE / self.step_count)
 
     @property
     def relaxation(self) -> float:

@@ -16,6 +16,7 @@ from dualgap.solver.anchor import (
     measure_shared_movement,
     measure_step,
     move_anchor,
+    scale_anchor,
     solve_anchored_problem,
 )
 from dualgap.solver.arrays import Buffer, Codes, Floats, Integers
@@ -277,7 +278,7 @@ class ModelState(ShardState):
         )
 
     def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:
-        movement, margin_norm, slack_cost = measure_step(
+        movement, margin_norm, slack_cost, radial_slope, square_norm = measure_step(
             self.metric,
             self.codes,
             self.shard_index == 0,
@@ -289,6 +290,8 @@ class ModelState(ShardState):
             movement=movement,
             margin_norm=margin_norm,
             slack_cost=slack_cost,
+            radial_slope=radial_slope,
+            square_norm=square_norm,
             shared_movement=self._measure_shared_movement(total),
         )
 
@@ -349,6 +352,7 @@ class ModelState(ShardState):
             elements = self.retained.find_elements(large_columns)
             accelerate_drift(step.rule, elements, self.anchor, anchor)
             release_pivot_slack(self.problem, self.retained, anchor, step.rule.hold_share)
+            scale_anchor(step.rule, anchor)
         elif step.mode == AnchorMode.MOVE_TO_BASE:
             anchor = Anchor(self.weights, self.weights, anchor.streaks, np.empty(0))
         changes = convert_column_sums(self.problem, (limbs - self.limbs)[SHARED_CHANNEL])

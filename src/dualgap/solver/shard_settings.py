@@ -19,7 +19,7 @@ from dualgap.solver.parameters import (
 )
 from dualgap.solver.precision import choose_min_resolution, choose_resolutions
 from dualgap.solver.problem import Problem
-from dualgap.solver.safeguard import Safeguard
+from dualgap.solver.safeguard import MAX_DAMPING, Safeguard
 from dualgap.solver.safety_factors import choose_scale_offset
 from dualgap.solver.scaling import get_tuning
 from dualgap.solver.warm_steps import adapt_warm_step, get_scale_offset_share
@@ -29,13 +29,16 @@ _HOLD_EXPONENT = 3
 _DRIFT_STREAK, _DRIFT_STREAK_SHARE = 40, 0.2
 # Until the safeguard damps all features, a loss with rare_attraction damps the rare ones.
 _RARE_DAMPING_STEP, _RARE_DAMPING_SCALE, _MAX_RARE_DAMPING = 10, 14.0, 0.5
+# Hinge loss has no curvature that would damp a rotation, so a damped job attracts its anchor more.
+# That slows every drift, which momentum compensates.
+_HINGE_ATTRACTION, _MIN_HINGE_MOMENTUM = 2.0, 0.3
 
 
 def choose_hold_share(
     problem: Problem, summaries: Sequence[ShardSummary], reductions: Sequence[ShardReduction]
 ) -> float:
     """Hold all slack once its cost fits into the target gap, and almost none long before."""
-    if not needs_feasible_duals(problem, summaries):
+    if problem.projects_duals or not needs_feasible_duals(problem, summaries):
         return 0.0
     budget = get_tuning(problem).slack_share * problem.target_gap * problem.weight_sum
     cost = math.fsum(reduction.slack_cost for reduction in reductions)
@@ -55,9 +58,14 @@ def create_anchor_rule(
     if tuning.rare_attraction and not damping and controller.step_count > _RARE_DAMPING_STEP:
         damping = min(_MAX_RARE_DAMPING, _RARE_DAMPING_SCALE / controller.step_count)
         rare_attraction = tuning.rare_attraction
+    base_momentum, attraction = acceleration * tuning.base_momentum, 1.0
+    if controller.safeguard.damping and problem.objective.loss == "hinge":
+        attraction = min(_HINGE_ATTRACTION, MAX_DAMPING / damping)
+        if not controller.safeguard.is_conservative:
+            base_momentum = max(base_momentum, _MIN_HINGE_MOMENTUM)
     return AnchorRule(
         initial_damping=tuning.initial_damping,
-        base_momentum=acceleration * tuning.base_momentum,
+        base_momentum=base_momentum,
         streak_momentum=acceleration * tuning.streak_momentum,
         streak_length=tuning.streak_length,
         streak_friction=tuning.streak_friction,
@@ -67,6 +75,8 @@ def create_anchor_rule(
         damping=damping,
         relaxation=controller.safeguard.relaxation,
         rare_attraction=rare_attraction,
+        attraction=attraction,
+        scale=controller.radial_step.scale,
         drift_streak=(_DRIFT_STREAK + _DRIFT_STREAK_SHARE * controller.step_count)
         * (controller.safeguard.step_share == 1),
     )
