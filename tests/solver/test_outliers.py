@@ -1,5 +1,6 @@
 """Tables whose extreme entries classify some rows certify, with true bounds in every round."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -15,9 +16,10 @@ from dualgap.data.matrices import create_rows
 from dualgap.data.row_sample import MAX_SAMPLED_COLUMN_COUNT
 from dualgap.data.rows import slice_rows
 from dualgap.data.summary import merge_summaries, summarize_rows
-from dualgap.errors import NotCertifiedError
+from dualgap.errors import FormatVersionError, NotCertifiedError
 from dualgap.solver.audit import verify_step
 from dualgap.solver.separation import separate_rows
+from dualgap.solver.shard import decode_shard_state
 from tests.solver.problems import compute_objective, create_simulation
 from tests.solver.test_ill_conditioned_columns import solve_precisely
 
@@ -122,3 +124,13 @@ def test_shared_sentinel_beyond_float64_fails_with_its_features(sentinel):
     simulation = create_simulation(rows, create_objective(rows, "logistic", "l2"), 1)
     with pytest.raises(NotCertifiedError, match=r"features \[0, 1, 2, 3\].*sentinel"):
         list(simulation.run_rounds(4000))
+
+
+def test_state_whose_weights_an_older_format_derived_differently_is_refused():
+    rows = generate_patterns({"1000-": 5})
+    simulation = create_simulation(rows, create_objective(rows, "logistic", "l1"))
+    list(simulation.run_rounds(3))
+    state, *statistics = simulation.shards[0].encode_parts()
+    old_state = msgspec.msgpack.encode(msgspec.msgpack.decode(state) | {"format_version": 2})
+    with pytest.raises(FormatVersionError, match="train the model again"):
+        decode_shard_state(simulation.problem, 0, [old_state, *statistics])

@@ -15,6 +15,8 @@ from dualgap.solver.penalty import apply_soft_threshold
 
 _MAX_STREAK = 255
 _DRIFT_MOMENTUM = 1.3
+# The change of a typical margin per step at which a drift stops accelerating.
+_MAX_DRIFT_SPEED = 0.01
 
 
 class Anchor(NamedTuple):
@@ -149,12 +151,14 @@ def move_anchor(
 
 
 def accelerate_drift(
-    rule: AnchorRule, elements: Integers, previous: Anchor, anchor: Anchor
+    rule: AnchorRule, elements: Integers, scales: Floats, previous: Anchor, anchor: Anchor
 ) -> None:
     """Apply rule.drift_streak in place to elements of anchor, the successor of previous."""
     if rule.drift_streak:
-        elements = elements[anchor.streaks[elements] >= min(_MAX_STREAK, rule.drift_streak)]
         changes = anchor.solution[elements] - previous.solution[elements]
+        is_drifting = anchor.streaks[elements] >= min(_MAX_STREAK, rule.drift_streak)
+        is_drifting &= abs(changes) * scales < _MAX_DRIFT_SPEED
+        elements, changes = elements[is_drifting], changes[is_drifting]
         anchor.center[elements] = anchor.solution[elements] + _DRIFT_MOMENTUM * changes
 
 

@@ -69,8 +69,9 @@ from dualgap.solver.sweep import (
 )
 from dualgap.solver.updates import UpdateSum
 
-# Version 1 is the same, but always retains every position.
-_FORMAT_VERSION = 2
+# Version 1 always retains every position. Versions 1 and 2 derived other weights from the same
+# state in a job with outliers and l1 > 0.
+_FORMAT_VERSION = 3
 
 
 class _StoredVersion(msgspec.Struct, frozen=True):
@@ -350,7 +351,8 @@ class ModelState(ShardState):
             )
             large_columns = self.problem.locate_large_columns(self.shard_index)
             elements = self.retained.find_elements(large_columns)
-            accelerate_drift(step.rule, elements, self.anchor, anchor)
+            scales = np.array([column.scale for column in large_columns.values()])
+            accelerate_drift(step.rule, elements, scales, self.anchor, anchor)
             release_pivot_slack(self.problem, self.retained, anchor, step.rule.hold_share)
             scale_anchor(step.rule, anchor)
         elif step.mode == AnchorMode.MOVE_TO_BASE:
@@ -403,9 +405,14 @@ def create_shard_state(
 
 def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffer]) -> ShardState:
     format_version = msgspec.msgpack.decode(parts[0], type=_StoredVersion).format_version
-    if format_version not in (1, _FORMAT_VERSION):
+    if format_version not in (1, 2, _FORMAT_VERSION):
         raise FormatVersionError(
             f"shard {shard_index} has format version {format_version}; expected {_FORMAT_VERSION}"
+        )
+    if format_version < _FORMAT_VERSION and problem.has_outliers and problem.l1:
+        raise FormatVersionError(
+            f"shard {shard_index} has format version {format_version}, which is unsupported with "
+            "sentinel values and l1 > 0; train the model again without a warm start"
         )
     stored = msgspec.msgpack.decode(parts[0], type=_StoredState)
     statistics = None if stored.metric is None else decode_statistics(problem, parts[1:])
