@@ -142,7 +142,7 @@ def test_lasso_on_prices_without_an_intercept_certifies():
     objective = create_objective(rows, "squared", "l1", fit_intercept=False)
     optimum = compute_objective(rows, objective, *solve_precisely(rows, objective))
     simulation = create_simulation(rows, objective, 1, target_gap=1e-3 * optimum)
-    *_, record = simulation.run_rounds(10_000)
+    *_, record = simulation.run_rounds(300)
     assert record.gap <= 1e-3 * optimum
     assert simulation.best_dual <= optimum <= record.bounds.primal
     assert simulation.audit_state().mismatches == []

@@ -188,7 +188,8 @@ def verify_step(previous: ShardState, current: ShardState, step: ShardStep) -> b
         return False
     expected = previous.create_successor(current.limbs, step, current.skipped_shares)
     return expected.summary == current.summary and _have_equal_bits(
-        [*expected.anchor, expected.weights], [*current.anchor, current.weights]
+        [*expected.anchor, expected.weights, expected.history],
+        [*current.anchor, current.weights, current.history],
     )
 
 

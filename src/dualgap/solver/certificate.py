@@ -274,7 +274,7 @@ def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Fl
     return Bounds(float(primal) / problem.weight_sum, dual if 0 < dual < math.inf else 0.0)
 
 
-def _extrapolate_gap(
+def extrapolate_gap(
     problem: Problem, summaries: Sequence[ShardSummary], sums: Floats, evaluated_row_count: int
 ) -> float:
     """Estimate P(w) - D from some blocks, without the floor of 0 on D.
@@ -306,7 +306,7 @@ def estimate_gap(
     That cost is linear in their error, and the rest of the gap is quadratic. In full, it would
     lower rho long before the rows have converged, and freeze them.
     """
-    gap = _extrapolate_gap(problem, summaries, sums, evaluated_row_count)
+    gap = extrapolate_gap(problem, summaries, sums, evaluated_row_count)
     if not problem.large_columns:
         return gap
     scale, residual = _choose_dual_scale(problem, summaries)
@@ -329,5 +329,5 @@ def estimate_bounds(
         return Bounds(problem.constant_loss, 0.0)
     loss_sum = float(sums[LOSS_SUM]) * problem.row_count / evaluated_row_count
     primal = (loss_sum + math.fsum(summary.penalty for summary in summaries)) / problem.weight_sum
-    gap = _extrapolate_gap(problem, summaries, sums, evaluated_row_count)
+    gap = extrapolate_gap(problem, summaries, sums, evaluated_row_count)
     return Bounds(primal, max(0.0, primal - gap))

@@ -9,8 +9,14 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from dualgap.solver.anderson import end_window, is_window_complete, override_settings
 from dualgap.solver.arrays import Floats
-from dualgap.solver.certificate import choose_dual_repair, choose_intercept_repair, estimate_gap
+from dualgap.solver.certificate import (
+    choose_dual_repair,
+    choose_intercept_repair,
+    estimate_gap,
+    extrapolate_gap,
+)
 from dualgap.solver.controller_state import ControllerState, get_acceleration
 from dualgap.solver.evaluation import LOSS_SUM, ROW_RESIDUAL
 from dualgap.solver.failure_checks import require_finite_values, require_progress
@@ -44,6 +50,7 @@ from dualgap.solver.rho import (
     sum_dual_movements,
 )
 from dualgap.solver.safeguard import (
+    Safeguard,
     adapt_safety_factor,
     detect_divergence,
     detect_instability,
@@ -107,6 +114,8 @@ def plan_step(
         revisits_changed_rows=controller.safeguard.damping > 0,
         reports_skipped_shares=controller.is_opening
         and get_scheduled_step(problem, True, controller.step_count + 1) is not None,
+        measures_subspace=controller.anderson.is_active
+        and controller.step_count >= controller.anderson.window_end,
         repair=choose_dual_repair(problem, summaries),
         feedback=controller.feedback,
         new_row_shift=controller.new_row_shift.value,
@@ -126,7 +135,7 @@ def decide_step(
     block_count: int,
 ) -> tuple[ControllerState, ShardStep]:
     """Return the next state and the step for every shard. Sequences are in shard order."""
-    mode, hold_share = AnchorMode.EXTRAPOLATE, 0.0
+    mode, hold_share, coefficients = AnchorMode.EXTRAPOLATE, 0.0, None
     is_single_pass = _count_passes(problem) == 1
     if parameters.is_sweep:
         shifts = [controller.new_row_shift, *(report.new_row_shift for report in reports)]
@@ -144,19 +153,20 @@ def decide_step(
         primal_movement = math.fsum(reduction.movement for reduction in reductions)
         if evaluated_row_count:
             row_residual = float(base_sums[ROW_RESIDUAL]) * problem.row_count / evaluated_row_count
+            row_residual /= problem.weight_sum
+            movement = (dual_movement + primal_movement) / problem.weight_sum
             gap = estimate_gap(problem, summaries, base_sums, evaluated_row_count)
             controller = _observe_gap(
                 problem,
                 controller,
                 gap,
-                row_residual / problem.weight_sum,
-                (dual_movement + primal_movement) / problem.weight_sum,
+                row_residual,
+                movement,
                 sum(report.rounding_residual for report in reports) / problem.weight_sum,
             )
             if is_single_pass and has_few_blocks(problem, block_count, len(reports)):
-                estimates = gap, row_residual / problem.weight_sum
                 mixing = observe_mixing(
-                    problem, controller.mixing, controller.safeguard, *estimates
+                    problem, controller.mixing, controller.safeguard, gap, row_residual
                 )
             else:
                 mixing = Mixing()
@@ -166,8 +176,18 @@ def decide_step(
                 controller,
                 float(base_sums[LOSS_SUM]) * problem.row_count / evaluated_row_count,
             )
+            window = problem, controller.anderson, controller.step_count, reductions
+            if is_window_complete(*window) and not controller.safeguard.is_fallback:
+                full_gap = extrapolate_gap(problem, summaries, base_sums, evaluated_row_count)
+                anderson, coefficients = end_window(*window, full_gap, row_residual, movement)
+                controller = replace(controller, anderson=anderson)
         require_progress(problem, controller.safeguard, controller.precision)
-        controller = _adapt_rho(problem, controller, reports, dual_movement, primal_movement)
+        if controller.anderson.is_active:
+            # If the phase ends, the job continues as from a warm start.
+            rho_scale = get_tuning(problem).warm_rho * controller.initial_rho_scale
+            controller = replace(controller, rho_scale=rho_scale, safeguard=Safeguard())
+        else:
+            controller = _adapt_rho(problem, controller, reports, dual_movement, primal_movement)
         if not controller.safeguard.is_conservative:
             hold_share = choose_hold_share(problem, summaries, reductions)
         controller = replace(
@@ -187,6 +207,8 @@ def decide_step(
     rule = create_anchor_rule(problem, controller, hold_share)
     if is_single_pass:
         controller, metric, rule, mode = apply_schedule(problem, controller, reports, metric, rule)
+    if controller.anderson.is_active:
+        metric, rule = override_settings(controller.anderson, metric, rule)
     feedback = InterceptFeedback()
     if controller.safeguard.acceleration == 1 and not controller.safeguard.damping:
         feedback = choose_feedback(problem, metric, base_sums)
@@ -199,6 +221,8 @@ def decide_step(
         included_share=max(1, sum(report.row_count for report in reports))
         / (problem.row_count * controller.safety_factor),
         repair=choose_intercept_repair(problem, *reductions[0].intercept_sums),
+        coefficients=coefficients,
+        snapshot_count=len(controller.anderson.row_residuals),
     )
 
 

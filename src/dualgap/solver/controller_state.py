@@ -2,6 +2,7 @@
 
 import msgspec
 
+from dualgap.solver.anderson import Anderson
 from dualgap.solver.mixing import Mixing, adapt_tuning
 from dualgap.solver.parameters import InterceptFeedback, NewRowShift, StartingFit
 from dualgap.solver.precision import Precision
@@ -39,6 +40,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     mixing: Mixing = Mixing()
     repetition_count: int = 0
     radial_step: RadialStep = RadialStep()
+    anderson: Anderson = Anderson()
 
 
 def get_acceleration(problem: Problem, controller: ControllerState) -> float:

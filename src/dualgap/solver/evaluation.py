@@ -162,6 +162,9 @@ def _compute_block_sums(
                 sensitivity = (term_count + 2.0) * slope
                 residual = loss_value - dual_term + dual * (margin - center)
                 repaired_residual = loss_value - repaired_term + repaired * (margin - center)
+                if loss == SQUARED:
+                    # The terms above cancel, which hides a small residual if the labels are large.
+                    residual = compute_loss(loss, dual, label - margin)
                 terms[LOSS_SUM * _BATCH_SIZE + index] = weight * loss_value
                 terms[DUAL_SUM * _BATCH_SIZE + index] = weight * repaired_term
                 terms[DUAL_MAGNITUDE * _BATCH_SIZE + index] = weight * magnitude

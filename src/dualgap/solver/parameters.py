@@ -136,6 +136,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     uses_local_momentum is false if any worker has lost its own, because they cancel only together.
     With revisits_changed_rows, all passes but the first visit only the rows whose dual it changed.
     With reports_skipped_shares, each update includes its terms of skipped_shares.py.
+    With measures_subspace, each reduction includes its SubspaceTerms.
     """
 
     is_sweep: bool
@@ -150,6 +151,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     new_row_shift: float = 0.0
     revisits_changed_rows: bool = False
     reports_skipped_shares: bool = False
+    measures_subspace: bool = False
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
@@ -180,6 +182,18 @@ class ColumnTotals(NamedTuple):
     ratio_sum: float
 
 
+class SubspaceTerms(NamedTuple):
+    """A shard's part of the problem of subspace.py, from encode_floats.
+
+    l1_terms has the row l1_j * (w_j, steps_j) for each weight that has moved. anderson.py limits
+    their number.
+    """
+
+    gradient: bytes
+    hessian: bytes
+    l1_terms: bytes
+
+
 class ShardReduction(msgspec.Struct, frozen=True):
     """Totals of a shard with the step's updates included.
 
@@ -198,6 +212,7 @@ class ShardReduction(msgspec.Struct, frozen=True):
     shared_movement: float = 0.0
     radial_slope: float = 0.0
     square_norm: float = 0.0
+    subspace: SubspaceTerms | None = None
 
 
 class ShardStep(msgspec.Struct, frozen=True):
@@ -206,6 +221,8 @@ class ShardStep(msgspec.Struct, frozen=True):
     included_share is the share of all rows that the included workers own, divided by the next
     safety factor of the anchored method, which also scales the workers' own changes.
     resets_weights makes the step that completes a sweep start from the constant model.
+    Unless coefficients is None, the base joins the history, whose directions then shift the anchor
+    (see history.py). The next state keeps the last snapshot_count snapshots.
     """
 
     metric: Metric | None
@@ -214,6 +231,8 @@ class ShardStep(msgspec.Struct, frozen=True):
     included_share: float = 1.0
     resets_weights: bool = False
     repair: DualRepair = DualRepair()
+    coefficients: tuple[float, ...] | None = None
+    snapshot_count: int = 0
 
 
 class LargeColumnTerms(NamedTuple):

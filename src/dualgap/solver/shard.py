@@ -32,6 +32,7 @@ from dualgap.solver.codecs import (
 )
 from dualgap.solver.feature_lists import FeatureList
 from dualgap.solver.fixed_point import LIMB_COUNT
+from dualgap.solver.history import EMPTY_HISTORY, decode_history, measure_subspace, shift_anchor
 from dualgap.solver.local_momentum import compute_drifts
 from dualgap.solver.model_function import (
     compute_model,
@@ -89,6 +90,7 @@ class _StoredState(_StoredVersion, frozen=True):
     streaks: bytes
     drifts: bytes
     skipped_shares: bytes = b""
+    has_history: bool = False
 
 
 class ShardState(ABC):
@@ -104,6 +106,7 @@ class ShardState(ABC):
     points: Floats
     weights: Floats
     skipped_shares: Integers | None = None  # Of the step that gave this state.
+    history: Floats = EMPTY_HISTORY
     _pivot_solution: PivotSolution | None = None
 
     def __init__(
@@ -191,6 +194,7 @@ class ShardState(ABC):
             streaks=streaks,
             drifts=encode_integers(self.drifts),
             skipped_shares=b"" if shares is None else encode_integers(shares),
+            has_history=len(self.history) > 0,
         )
         return msgspec.msgpack.encode(stored)
 
@@ -286,6 +290,10 @@ class ModelState(ShardState):
             self.anchor,
             self._compute_solution(*self._add_updates(total)),
         )
+        subspace = None
+        if parameters.measures_subspace:
+            history = self._extend_history()
+            subspace = measure_subspace(self.metric, self.codes, self.shard_index == 0, history)
         return msgspec.structs.replace(
             super().reduce_updates(parameters, total),
             movement=movement,
@@ -294,7 +302,13 @@ class ModelState(ShardState):
             radial_slope=radial_slope,
             square_norm=square_norm,
             shared_movement=self._measure_shared_movement(total),
+            subspace=subspace,
         )
+
+    def _extend_history(self) -> Floats:
+        shared = convert_column_sums(self.problem, self.limbs[SHARED_CHANNEL])
+        user_weights = restore_weights(self._pivot_solution, self.weights)
+        return np.array([*self.history, [self.weights, user_weights, shared]])
 
     def _measure_shared_movement(self, total: UpdateSum) -> float:
         if not len(self.anchor.average):
@@ -357,11 +371,15 @@ class ModelState(ShardState):
             scale_anchor(step.rule, anchor)
         elif step.mode == AnchorMode.MOVE_TO_BASE:
             anchor = Anchor(self.weights, self.weights, anchor.streaks, np.empty(0))
+        history = self.history
+        if step.coefficients is not None:
+            history = self._extend_history()
+            anchor = shift_anchor(anchor, history, step.coefficients)
         changes = convert_column_sums(self.problem, (limbs - self.limbs)[SHARED_CHANNEL])
         drifts = compute_drifts(
             step.metric, self.codes, has_intercept, changes, step.included_share
         )
-        return ModelState(
+        state = ModelState(
             self.problem,
             self.shard_index,
             self.step_index + 1,
@@ -372,12 +390,16 @@ class ModelState(ShardState):
             step.metric,
             step.repair,
         )
+        if step.snapshot_count:
+            state.history = history[-step.snapshot_count :]
+        return state
 
     def encode_parts(self) -> list[bytes]:
         center, solution, streaks, average = self.anchor
         vectors = [center, solution, average] if len(average) else [center, solution]
         state = self._encode_state(self.metric, vectors, compress_bytes(streaks))
-        return [state, *self.statistics.encoded_parts]
+        history = [encode_floats(self.history.ravel())] if len(self.history) else []
+        return [state, *self.statistics.encoded_parts, *history]
 
     def _get_next_statistics(self, total: UpdateSum) -> ShardStatistics:
         return self.statistics
@@ -415,7 +437,8 @@ def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffe
             "sentinel values and l1 > 0; train the model again without a warm start"
         )
     stored = msgspec.msgpack.decode(parts[0], type=_StoredState)
-    statistics = None if stored.metric is None else decode_statistics(problem, parts[1:])
+    statistics_parts = parts[1 : len(parts) - stored.has_history]
+    statistics = None if stored.metric is None else decode_statistics(problem, statistics_parts)
     size = statistics.retained.element_count if statistics else problem.shard_size
     limbs = np.stack([decode_integers(limb).reshape(size) for limb in stored.limbs])
     vectors = [decode_floats(vector).reshape(size) for vector in stored.vectors]
@@ -431,6 +454,8 @@ def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffe
     )
     if stored.skipped_shares:
         state.skipped_shares = decode_integers(stored.skipped_shares).reshape(size)
+    if stored.has_history:
+        state.history = decode_history(parts[-1], size)
     return state
 
 
