@@ -26,18 +26,17 @@ def set_affinity(pid: int, cores: Sequence[int]) -> None:
 
 
 def prioritize_main_thread(pid: int) -> None:
-    """The main thread receives SIGSTOP, and the others continue until it has run."""
-    for thread in psutil.Process(pid).threads():
-        if thread.id != pid:
-            with contextlib.suppress(ProcessLookupError):
-                os.sched_setscheduler(thread.id, os.SCHED_IDLE, os.sched_param(0))
+    """The main thread receives SIGSTOP, and the others continue until it has run.
+
+    A real-time priority, which needs CAP_SYS_NICE, is the only one that always preempts them.
+    """
+    os.sched_setscheduler(pid, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1))
 
 
 def rotate_slots(pids: Sequence[int], core_count: int, periods: Sequence[int]) -> None:
     slot_count, end_time = math.ceil(len(pids) / core_count), time.monotonic()
     slot_seconds = CYCLE_SECONDS / slot_count
     for cycle in itertools.count():
-        prioritize_main_thread(pids[cycle % len(pids)])
         for slot in range(slot_count):
             ranks = range(len(pids))[slot * core_count :][:core_count]
             running = [
@@ -57,6 +56,7 @@ def share_cores(pids: Sequence[int], cores: Sequence[int]) -> Iterator[MutableSe
     periods = multiprocessing.RawArray("i", [1] * len(pids))
     for pid, core in zip(pids, itertools.cycle(cores)):
         set_affinity(pid, [core])
+        prioritize_main_thread(pid)
     process = multiprocessing.Process(target=rotate_slots, args=(pids, len(cores), periods))
     process.start()
     try:
