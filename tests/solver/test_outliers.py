@@ -13,7 +13,6 @@ from benchmarks.hard_inputs import (
 from benchmarks.matrices import convert_to_csr
 from dualgap.data.column_profile import decode_profile, get_sample
 from dualgap.data.matrices import create_rows
-from dualgap.data.row_sample import MAX_SAMPLED_COLUMN_COUNT
 from dualgap.data.rows import slice_rows
 from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.errors import FormatVersionError, NotCertifiedError
@@ -74,12 +73,21 @@ def test_hinge_loss_certifies_with_one_sentinel_in_each_class():
     assert_certifies(rows, "hinge", "l2", True, 600)
 
 
-def test_table_too_wide_for_a_sample_certifies_with_a_sentinel_in_one_class():
+def test_wide_table_with_a_small_shared_sentinel_certifies():
     generator = np.random.default_rng(0)
-    matrix = generator.normal(0, 1e4, (400, MAX_SAMPLED_COLUMN_COUNT + 1))
-    labels = draw_labels(generator, matrix[:, :5])
-    matrix[np.flatnonzero(labels)[:9], 0] = 1e12
+    matrix = generator.normal(size=(1000, 40))
+    labels = draw_labels(generator, matrix)
+    matrix[:, ::2] += 40
+    matrix[:100, :30] = -999  # The other blocks have no profile.
     rows = create_rows(matrix, labels)
+    simulation = create_simulation(rows, create_objective(rows, "logistic", "l2"))
+    *_, record = simulation.run_rounds(150)
+    assert record.gap <= 1e-4 and simulation.problem.has_pivots
+
+
+def test_table_too_wide_for_a_sample_certifies_with_a_sentinel_in_one_class(monkeypatch):
+    monkeypatch.setattr("dualgap.data.column_profile.MAX_SAMPLED_COLUMN_COUNT", 2)
+    rows = generate_patterns({"1000-": 5, "0100+": 5, "0010-": 5})
     assert not summarize_rows(rows).profile.sample
     assert assert_certifies(rows, "logistic", "l2", True, 300).has_outliers
 

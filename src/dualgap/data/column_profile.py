@@ -15,13 +15,14 @@ from dualgap.data.row_sample import (
     RowSample,
     decode_sample,
     encode_sample,
-    reduce_sample,
+    merge_samples,
 )
 from dualgap.data.rows import Rows
 from dualgap.data.summary import ColumnProfile, RowSummary
 from dualgap.kernels import compile_lazy_kernel
 
 Floats = NDArray[np.float64]
+_MAX_MERGED_SAMPLE_COUNT = 32
 
 
 def create_profile(rows: Rows, features: Sequence[int], labels: Sequence[float]) -> ColumnProfile:
@@ -36,7 +37,7 @@ def create_profile(rows: Rows, features: Sequence[int], labels: Sequence[float])
 def merge_profiles(
     parts: Sequence[RowSummary], features: Sequence[int], labels: Sequence[float]
 ) -> ColumnProfile | None:
-    """A column counts as 0 in a part that does not list it. The order of parts has no effect."""
+    """In the ranges, a column is 0 in a part that does not list it. The order has no effect."""
     if any(part.large_columns and part.profile is None for part in parts):
         return None
     factor: Floats = np.zeros((0, len(features) + 1))
@@ -51,15 +52,29 @@ def merge_profiles(
     ):
         part_factor, part_ranges = decode_profile(part)
         selection = np.equal.outer([-1, *dict(part.large_columns)], [-1, *features])
-        factor = compute_factor(np.vstack([factor, part_factor @ selection]))
+        means, deviations = _estimate_unlisted_columns(part, features)
+        roots = part_factor @ selection
+        roots[0, 1:] += part_factor[0, 0] * means
+        noise = np.diag(part_factor[0, 0] * np.append(0.0, deviations))[1:][deviations > 0]
+        factor = compute_factor(np.vstack([factor, roots, noise]))
         for (label, _), limits in zip(part.label_weights, part_ranges, strict=False):
             merged = ranges[labels.index(label) if labels else 0]
             lower, upper = limits @ selection[1:, 1:]
             merged[:] = np.minimum(merged[0], lower), np.maximum(merged[1], upper)
         if has_samples:
             sample = get_sample(part)
-            samples.append(sample._replace(values=sample.values @ selection[1:, 1:]))
+            samples.append(sample._replace(values=sample.values @ selection[1:, 1:] + means))
+            if len(samples) == _MAX_MERGED_SAMPLE_COUNT:
+                samples = [merge_samples(samples)]
     return _encode_profile(factor, ranges, samples)
+
+
+def _estimate_unlisted_columns(part: RowSummary, features: Sequence[int]) -> Floats:
+    """Return the means and the deviations of the features that only part.dense_columns lists."""
+    estimates = {column.feature: (column.mean, column.deviation) for column in part.dense_columns}
+    for feature, _ in part.large_columns:
+        estimates.pop(feature, None)
+    return np.array([estimates.get(feature, (0.0, 0.0)) for feature in features]).T
 
 
 def _is_sampled(features: Sequence[int], labels: Sequence[float]) -> bool:
@@ -92,10 +107,7 @@ def compute_factor(matrix: Floats) -> Floats:
 
 
 def _encode_profile(factor: Floats, ranges: Floats, samples: Sequence[RowSample]) -> ColumnProfile:
-    sample = b""
-    if samples:
-        union = RowSample(*map(np.concatenate, zip(*samples, strict=True)))
-        sample = encode_sample(reduce_sample(union))
+    sample = encode_sample(merge_samples(samples)) if samples else b""
     return ColumnProfile(factor[np.triu_indices(len(factor))].tobytes(), ranges.tobytes(), sample)
 
 

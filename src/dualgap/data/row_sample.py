@@ -4,6 +4,7 @@ A stratum holds the rows of one class whose entries have the same signs and orde
 relative to each column's typical entries. The sample of a union is the sample of the samples.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
 
-MAX_SAMPLED_COLUMN_COUNT = 64
+MAX_SAMPLED_COLUMN_COUNT = 256
 # The entries of a stratum differ by at most this factor, unless they are typical.
 STRATUM_RATIO = 4.0
 _TYPICAL_DISTANCE_COUNT = 8.0
@@ -54,7 +55,8 @@ def estimate_typical_entries(values: Floats) -> tuple[Floats, Floats]:
     return centers, np.maximum(1.0, distances)
 
 
-def reduce_sample(sample: RowSample) -> RowSample:
+def merge_samples(samples: Sequence[RowSample]) -> RowSample:
+    sample = RowSample(*map(np.concatenate, zip(*samples, strict=True)))
     centers, distances = estimate_typical_entries(sample.values)
     ratios = (sample.values - centers) / (_TYPICAL_DISTANCE_COUNT * distances)
     rows, columns = np.nonzero(abs(ratios) > 1)

@@ -16,8 +16,10 @@ MAX_DENSE_COLUMN_COUNT = 1024
 MIN_LARGE_VALUE = 4096.0
 # k listed columns cost k^2 operations per row, so only long rows may exceed the first limit.
 MAX_LARGE_COLUMN_COUNT, _MAX_LONG_ROW_COLUMN_COUNT = 24, 512
-# A table with a possible sentinel, such as -999, also lists its medium columns if they are few.
+# A table with a possible sentinel, such as -999, also lists its medium columns if they are few,
+# or no more than a row's entries.
 MIN_SENTINEL_VALUE, _MIN_MEDIUM_VALUE = 998.0, 16.0
+_MAX_MEDIUM_COLUMN_COUNT = 256
 _SAMPLE_ROW_COUNT = 64
 _MIN_DENSITY = 0.875
 
@@ -126,7 +128,7 @@ def _select_large_columns(
     """Return large_columns and max_unlisted_value. columns may repeat a feature."""
     maxima = dict(sorted(columns))
     medium_count = sum(value <= MIN_LARGE_VALUE for value in maxima.values())
-    if medium_count > MAX_LARGE_COLUMN_COUNT:
+    if medium_count > min(max(MAX_LARGE_COLUMN_COUNT, row_length), _MAX_MEDIUM_COLUMN_COUNT):
         max_unlisted_value = max(max_unlisted_value, MIN_LARGE_VALUE)
     max_count = min(max(MAX_LARGE_COLUMN_COUNT, 2 * row_length), _MAX_LONG_ROW_COLUMN_COUNT)
     omitted_values = sorted(maxima.values(), reverse=True)[max_count:]
