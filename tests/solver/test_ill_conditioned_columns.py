@@ -22,6 +22,7 @@ from dualgap.data.objective import Objective
 from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.errors import NotCertifiedError
+from dualgap.solver import certificate
 from dualgap.solver.audit import verify_step
 from dualgap.solver.failure_checks import require_reachable_gap
 from dualgap.solver.shard import decode_shard_state
@@ -146,6 +147,43 @@ def test_lasso_on_prices_without_an_intercept_certifies():
     assert record.gap <= 1e-3 * optimum
     assert simulation.best_dual <= optimum <= record.bounds.primal
     assert simulation.audit_state().mismatches == []
+
+
+@pytest.mark.parametrize("fit_intercept", [True, False])
+@pytest.mark.parametrize(
+    ("loss", "penalty"), [("squared", "l1"), ("logistic", "both"), ("hinge", "l2")]
+)
+def test_rounding_errors_of_nanoseconds_are_fitted_like_any_feature(loss, penalty, fit_intercept):
+    rows = generate_events(1, 1e9, has_duration=True)
+    objective = create_objective(rows, loss, penalty, fit_intercept)
+    simulation = create_simulation(rows, objective, worker_count=2)
+    # Both differences are exact. Unlike the original columns, these have accurate float64 weights.
+    matrix = convert_to_csr(rows, 12).toarray()
+    matrix[:, 10] = matrix[:, 10] - matrix[:, 9] - matrix[:, 11]
+    reduced_rows = create_rows(matrix, rows.labels)
+    weights, intercept = solve_precisely(reduced_rows, objective)
+    optimum = compute_objective(reduced_rows, objective, weights, intercept)
+    optimum += 2 * objective.l1 * abs(weights[10]) + 2 * objective.l2 * weights[10] ** 2
+    assert train_and_check_bounds(simulation, rows, optimum, 400).gap <= 1e-4
+    assert simulation.audit_state().mismatches == []
+
+
+@pytest.mark.parametrize(("constant", "label_mean"), [(1e9, 1e4), (2024, 1e6), (1, 1e5)])
+def test_constant_column_replaces_the_intercept_for_labels_far_from_zero(constant, label_mean):
+    generator = np.random.default_rng(0)
+    matrix = np.c_[generator.normal(size=(900, 3)), np.full(900, constant)]
+    rows = create_rows(matrix, generator.normal(label_mean + matrix[:, :3] @ [20, -10, 5], 30))
+    objective = Objective("squared", 0.0, 1e-6, False)
+    optimum = compute_objective(rows, objective, *solve_precisely(rows, objective))
+    simulation = create_simulation(rows, objective)
+    assert train_and_check_bounds(simulation, rows, optimum, 200).gap <= 1e-4
+    assert simulation.audit_state().mismatches == []
+
+
+def test_duals_beyond_the_limit_of_the_rounding_errors_give_no_bound(monkeypatch):
+    monkeypatch.setattr(certificate, "_MAX_DUAL_GROWTH", 0.01)
+    simulation, _, _ = create_price_regression(1e-4)
+    assert all(record.bounds.dual == 0 for record in list(simulation.run_rounds(60))[2:])
 
 
 def create_price_regression(relative_gap: float) -> tuple[Simulation, Rows, float]:

@@ -23,6 +23,7 @@ import numpy as np
 from dualgap.data.column_profile import extract_columns
 from dualgap.data.rows import Rows
 from dualgap.kernels import compile_kernel
+from dualgap.solver.anchor import solve_anchored_problem
 from dualgap.solver.arrays import Codes, Floats, Integers
 from dualgap.solver.double_double import add_exactly
 from dualgap.solver.fixed_point import EPSILON
@@ -139,6 +140,13 @@ def add_virtual_rows(
         else:
             dual = -solution.subgradients[0]
         shared[positions] += dual * values
+        if solution is None and not problem.rounds_constrained_weights:
+            # The offsets would multiply the errors of the model's grid, so users get exact weights.
+            totals = shared[positions]
+            weights = solve_anchored_problem(
+                metric, codes[positions], True, totals, center[positions]
+            )
+            solution = PivotSolution(positions, weights, weights, totals, np.zeros(len(weights)))
         error = 16 * EPSILON * float(abs(dual) + abs(shared[0]))
     effective_shared = shared.copy() if solution else shared
     if solution is not None:

@@ -31,6 +31,7 @@ from dualgap.solver.evaluation import (
     LOSS_SUM,
     MARGIN_SENSITIVITY,
     REPAIRED_RESIDUAL,
+    ROW_RESIDUAL,
     SUM_COUNT,
 )
 from dualgap.solver.fixed_point import EPSILON, PRODUCT_ERROR
@@ -45,6 +46,7 @@ from dualgap.solver.sweep import ColumnStatistics
 # A bound, in multiples of EPSILON, on the error of one classification row's loss or dual term that
 # is not relative to the term. The entropy's slope reaches log(1 / EPSILON) = 36 near its ends.
 _ROW_ERROR = 256
+_MAX_DUAL_GROWTH = 8.0
 
 
 class Bounds(msgspec.Struct, frozen=True):
@@ -80,6 +82,7 @@ def summarize_shard(
     statistics: ColumnStatistics,
     virtual_sums: VirtualRowSums,
     weights: Floats,
+    max_rms_dual: float,
 ) -> ShardSummary:
     """weights are those that workers evaluate."""
     shared, virtual_row_error, _, solution = virtual_sums
@@ -89,7 +92,7 @@ def summarize_shard(
     # v and the class sums each have a fixed-point error per row, and floating-point errors relative
     # to sum_i |alpha_i * x_ij|, which the Cauchy-Schwarz inequality bounds.
     fixed_error = 2 * problem.row_count * problem.product_scales.resolution * problem.dual_unit
-    max_dual = problem.max_rms_dual or problem.dual_unit * problem.limit_scale
+    max_dual = max_rms_dual or problem.max_rms_dual or problem.dual_unit * problem.limit_scale
     norm_error = PRODUCT_ERROR * max_dual * math.sqrt(problem.weight_sum)
     columns = problem.locate_large_columns(shard_index)
     large_elements = retained.find_elements(columns)
@@ -148,6 +151,7 @@ def summarize_shard(
         margin_norm=margin_norm + compute_offset_norm(problem, shard_index, retained, weights),
         nonzero_count=nonzero_count,
         large_columns=tuple(terms),
+        max_rms_dual=max_rms_dual,
     )
 
 
@@ -268,10 +272,29 @@ def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Fl
     primal = (sums[LOSS_SUM] + penalty + loss_error) * (1 + relative_error) + row_error
     dual_error = relative_error * (sums[DUAL_MAGNITUDE] + conjugate) + row_error
     dual = float(sums[DUAL_SUM] - conjugate - dual_error) / problem.weight_sum
-    # DUAL_MAGNITUDE bounds the squared norm of the duals, which the errors of v rely on.
-    if problem.max_rms_dual and sums[DUAL_MAGNITUDE] > problem.max_rms_dual**2 * problem.weight_sum:
-        dual = 0.0
+    max_rms_dual = summaries[0].max_rms_dual or problem.max_rms_dual
+    if max_rms_dual and _bound_rms_dual(problem, summaries, sums) > max_rms_dual:
+        dual = 0.0  # The summaries may understate the rounding errors of v.
     return Bounds(float(primal) / problem.weight_sum, dual if 0 < dual < math.inf else 0.0)
+
+
+def choose_max_rms_dual(problem: Problem, summaries: Sequence[ShardSummary], sums: Floats) -> float:
+    """Return that of the next model. sums must cover every block exactly once.
+
+    The limit of Problem is proportional to the labels, which without an intercept can be far larger
+    than the residuals. The error of v_j that follows from it is then multiplied by a large weight.
+    """
+    if problem.objective.loss != "squared":
+        return 0.0
+    return _MAX_DUAL_GROWTH * _bound_rms_dual(problem, summaries, sums)
+
+
+def _bound_rms_dual(problem: Problem, summaries: Sequence[ShardSummary], sums: Floats) -> float:
+    """Bound the root mean square of |alpha_i| + |shift_i|, per unit of weight, for squared loss."""
+    shift = abs(summaries[0].repair.positive_shift) * problem.dual_unit * problem.limit_scale
+    loss, residual, magnitude = sums[[LOSS_SUM, ROW_RESIDUAL, DUAL_MAGNITUDE]] / problem.weight_sum
+    # A dual differs from its label minus its margin by sqrt(2 * row residual).
+    return min(math.sqrt(2 * loss) + math.sqrt(2 * residual) + shift, math.sqrt(magnitude))
 
 
 def extrapolate_gap(

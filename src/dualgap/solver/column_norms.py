@@ -56,4 +56,5 @@ def _bound_norm(
         return max_value * math.sqrt(problem.weight_sum)
     # compute_statistics has rounded up the S_j of a reduced column.
     factor = 1.0 if column.pivots else column.factor
-    return math.sqrt(square_sum + bound_square_error(problem) / factor**2)
+    norm = math.sqrt(square_sum + bound_square_error(problem) / factor**2)
+    return norm + _REDUCTION_ERROR * column.term_sum * math.sqrt(problem.weight_sum)

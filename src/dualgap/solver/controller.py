@@ -14,6 +14,7 @@ from dualgap.solver.arrays import Floats
 from dualgap.solver.certificate import (
     choose_dual_repair,
     choose_intercept_repair,
+    choose_max_rms_dual,
     estimate_gap,
     extrapolate_gap,
 )
@@ -204,6 +205,8 @@ def decide_step(
             ),
         )
     metric = create_metric(problem, controller, reports, reductions, is_single_pass)
+    if evaluated_row_count == problem.row_count and not parameters.is_sweep:
+        metric = metric._replace(max_rms_dual=choose_max_rms_dual(problem, summaries, base_sums))
     rule = create_anchor_rule(problem, controller, hold_share)
     if is_single_pass:
         controller, metric, rule, mode = apply_schedule(problem, controller, reports, metric, rule)

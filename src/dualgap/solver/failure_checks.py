@@ -75,7 +75,7 @@ def require_progress(problem: Problem, safeguard: Safeguard, precision: Precisio
 def _find_wide_ranges(problem: Problem, max_ratio: float) -> list[int]:
     features = set()
     for column in problem.large_columns:
-        max_value = problem.max_ordinary_value / column.factor
+        max_value = column.term_sum or problem.max_ordinary_value / column.factor
         if max_value > min(_MAX_RESOLVED_VALUE, max_ratio * column.scale):
             features |= {column.feature, *dict(column.pivots)}
     return sorted(features)

@@ -38,8 +38,8 @@ _MAX_RESIDUAL_SHARE = 0.25
 # Workers apply the penalty to a pivot as to any column, so its curvature must be far larger.
 _MIN_PIVOT_DEVIATION, _MIN_PIVOT_PENALTY_RATIO = 32.0, 1e4
 _TIE_EXPONENT = 0.05
-# The relative accuracy of a profile's factor.
-_PROFILE_ERROR = 2.0**-44
+# The usual and the largest relative error of a column of a profile's factor.
+_PROFILE_ERROR, _MAX_PROFILE_ERROR = 2.0**-44, 2.0**-26
 
 
 class LargeColumn(NamedTuple):
@@ -47,6 +47,7 @@ class LargeColumn(NamedTuple):
 
     pivots lists (feature, coefficient) of the original columns that are subtracted from this one.
     outlier_limit, unless 0, is the magnitude beyond which an entry is an outlier; see outliers.py.
+    term_sum, unless 0, bounds the terms that cancel in an entry. Otherwise factor covers them too.
     """
 
     feature: int
@@ -54,6 +55,7 @@ class LargeColumn(NamedTuple):
     factor: float
     pivots: tuple[tuple[int, float], ...] = ()
     outlier_limit: float = 0.0
+    term_sum: float = 0.0
 
 
 class ColumnPlan(NamedTuple):
@@ -105,7 +107,7 @@ def plan_columns(
     other_offsets = dict(offsets)
     shifts = np.array([other_offsets.pop(feature, 0.0) for feature in features])
     scales, bounds, limits = maxima, maxima + abs(shifts), np.zeros(len(features))
-    coefficients = np.zeros((len(features), len(features)))
+    coefficients, term_sums = np.zeros((len(features), len(features))), np.zeros(len(features))
     if summary.profile is not None:
         factor, ranges = decode_profile(summary)
         sample, can_saturate = get_sample(summary), is_anchored and objective.loss != "squared"
@@ -138,6 +140,12 @@ def plan_columns(
             maxima + 2 * maxima @ abs(coefficients) + abs(shifts),
             abs(ranges - shifts).max(axis=(0, 1)) + summary.max_unlisted_value,
         )
+        if not (separation or limits.any()):
+            term_sums = bounds * coefficients.any(axis=0)
+            # No entry exceeds its column's norm. The profile counts unlisted values as 0.
+            norms = abs(factor[0, 0]) * (scales + _MAX_PROFILE_ERROR * bounds)
+            norms += summary.max_unlisted_value * (1 + abs(coefficients).sum(axis=0))
+            bounds = np.where(term_sums, np.minimum(bounds, 2 * norms), bounds)
     if not (maxima.max(initial=0.0) > MIN_LARGE_VALUE or coefficients.any() or limits.any()):
         max_value = summary.max_absolute_value + max(map(abs, dict(offsets).values()), default=0.0)
         return ColumnPlan(offsets, (), max_value, max_value)
@@ -149,13 +157,15 @@ def plan_columns(
             floor_to_power_of_two(min(1.0, max_ordinary_value / bound)),
             tuple(pivot for pivot in zip(features, column, strict=True) if pivot[1]),
             limit,
+            term_sum,
         )
-        for feature, scale, bound, column, limit in zip(
+        for feature, scale, bound, column, limit, term_sum in zip(
             features,
             scales.tolist(),
             bounds.tolist(),
             coefficients.T.tolist(),
             limits.tolist(),
+            term_sums.tolist(),
             strict=True,
         )
     )

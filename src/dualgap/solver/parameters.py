@@ -12,7 +12,7 @@ class Metric(NamedTuple):
     l1 and l2 are the solver's penalties, in sum-loss units. A primal_resolution of 0 turns
     quantization off. The defaults give a model without thresholds, which sweeps use. The fields
     from local_momentum to is_initial do not affect the weights; see compute_local_momentum. Nor
-    does scale_offset; see safety_factors.py.
+    do scale_offset (see safety_factors.py) and max_rms_dual (see ShardSummary).
     """
 
     l1: float = 0.0
@@ -36,6 +36,7 @@ class Metric(NamedTuple):
     hessian_share: float = 0.0
     norm_margin: float = 0.0
     min_marked_share: float = 0.0
+    max_rms_dual: float = 0.0
 
 
 class AnchorMode(enum.IntEnum):
@@ -251,7 +252,7 @@ class ShardSummary(msgspec.Struct, frozen=True):
     penalty is g(w). conjugate bounds g*(v') from above, and is 0 if l2 = 0. max_magnitude bounds
     max|v'_j| from above. product is v.w and repaired_product is v'.w. margin_norm bounds
     sum_j |w_j| * sqrt(S_j), which bounds the rounding error of the margins. conjugate and
-    max_magnitude omit large_columns.
+    max_magnitude omit large_columns. Unless max_rms_dual is 0, it replaces that of Problem.
     """
 
     is_model: bool
@@ -264,3 +265,4 @@ class ShardSummary(msgspec.Struct, frozen=True):
     margin_norm: float = 0.0
     nonzero_count: int = 0
     large_columns: tuple[LargeColumnTerms, ...] = ()
+    max_rms_dual: float = 0.0

@@ -84,6 +84,16 @@ def solve_pivots(
             rows, linear, exact_rho, _convert_floats(l1), Decimal(metric.l2), signs
         )
     solver_weights = _invert_rows(rows, weights)
+    if problem.is_constrained and not problem.rounds_constrained_weights:
+        # Rounding the weights of nearly equal columns changes b' by the errors times their means.
+        # Another centered column cancels that with a far smaller change of the margins.
+        error = solver_weights[0] - (center[0] + (shared[0] - subgradients[0]) / rho[0])
+        offsets = -rows.matrix[0].astype(float)
+        offsets *= (weights != 0) & (rows.matrix[1:] == 0).all(axis=0)
+        if offsets.any():
+            index = np.argmax(offsets * offsets / strengths)
+            weights[index] -= error / offsets[index]
+            solver_weights = _invert_rows(rows, weights)
     totals = np.where(
         solver_weights == 0,
         np.clip(subgradients, -model_l1, model_l1),

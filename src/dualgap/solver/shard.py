@@ -279,7 +279,14 @@ class ModelState(ShardState):
         )
         self._pivot_solution = sums.pivot_solution
         self.summary = stored_summary or summarize_shard(
-            problem, shard_index, self.retained, repair, statistics.columns, sums, self.weights
+            problem,
+            shard_index,
+            self.retained,
+            repair,
+            statistics.columns,
+            sums,
+            self.weights,
+            metric.max_rms_dual,
         )
 
     def reduce_updates(self, parameters: StepParameters, total: UpdateSum) -> ShardReduction:

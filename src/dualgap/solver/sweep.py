@@ -42,7 +42,7 @@ from dualgap.solver.vectors import Vector, add_to_row, convert_lanes, create_vec
 SHARED_CHANNEL, POSITIVE_CHANNEL, NEGATIVE_CHANNEL, SQUARE_CHANNEL = range(4)
 CHANNEL_COUNT = 4
 UNSET_DUAL = -(2**62)  # Outside every limit, and its difference from a dual fits an int64.
-_MIN_REDUCED_SQUARE = 2.0**-92
+_MIN_REDUCED_SQUARE, _MIN_RESIDUAL_SHARE = 2.0**-92, 2.0**-56
 
 
 class ColumnStatistics(NamedTuple):
@@ -241,8 +241,8 @@ def compute_statistics(
     square_sums = combine_valued_limbs(limbs[SQUARE_CHANNEL], problem.square_scales)
     columns = problem.locate_large_columns(shard_index)
     indices = retained.find_elements(columns)
-    # The factor of a reduced column suits its terms, which can cancel completely. So its S_j is
-    # rounded up, by enough to cover the error of the compensated sums too.
+    # The terms of a reduced column can cancel completely, so its S_j is rounded up. It also gets
+    # the smallest nonzero residual that float64 terms usually leave, which keeps its grid fine.
     scales = problem.square_scales
     floor = _MIN_REDUCED_SQUARE * problem.weight_sum * problem.limit_scale / scales.value_scale
     floor += problem.row_count * scales.resolution
@@ -250,6 +250,10 @@ def compute_statistics(
         floor * bool(column.pivots or column.outlier_limit) for column in columns.values()
     ]
     square_sums[indices] /= [column.factor**2 for column in columns.values()]
+    square_sums[indices] += [
+        problem.weight_sum * (_MIN_RESIDUAL_SHARE * column.term_sum) ** 2
+        for column in columns.values()
+    ]
     square_sums += binary_sums
     return ColumnStatistics(
         convert_column_sums(problem, limbs[POSITIVE_CHANNEL]),
