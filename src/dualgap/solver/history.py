@@ -8,6 +8,7 @@ import numpy as np
 
 from dualgap.solver.anchor import Anchor
 from dualgap.solver.arrays import Buffer, Codes, Floats
+from dualgap.solver.centering import VirtualRowSums
 from dualgap.solver.codecs import decode_floats, encode_floats
 from dualgap.solver.model_function import compute_column_metric
 from dualgap.solver.parameters import Metric, SubspaceTerms
@@ -15,6 +16,14 @@ from dualgap.solver.parameters import Metric, SubspaceTerms
 # The solver's weights, the user's weights (see pivots.py), and v.
 _VECTOR_COUNT = 3
 EMPTY_HISTORY: Floats = np.empty((0, _VECTOR_COUNT, 0))
+
+
+def append_snapshot(history: Floats, weights: Floats, sums: VirtualRowSums) -> Floats:
+    """A snapshot must satisfy the virtual rows, or their duals turn its error into a slope."""
+    snapshot = np.array([weights, weights, sums.shared])
+    if solution := sums.pivot_solution:
+        snapshot[:2, solution.elements] = solution.solver_weights, solution.user_weights
+    return np.array([*history, snapshot])
 
 
 def decode_history(buffer: Buffer, element_count: int) -> Floats:

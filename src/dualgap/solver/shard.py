@@ -20,7 +20,12 @@ from dualgap.solver.anchor import (
     solve_anchored_problem,
 )
 from dualgap.solver.arrays import Buffer, Codes, Floats, Integers
-from dualgap.solver.centering import add_virtual_rows, restore_intercept, shift_intercept
+from dualgap.solver.centering import (
+    VirtualRowSums,
+    add_virtual_rows,
+    restore_intercept,
+    shift_intercept,
+)
 from dualgap.solver.certificate import summarize_shard
 from dualgap.solver.codecs import (
     compress_bytes,
@@ -32,7 +37,13 @@ from dualgap.solver.codecs import (
 )
 from dualgap.solver.feature_lists import FeatureList
 from dualgap.solver.fixed_point import LIMB_COUNT
-from dualgap.solver.history import EMPTY_HISTORY, decode_history, measure_subspace, shift_anchor
+from dualgap.solver.history import (
+    EMPTY_HISTORY,
+    append_snapshot,
+    decode_history,
+    measure_subspace,
+    shift_anchor,
+)
 from dualgap.solver.local_momentum import compute_drifts
 from dualgap.solver.model_function import (
     compute_model,
@@ -270,10 +281,7 @@ class ModelState(ShardState):
         self.drifts = drifts
         self.metric = metric
         self.codes = statistics.codes
-        shared = convert_column_sums(problem, limbs[SHARED_CHANNEL])
-        sums = add_virtual_rows(
-            problem, shard_index, self.retained, metric, self.codes, shared, anchor.center
-        )
+        sums = self._add_virtual_rows(limbs, anchor.center)
         self.points, self.weights = compute_model(
             metric, self.codes, shard_index == 0, sums.effective_shared, anchor.center
         )
@@ -313,9 +321,14 @@ class ModelState(ShardState):
         )
 
     def _extend_history(self) -> Floats:
-        shared = convert_column_sums(self.problem, self.limbs[SHARED_CHANNEL])
-        user_weights = restore_weights(self._pivot_solution, self.weights)
-        return np.array([*self.history, [self.weights, user_weights, shared]])
+        sums = self._add_virtual_rows(self.limbs, self.anchor.center)
+        return append_snapshot(self.history, self.weights, sums)
+
+    def _add_virtual_rows(self, limbs: Integers, center: Floats) -> VirtualRowSums:
+        shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
+        return add_virtual_rows(
+            self.problem, self.shard_index, self.retained, self.metric, self.codes, shared, center
+        )
 
     def _measure_shared_movement(self, total: UpdateSum) -> float:
         if not len(self.anchor.average):
@@ -331,13 +344,10 @@ class ModelState(ShardState):
         return limbs, None if shares is None else select_elements(shares)
 
     def _compute_solution(self, limbs: Integers, skipped_shares: Integers | None) -> Floats:
-        shared = convert_column_sums(self.problem, limbs[SHARED_CHANNEL])
         center = self.anchor.center
         if self.metric.is_initial:
             center = compute_reached_center(self.anchor, skipped_shares)
-        sums = add_virtual_rows(
-            self.problem, self.shard_index, self.retained, self.metric, self.codes, shared, center
-        )
+        sums = self._add_virtual_rows(limbs, center)
         return solve_anchored_problem(
             self.metric, self.codes, self.shard_index == 0, sums.effective_shared, center
         )
