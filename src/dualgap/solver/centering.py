@@ -25,9 +25,9 @@ from dualgap.data.rows import Rows
 from dualgap.kernels import compile_kernel
 from dualgap.solver.anchor import solve_anchored_problem
 from dualgap.solver.arrays import Codes, Floats, Integers
-from dualgap.solver.double_double import add_exactly
+from dualgap.solver.compensated_sums import add_exactly, add_product
 from dualgap.solver.fixed_point import EPSILON
-from dualgap.solver.intrinsics import cast_to_float, fuse_multiply_add
+from dualgap.solver.intrinsics import cast_to_float
 from dualgap.solver.model_function import compute_column_metric, compute_weight
 from dualgap.solver.parameters import Metric
 from dualgap.solver.pivots import (
@@ -200,9 +200,9 @@ def _transform_columns(
             _, errors[column] = add_exactly(columns[row, column], -offsets[column])
         for index in range(len(pairs)):
             column, value = pairs[index, 0], -columns[row, pairs[index, 1]]
-            product = coefficients[index] * value
-            results[row, column], error = add_exactly(results[row, column], product)
-            errors[column] += error + fuse_multiply_add(coefficients[index], value, -product)
+            results[row, column], errors[column] = add_product(
+                results[row, column], errors[column], coefficients[index], value
+            )
         for column in range(len(offsets)):
             results[row, column] += errors[column]
     return results

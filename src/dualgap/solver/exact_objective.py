@@ -1,8 +1,8 @@
-"""The loss of a model from double-double margins, which stay accurate where large terms cancel."""
+"""The loss of a model from compensated margins, which stay accurate where large terms cancel."""
 
 from dualgap.kernels import compile_kernel
 from dualgap.solver.arrays import Floats, Matrix
-from dualgap.solver.double_double import add_pairs, multiply_pairs
+from dualgap.solver.compensated_sums import add_product
 from dualgap.solver.losses import SQUARED, compute_loss
 
 
@@ -18,11 +18,11 @@ def sum_exact_losses(
     total = 0.0
     for row, label in enumerate(labels):
         shift = label if loss == SQUARED else 0.0
-        margin = add_pairs(complex(intercept), complex(-shift))
+        margin, error = add_product(intercept, 0.0, -shift, 1.0)
         for entry in range(matrix.binary_offsets[row], matrix.binary_offsets[row + 1]):
-            margin = add_pairs(margin, complex(weights[matrix.binary_indices[entry]]))
+            margin, error = add_product(margin, error, weights[matrix.binary_indices[entry]], 1.0)
         for entry in range(matrix.valued_offsets[row], matrix.valued_offsets[row + 1]):
             weight, value = weights[matrix.valued_indices[entry]], matrix.values[entry]
-            margin = add_pairs(margin, multiply_pairs(complex(weight), complex(value)))
-        total += row_weights[row] * compute_loss(loss, margin.real, label - shift)
+            margin, error = add_product(margin, error, weight, value)
+        total += row_weights[row] * compute_loss(loss, margin + error, label - shift)
     return total
