@@ -46,14 +46,28 @@ def test_adaptive_controller_continues_after_the_opening(partitions):
 
 
 @pytest.mark.parametrize("complete_round_count", range(1, 6))
-def test_absent_worker_ends_the_opening_at_the_previous_solution(partitions, complete_round_count):
+def test_absent_worker_repeats_the_step_from_the_previous_solution(
+    partitions, complete_round_count
+):
     simulation = create_simulation(partitions)
     list(simulation.run_rounds(complete_round_count))
     record = simulation.run_round(absent={1})
-    assert not simulation.controller.is_opening
+    assert simulation.controller.is_opening
+    assert simulation.controller.step_count == complete_round_count - 1
     for base, shard in zip(record.base, simulation.shards, strict=True):
         assert (shard.anchor.solution == base.anchor.solution).all()
         assert verify_step(base, shard, record.step)
+    undisturbed_count = len(list(create_simulation(partitions).run_rounds(15)))
+    assert list(simulation.run_rounds(25))[-1].index <= undisturbed_count + 2
+
+
+@pytest.mark.parametrize("complete_round_count", [1, 4])
+def test_long_absence_ends_the_opening(partitions, complete_round_count):
+    simulation = create_simulation(partitions)
+    list(simulation.run_rounds(complete_round_count))
+    for _ in range(opening.MAX_REPETITION_COUNT + 1):
+        assert simulation.run_round(absent={1}).step.mode == AnchorMode.ROLL_BACK
+    assert not simulation.controller.is_opening
     assert list(simulation.run_rounds(25))[-1].gap <= 1e-4
 
 
@@ -84,7 +98,7 @@ def test_interrupted_passes_cost_one_round_and_pass_the_audit(partitions, monkey
     assert simulation.audit_state().mismatches == []
 
 
-@pytest.mark.parametrize(("slow_count", "expected_step_count"), [(1, 6), (2, 5), (3, 4), (6, 4)])
+@pytest.mark.parametrize(("slow_count", "expected_step_count"), [(1, 6), (2, 5), (3, 4), (6, 3)])
 def test_third_step_is_repeated_if_a_worker_skips_two_passes(
     partitions, slow_count, expected_step_count
 ):

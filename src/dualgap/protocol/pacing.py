@@ -64,13 +64,14 @@ class PassBudget:
 
     def __init__(self, budget_seconds: float) -> None:
         self.seconds = budget_seconds
+        self._max_overrun = MAX_BUDGET_OVERRUN
         self._previous_seconds = 0.0
         self._max_interval_seconds = 0.0
 
     def is_exhausted(self, seconds: float, progress: float) -> bool:
         interval_seconds, self._previous_seconds = seconds - self._previous_seconds, seconds
         self._max_interval_seconds = max(self._max_interval_seconds, interval_seconds)
-        share = max(MIN_BUDGET_SHARE, WARMUP_BUDGET_SHARE + MAX_BUDGET_OVERRUN * progress)
+        share = max(MIN_BUDGET_SHARE, WARMUP_BUDGET_SHARE + self._max_overrun * progress)
         limit = share * self.seconds
         return seconds > self.seconds or seconds - self._max_interval_seconds > limit
 

@@ -138,6 +138,8 @@ def decide_step(
     """Return the next state and the step for every shard. Sequences are in shard order."""
     mode, hold_share, coefficients = AnchorMode.EXTRAPOLATE, 0.0, None
     is_single_pass = _count_passes(problem) == 1
+    included_row_count = sum(report.row_count for report in reports)
+    has_absent_workers = included_row_count < problem.row_count and not parameters.is_sweep
     if parameters.is_sweep:
         shifts = [controller.new_row_shift, *(report.new_row_shift for report in reports)]
         fit = merge_fits([controller.starting_fit, *(report.starting_fit for report in reports)])
@@ -192,7 +194,7 @@ def decide_step(
         if not controller.safeguard.is_conservative:
             hold_share = choose_hold_share(problem, summaries, reductions)
         controller = replace(
-            _advance_step(problem, controller, reports),
+            _advance_step(problem, controller, reports, has_absent_workers),
             radial_step=choose_radial_step(
                 controller.radial_step,
                 controller.safeguard,
@@ -209,7 +211,9 @@ def decide_step(
         metric = metric._replace(max_rms_dual=choose_max_rms_dual(problem, summaries, base_sums))
     rule = create_anchor_rule(problem, controller, hold_share)
     if is_single_pass:
-        controller, metric, rule, mode = apply_schedule(problem, controller, reports, metric, rule)
+        controller, metric, rule, mode = apply_schedule(
+            problem, controller, has_absent_workers, metric, rule
+        )
     if controller.anderson.is_active:
         metric, rule = override_settings(controller.anderson, metric, rule)
     feedback = InterceptFeedback()
@@ -221,8 +225,7 @@ def decide_step(
         rule=rule,
         resets_weights=parameters.is_sweep
         and is_worse_than_constant(problem, controller.starting_fit),
-        included_share=max(1, sum(report.row_count for report in reports))
-        / (problem.row_count * controller.safety_factor),
+        included_share=max(1, included_row_count) / (problem.row_count * controller.safety_factor),
         repair=choose_intercept_repair(problem, *reductions[0].intercept_sums),
         coefficients=coefficients,
         snapshot_count=len(controller.anderson.row_residuals),
@@ -230,10 +233,14 @@ def decide_step(
 
 
 def _advance_step(
-    problem: Problem, controller: ControllerState, reports: Sequence[WorkerReport]
+    problem: Problem,
+    controller: ControllerState,
+    reports: Sequence[WorkerReport],
+    has_absent_workers: bool,
 ) -> ControllerState:
     step = get_scheduled_step(problem, controller.is_opening, controller.step_count)
-    if step and should_repeat_step(step, controller.repetition_count, reports):
+    is_rolled_back = controller.is_opening and has_absent_workers
+    if is_rolled_back or (step and should_repeat_step(step, controller.repetition_count, reports)):
         return replace(controller, repetition_count=controller.repetition_count + 1)
     return replace(controller, step_count=controller.step_count + 1)
 

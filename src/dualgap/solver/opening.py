@@ -24,7 +24,7 @@ if TYPE_CHECKING:  # Imports of files read the limits below, and must not load N
 # Beyond these limits the workers' rows differ too much, and the adaptive controller is faster.
 MAX_OPENING_WORKER_COUNT = 32
 MIN_OPENING_BLOCKS_PER_WORKER = 120
-_MAX_REPETITION_COUNT = 2
+MAX_REPETITION_COUNT = 3
 
 
 class ScheduledStep(NamedTuple):
@@ -83,7 +83,7 @@ def should_repeat_step(
 ) -> bool:
     limit = step.max_skipped_passes + repetition_count
     is_behind = any(report.skipped_pass_count > limit for report in reports)
-    return is_behind and repetition_count < _MAX_REPETITION_COUNT
+    return is_behind and repetition_count < MAX_REPETITION_COUNT
 
 
 def is_opening_suitable(

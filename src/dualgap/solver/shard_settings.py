@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from dualgap.solver.certificate import needs_feasible_duals
 from dualgap.solver.controller_state import ControllerState, get_acceleration, get_step_tuning
 from dualgap.solver.model_function import MAGNITUDE_RANGE
-from dualgap.solver.opening import ScheduledStep, get_scheduled_step
+from dualgap.solver.opening import MAX_REPETITION_COUNT, ScheduledStep, get_scheduled_step
 from dualgap.solver.parameters import (
     AnchorMode,
     AnchorRule,
@@ -136,7 +136,7 @@ def create_metric(
 def apply_schedule(
     problem: Problem,
     controller: ControllerState,
-    reports: Sequence[WorkerReport],
+    has_absent_workers: bool,
     metric: Metric,
     rule: AnchorRule,
 ) -> tuple[ControllerState, Metric, AnchorRule, AnchorMode]:
@@ -146,13 +146,14 @@ def apply_schedule(
     if step and problem.is_warm:
         metric, rule = adapt_warm_step(problem, controller, metric, rule)
     if controller.is_opening:
-        # The sweep may complete in a round that has only its stragglers.
-        if controller.step_count and sum(item.row_count for item in reports) < problem.row_count:
+        is_opening = step is not None and controller.repetition_count <= MAX_REPETITION_COUNT
+        controller = replace(controller, is_opening=is_opening)
+        if has_absent_workers:
             # The missing rows' share of v, divided by a far smaller rho, would ruin the weights.
-            step, mode = ScheduledStep(get_tuning(problem).warm_rho, 0.0), AnchorMode.ROLL_BACK
+            mode = AnchorMode.ROLL_BACK
+            step = step if is_opening else ScheduledStep(get_tuning(problem).warm_rho, 0.0)
         elif step:
             mode = AnchorMode.RESTART
-        controller = replace(controller, is_opening=mode == AnchorMode.RESTART)
         if step:
             # The gap of these steps does not fall steadily, which the safeguard takes for a stall.
             controller = replace(controller, safeguard=Safeguard())

@@ -28,6 +28,8 @@ class StepBudget(PassBudget):
 
     @contextlib.contextmanager
     def run_timer(self) -> Iterator[None]:
+        """Enclose a step without a partial result, which gains nothing from running on."""
+        self._max_overrun = 1.0
         self._reset_timer(get_loop_time())
         try:
             yield
