@@ -40,6 +40,9 @@ _MIN_PIVOT_DEVIATION, _MIN_PIVOT_PENALTY_RATIO = 32.0, 1e4
 _TIE_EXPONENT = 0.05
 # The usual and the largest relative error of a column of a profile's factor.
 _PROFILE_ERROR, _MAX_PROFILE_ERROR = 2.0**-44, 2.0**-26
+# A residual can be as small as the rounding errors of the imported values, so a reduced column
+# also loses the terms down to this share of _PROFILE_ERROR.
+_RESIDUAL_ERROR_SHARE = 2.0**-8
 
 
 class LargeColumn(NamedTuple):
@@ -184,7 +187,7 @@ def _center_columns(
     errors = _PROFILE_ERROR * (sizes + sizes @ abs(coefficients))
     moments = moments - moments @ coefficients
     means, deviations = moments[0], np.linalg.norm(moments[1:], axis=0)
-    reduced_offsets = means * (abs(means) > deviations + errors)
+    reduced_offsets = means * (abs(means) > deviations + _RESIDUAL_ERROR_SHARE * errors)
     offsets = np.where(coefficients.any(axis=0), reduced_offsets, offsets)
     if not fit_intercept:
         offsets *= 1 - _CONSTANT_RESIDUAL_SHARE * (deviations < errors)
@@ -214,7 +217,7 @@ def _choose_coefficients(moments: Floats, l2: float) -> Floats:
         if basis and residual < max_residual:
             vectors = transform[:, basis]
             fit_column = fit_column or _create_column_fitter(roots @ vectors)
-            terms = fit_column(roots[:, index], errors[index])
+            terms = fit_column(roots[:, index], _RESIDUAL_ERROR_SHARE * errors[index])
             transform[:, index] -= vectors @ terms
             pivot_count = np.count_nonzero((transform != identity).any(axis=1))
             deviation = np.linalg.norm(roots @ transform[:, index])
