@@ -25,6 +25,7 @@ from dualgap.solver.intercept_feedback import choose_feedback
 from dualgap.solver.mixing import Mixing, has_few_blocks, observe_mixing
 from dualgap.solver.new_rows import merge_shifts
 from dualgap.solver.opening import get_scheduled_step, is_opening_suitable, should_repeat_step
+from dualgap.solver.outliers import adapt_outlier_shift
 from dualgap.solver.parameters import (
     AnchorMode,
     InterceptFeedback,
@@ -120,6 +121,7 @@ def plan_step(
         repair=choose_dual_repair(problem, summaries),
         feedback=controller.feedback,
         new_row_shift=controller.new_row_shift.value,
+        outlier_shift=controller.outlier_shift,
     )
 
 
@@ -179,6 +181,10 @@ def decide_step(
                 controller,
                 float(base_sums[LOSS_SUM]) * problem.row_count / evaluated_row_count,
             )
+            if problem.has_outliers and controller.safeguard.step_share == 1:
+                product_sum = float(base_sums[-1]) * problem.row_count / evaluated_row_count
+                shift = adapt_outlier_shift(problem, controller.outlier_shift, product_sum)
+                controller = replace(controller, outlier_shift=shift)
             window = problem, controller.anderson, controller.step_count, reductions
             if is_window_complete(*window) and not controller.safeguard.is_fallback:
                 full_gap = extrapolate_gap(problem, summaries, base_sums, evaluated_row_count)

@@ -39,6 +39,7 @@ class ControllerState(msgspec.Struct, frozen=True):
     starting_fit: StartingFit = StartingFit()
     mixing: Mixing = Mixing()
     repetition_count: int = 0
+    outlier_shift: float = 0.0
     radial_step: RadialStep = RadialStep()
     anderson: Anderson = Anderson()
 

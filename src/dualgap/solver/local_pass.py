@@ -83,6 +83,7 @@ class PassSettings(NamedTuple):
     limit_scale: float
     product_scales: ProductScales
     pass_count: int = 1
+    outlier_shift: float = 0.0
 
 
 @compile_kernel()
@@ -96,11 +97,11 @@ def run_pass(
     records: Records,
     valued_sums: Integers,
     base_margins: Floats,
-    margin_shifts: Floats,
+    outlier_sizes: Floats,
 ) -> tuple[int, int, float, float]:
     """Update duals, the records' changes, valued_sums and base_margins for the given runs.
 
-    margin_shifts is empty, or that of outliers.py.
+    outlier_sizes is empty, or that of outliers.py.
     Return the number of rows, the number of nonzeros, the rounding residual and the row movement.
     """
     order, row_count = _expand_runs(run_starts, settings.run_length, len(duals))
@@ -123,7 +124,7 @@ def run_pass(
             records,
             valued_sums,
             base_margins,
-            margin_shifts,
+            outlier_sizes,
         )
         _measure_steps(settings.loss, size, batch)
         rounding_residual += sum_elements(batch, _RESIDUAL, size)
@@ -172,7 +173,7 @@ def _solve_batch(
     records: Records,
     valued_sums: Integers,
     base_margins: Floats,
-    margin_shifts: Floats,
+    outlier_sizes: Floats,
 ) -> int:
     """Take one coordinate step for each row, and return the number of nonzeros."""
     binary_offsets, valued_offsets = matrix.binary_offsets, matrix.valued_offsets
@@ -187,10 +188,11 @@ def _solve_batch(
         else:
             sums = sum_row(matrix, row, records, progress)
         base_margins[row] = sums[0]
-        if len(margin_shifts) and margin_shifts[row] and settings.takes_steps:
+        if len(outlier_sizes) and outlier_sizes[row] and settings.takes_steps:
             # Over-relaxation would carry a weight across the whole interval in which it is 0.
             curvature = sums[2] / settings.curvature_factor
-            sums = sums[0], sums[1] - batch[_LABEL + index] * margin_shifts[row], curvature
+            shift = batch[_LABEL + index] * settings.outlier_shift * outlier_sizes[row]
+            sums = sums[0], sums[1] - shift, curvature
             if settings.has_thresholds:
                 sums = _reduce_curvature(
                     settings, sums, index, batch, matrix, row, records, progress

@@ -26,7 +26,7 @@ from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_sweep import LocalSweep
 from dualgap.solver.model_transfer import NO_BASE, apply_differences, decode_model_payload
 from dualgap.solver.new_rows import NewRows
-from dualgap.solver.outliers import compute_margin_shifts
+from dualgap.solver.outliers import measure_outlier_sizes
 from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.pass_runner import PassRunner, split_poll_ranges
 from dualgap.solver.problem import Problem
@@ -97,9 +97,9 @@ class LocalProblem:
         self.touched_feature_count = record_count
         self._large_slots = assign_slots(self._problem, local.numbering.get_features())
         self._model_indices = [NO_BASE] * self._problem.shard_count
-        shifts = compute_margin_shifts(self._problem, local.matrix, self._large_slots)
+        sizes = measure_outlier_sizes(self._problem, local.matrix, self._large_slots)
         self._passes = PassRunner(
-            self._problem, local, self._records, self._valued_sums, self._margins, shifts
+            self._problem, local, self._records, self._valued_sums, self._margins, sizes
         )
         # The slopes are valid if the last step was committed, and every shard has advanced once.
         self._stepped_checksum: int | None = None

@@ -9,6 +9,8 @@ A row's size is the sum of its entries' excesses over their outlier_limit, in un
 - The evaluation lowers it far less, to cover the rounding errors that the clipped S_j omits.
 """
 
+import math
+
 import numpy as np
 
 from dualgap.kernels import compile_kernel
@@ -16,8 +18,9 @@ from dualgap.solver.arrays import Floats, Matrix, Slots
 from dualgap.solver.offsets import LargeColumn
 from dualgap.solver.problem import Problem
 
-# The shift of a margin per unit of size, relative to the target gap.
-_SHIFT_SHARE = 0.2
+# The cost of the shifts, relative to the target gap. The maximum limits their second-order cost.
+_SHIFT_SHARE, _MAX_SHIFT_FACTOR = 0.2, 0.1
+_SHIFT_GAIN, _MAX_SHIFT_RATIO = 0.1, 4.0
 # The covered error of a weight times its scale: relative to the target gap, but above its grid.
 _WEIGHT_ERROR_SHARE, _MIN_WEIGHT_ERROR = 2.0**-18, 2.0**-40
 _MAX_RELATIVE_ERROR = 2.0**-24
@@ -46,17 +49,25 @@ def bound_margin_errors(
 
 
 def measure_outlier_sizes(problem: Problem, matrix: Matrix, slots: Slots) -> Floats:
+    """The result is empty in a job without outliers."""
+    if not problem.has_outliers:
+        return np.zeros(0)
     limits = list_outlier_limits(problem)
     return _sum_excesses(matrix, slots, limits, 1 / problem.list_slot_scales())
 
 
-def compute_margin_shifts(problem: Problem, matrix: Matrix, slots: Slots) -> Floats:
-    """Return each row's shift for the pass. The result is empty in a job without outliers."""
+def adapt_outlier_shift(problem: Problem, shift: float, product_sum: float) -> float:
+    """Return the next shift of a margin per unit of size. A shift of 0 starts a job.
+
+    product_sum is that of |alpha_i| times the size, and the shift costs shift * product_sum.
+    A larger shift tolerates larger errors of the weights.
+    """
     column_count = sum(column.outlier_limit != 0 for column in problem.large_columns)
-    if not column_count:
-        return np.zeros(0)
-    sizes = measure_outlier_sizes(problem, matrix, slots)
-    return sizes * (_SHIFT_SHARE * problem.target_gap / column_count)
+    budget = _SHIFT_SHARE * problem.target_gap
+    shift = shift or budget / column_count
+    ratio = budget / max(shift * product_sum / problem.weight_sum, budget / _MAX_SHIFT_RATIO)
+    max_shift = _MAX_SHIFT_FACTOR * math.sqrt(problem.target_gap / column_count)
+    return min(max_shift, shift * math.pow(ratio, _SHIFT_GAIN))
 
 
 def sum_clipped_squares(problem: Problem, matrix: Matrix, slots: Slots, weights: Floats) -> Floats:

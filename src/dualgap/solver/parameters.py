@@ -138,6 +138,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     With revisits_changed_rows, all passes but the first visit only the rows whose dual it changed.
     With reports_skipped_shares, each update includes its terms of skipped_shares.py.
     With measures_subspace, each reduction includes its SubspaceTerms.
+    outlier_shift lowers a margin in the pass, per unit of the row's size; see outliers.py.
     """
 
     is_sweep: bool
@@ -153,6 +154,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     revisits_changed_rows: bool = False
     reports_skipped_shares: bool = False
     measures_subspace: bool = False
+    outlier_shift: float = 0.0
 
 
 class WorkerReport(msgspec.Struct, frozen=True):

@@ -40,9 +40,9 @@ class PassRunner:
         records: Records,
         valued_sums: Integers,
         margins: Floats,
-        margin_shifts: Floats,
+        outlier_sizes: Floats,
     ) -> None:
-        self._problem, self._local, self._margin_shifts = problem, local, margin_shifts
+        self._problem, self._local, self._outlier_sizes = problem, local, outlier_sizes
         self._records, self._valued_sums, self._margins = records, valued_sums, margins
         self._run_length = min(_MAX_RUN_LENGTH, max(1, local.rows.row_count // _MIN_RUN_COUNT))
         self._resumed_order: Integers | None = None
@@ -145,6 +145,7 @@ class PassRunner:
             dual_unit=problem.dual_unit,
             limit_scale=problem.limit_scale,
             product_scales=problem.product_scales,
+            outlier_shift=parameters.outlier_shift,
             pass_count=max(1, revisit_count),
         )
         return run_pass(
@@ -157,5 +158,5 @@ class PassRunner:
             self._records,
             self._valued_sums,
             self._margins,
-            self._margin_shifts,
+            self._outlier_sizes,
         )

@@ -14,7 +14,7 @@ from dualgap.solver.feature_lists import decode_feature_list
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.model_function import compute_column_metric
-from dualgap.solver.outliers import measure_outlier_sizes, sum_clipped_squares
+from dualgap.solver.outliers import bound_margin_errors, sum_clipped_squares
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard import create_shard_state, decode_shard_state
 from dualgap.solver.starting_fit import measure_fit
@@ -61,7 +61,7 @@ def load_kernels() -> None:
         duals = duals if result.duals is None else result.duals
     local.evaluate_blocks(parameters, duals, [0])
     empty_matrix, slots = LocalMatrix(problem).matrix, np.zeros(0, np.uint16)
-    measure_outlier_sizes(problem, empty_matrix, slots)
+    bound_margin_errors(problem, empty_matrix, slots, np.zeros(2))
     sum_clipped_squares(problem, empty_matrix, slots, np.zeros(0))
     measure_fit(problem, np.zeros(2), rows.labels, rows.weights, duals > 0)
     compute_column_metric(shard.metric, shard.codes[0], False)
