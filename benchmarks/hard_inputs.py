@@ -245,9 +245,16 @@ def create_case_simulation(case: Case) -> tuple[Simulation, Rows]:
 
 
 def count_rounds(case: Case, max_round_count: int = DEFAULT_MAX_ROUND_COUNT) -> float:
+    return count_verified_rounds(
+        *create_case_simulation(case), case.is_single_pass, max_round_count
+    )
+
+
+def count_verified_rounds(
+    simulation: Simulation, rows: Rows, is_single_pass: bool, max_round_count: int
+) -> float:
     """Return the rounds to a certificate, or infinity. The bounds are checked against the rows."""
-    simulation, rows = create_case_simulation(case)
-    max_pass_count = 1 if case.is_single_pass else controller._MAX_PASS_COUNT
+    max_pass_count = 1 if is_single_pass else controller._MAX_PASS_COUNT
     try:
         with mock.patch.object(controller, "_MAX_PASS_COUNT", max_pass_count):
             (record,) = collections.deque(simulation.run_rounds(max_round_count), 1)
@@ -255,7 +262,9 @@ def count_rounds(case: Case, max_round_count: int = DEFAULT_MAX_ROUND_COUNT) -> 
         return math.inf
     model = simulation.get_model(record.base)
     primal = compute_objective(rows, simulation.problem.objective, *model)
-    assert simulation.best_dual <= primal <= record.bounds.primal, f"{case} has a false bound"
+    assert simulation.best_dual <= primal <= record.bounds.primal, (
+        f"{simulation.problem} has a false bound"
+    )
     return record.index if record.gap <= simulation.problem.target_gap else math.inf
 
 

@@ -142,3 +142,14 @@ def test_state_whose_weights_an_older_format_derived_differently_is_refused():
     old_state = msgspec.msgpack.encode(msgspec.msgpack.decode(state) | {"format_version": 2})
     with pytest.raises(FormatVersionError, match="train the model again"):
         decode_shard_state(simulation.problem, 0, [old_state, *statistics])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_column_whose_unit_changes_in_late_rows_has_no_outliers(seed):
+    generator = np.random.default_rng(seed)
+    matrix = generator.normal(size=(2400, 2))
+    labels = draw_labels(generator, matrix)
+    matrix[1680:, 0] *= 1e5
+    rows = create_rows(matrix, labels)
+    simulation = create_simulation(rows, create_objective(rows, "hinge", "l2"), worker_count=8)
+    assert not simulation.problem.has_outliers

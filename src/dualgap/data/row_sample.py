@@ -11,6 +11,8 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
+from dualgap.data.summary import MIN_SENTINEL_VALUE
+
 Floats = NDArray[np.float64]
 
 MAX_SAMPLED_COLUMN_COUNT = 256
@@ -20,7 +22,7 @@ _TYPICAL_DISTANCE_COUNT = 8.0
 _SCALE_ROW_COUNT = 512
 # Each class keeps a constant number plus a number per column: of strata, and of further rows.
 _MIN_STRATUM_COUNT, _STRATA_PER_COLUMN = 16, 2
-_MIN_FURTHER_ROW_COUNT, _MIN_TYPICAL_ROW_COUNT = 12, 8
+_MIN_FURTHER_ROW_COUNT, _TYPICAL_ROW_COUNT = 12, 8
 
 
 class RowSample(NamedTuple):
@@ -79,13 +81,20 @@ def _select_rows(keys: np.ndarray, counts: Floats, values: Floats) -> tuple[np.n
     _, first_rows, strata = np.unique(keys, return_index=True, return_inverse=True)
     totals = np.bincount(strata, counts)
     stratum_count = _MIN_STRATUM_COUNT + _STRATA_PER_COLUMN * column_count
-    further_count = min(len(keys), _MIN_FURTHER_ROW_COUNT + column_count)
-    extreme_rows = np.append(values.argmin(axis=0), values.argmax(axis=0))
-    selections = [
-        first_rows[np.argsort(-totals, kind="stable")[:stratum_count]],
-        np.random.default_rng(0).choice(len(keys), further_count, replace=False),
-        np.flatnonzero(keys == 0)[:_MIN_TYPICAL_ROW_COUNT],
-        extreme_rows[keys[extreme_rows] != 0],
-    ]
-    rows = np.unique(np.concatenate(selections))
-    return rows, totals[strata[rows]] / np.bincount(strata[rows])[strata[rows]]
+    regular_rows = np.concatenate(
+        [
+            first_rows[np.argsort(-totals, kind="stable")[:stratum_count]],
+            _select_evenly(np.arange(len(keys)), _MIN_FURTHER_ROW_COUNT + column_count),
+            _select_evenly(np.flatnonzero(keys == 0), _TYPICAL_ROW_COUNT),
+        ]
+    )
+    # Entries that are typical here can be extreme in a union, so each large column keeps its range.
+    is_large = np.maximum(values.max(axis=0), -values.min(axis=0)) > MIN_SENTINEL_VALUE
+    limit_rows = [values.argmin(axis=0)[is_large], values.argmax(axis=0)[is_large]]
+    rows = np.union1d(regular_rows, limit_rows)
+    shares = np.where(np.isin(rows, regular_rows), totals[strata[rows]], counts[rows])
+    return rows, totals[strata[rows]] * shares / np.bincount(strata[rows], shares)[strata[rows]]
+
+
+def _select_evenly(rows: np.ndarray, max_count: int) -> np.ndarray:
+    return rows.take(np.linspace(0, len(rows) - 1, min(len(rows), max_count), dtype=int))
