@@ -12,7 +12,7 @@ from dualgap.solver.parameters import StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
 
 # The share of the rows that an interrupted pass still visits.
-_STOPPING_SHARE = 0.08
+_STOPPING_SHARE = 0.04
 # Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
 # of a block are correlated, and the local model would follow one block at a time.
 _MAX_RUN_LENGTH = 64
