@@ -47,6 +47,7 @@ from dualgap.solver.rho import (
     STALLED_RHO_CHANGE,
     compute_residual_imbalance,
     compute_rho_change,
+    estimate_projected_residual,
     is_finishing,
     is_row_residual_stalled,
     sum_dual_movements,
@@ -161,6 +162,7 @@ def decide_step(
             row_residual /= problem.weight_sum
             movement = (dual_movement + primal_movement) / problem.weight_sum
             gap = estimate_gap(problem, summaries, base_sums, evaluated_row_count)
+            gap += estimate_projected_residual(problem, reductions)
             controller = _observe_gap(
                 problem,
                 controller,

@@ -137,6 +137,7 @@ def bound_dual_cost(
     costs = []
     if problem.projects_duals:
         slacks = l1 - abs(targets - l2 * weights)
+        slacks[pivots] = 0.0
         moves = _generate_projected_moves(problem, gram, targets - shared, errors, slacks)
     else:
         moves = _generate_bounded_moves(problem, gram, targets - shared, errors, sums)

@@ -7,7 +7,7 @@ import math
 from collections.abc import Sequence
 
 from dualgap.solver.controller_state import ControllerState
-from dualgap.solver.parameters import StepParameters, WorkerReport
+from dualgap.solver.parameters import ShardReduction, StepParameters, WorkerReport
 from dualgap.solver.problem import Problem
 from dualgap.solver.safeguard import Safeguard
 from dualgap.solver.scaling import get_tuning
@@ -58,6 +58,19 @@ def sum_dual_movements(
         + report.rounding_residual * (parameters.quantum > 1)
         for report in reports
     )
+
+
+def estimate_projected_residual(problem: Problem, reductions: Sequence[ShardReduction]) -> float:
+    """Return the feature residual of a job that projects its duals, in mean-loss units.
+
+    Its dual bound is near 0 until the projection is feasible, which tells nothing about rho or
+    progress. The estimate is the norm of the error of v times that of the weights.
+    """
+    if not problem.projects_duals:
+        return 0.0
+    movement = math.fsum(reduction.movement for reduction in reductions)
+    square_norm = math.fsum(reduction.square_norm for reduction in reductions)
+    return math.sqrt(movement * square_norm) / problem.weight_sum
 
 
 def is_finishing(
