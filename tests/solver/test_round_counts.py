@@ -110,9 +110,9 @@ def test_scale_offset_is_zero_if_all_duals_change_and_bounded_if_none_does():
 
     def choose_offset(changed_row_count):
         report = WorkerReport(row_count, row_count, changed_row_count=changed_row_count)
-        return choose_scale_offset(problem, [report] * 4)
+        return choose_scale_offset(problem, get_tuning(problem), [report] * 4)
 
-    assert choose_offset(row_count) == choose_scale_offset(problem, []) == 0
+    assert choose_offset(row_count) == choose_scale_offset(problem, get_tuning(problem), []) == 0
     assert 0 < choose_offset(10) < choose_offset(0) < problem.weight_sum / 4
 
 

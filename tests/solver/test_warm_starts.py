@@ -31,7 +31,7 @@ def create_biased_warm_start(loss):
     return Simulation(blocks, objective, 3, shard_count=2, previous=previous)
 
 
-@pytest.mark.parametrize(("case_index", "seed"), [(0, 1), (0, 2), (4, 6), (8, 1)])
+@pytest.mark.parametrize(("case_index", "seed"), [(0, 1), (0, 2), (4, 2), (4, 6), (8, 1)])
 def test_sliding_window_takes_at_most_half_of_the_cold_rounds(case_index, seed):
     case, worker_count = round_table.CASES[case_index], 40
     settings = round_table.create_settings(case, 400_000, partition_count=96, seed=seed)
@@ -46,15 +46,39 @@ def test_sliding_window_takes_at_most_half_of_the_cold_rounds(case_index, seed):
     assert warm.audit_state().mismatches == []
 
 
-def test_sliding_window_on_few_workers_takes_two_solve_steps():
+def create_warm_opening():
     case, worker_count = round_table.CASES[0], 8
     settings = round_table.create_settings(case, 400_000, partition_count=96, seed=1)
     old_blocks, new_blocks = round_table.generate_windows(settings, worker_count, 160)
     cold = round_table.create_simulation(case, old_blocks, worker_count)
     round_table.count_rounds(cold)
-    warm = round_table.create_simulation(case, new_blocks, worker_count, previous=cold)
-    assert round_table.count_rounds(warm) <= 4
+    return round_table.create_simulation(case, new_blocks, worker_count, previous=cold)
+
+
+def test_sliding_window_on_few_workers_takes_one_solve_step():
+    warm = create_warm_opening()
+    assert round_table.count_rounds(warm) <= 3
     assert warm.audit_state().mismatches == []
+
+
+def test_second_pass_of_a_warm_opening_ends_with_the_budget():
+    warm = create_warm_opening()
+    warm.run_round()
+    summaries = [shard.summary for shard in warm.shards]
+    parameters = plan_step(warm.problem, warm.controller, summaries, len(warm.workers))
+    worker = warm.workers[0]
+
+    def run_step(step_parameters, should_stop):
+        worker.pull_model(warm.shards)
+        return worker.local.run_step(step_parameters, worker.duals, None, 0, should_stop)
+
+    single_pass = replace(parameters, pass_count=1)
+    interrupted = run_step(parameters, lambda progress: progress == 1)
+    assert interrupted.report.processed_row_count == len(worker.duals)
+    assert interrupted.evaluated_block_ids == worker.local.block_ids
+    assert interrupted.updates == run_step(single_pass, lambda _: False).updates
+    assert interrupted.updates != run_step(parameters, lambda _: False).updates
+    assert run_step(parameters, lambda _: True).report.processed_row_count < len(worker.duals)
 
 
 @pytest.mark.parametrize("loss", LOSSES)

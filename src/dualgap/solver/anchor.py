@@ -121,17 +121,25 @@ def move_anchor(
         weight = solution[position]
         change = weight - anchor.solution[position]
         keeps_direction = (weight - anchor.center[position]) * change > 0
+        if rule.restart_momentum and not (has_intercept and position == 0):
+            keeps_direction &= (anchor.center[position] - anchor.solution[position]) * change >= 0
         streak = min(np.int64(anchor.streaks[position]) + 1, _MAX_STREAK) * keeps_direction
-        friction = 0.0
-        if rule.streak_friction:
+        rho_ratio = friction = 0.0
+        if rule.streak_friction or rule.common_ratio:
             column = compute_column_metric(metric, codes[position], False)
+            rho_ratio = column.rho / column.hessian
             friction = rule.streak_friction * column.rho / column.hessian
         rise = rule.streak_momentum * min(1.0, streak / rule.streak_length)
         momentum = rule.base_momentum + rise / (1.0 + friction)
         momentum += rule.growth_momentum if weight * change > 0 else -rule.growth_momentum
         if has_intercept and position == 0:
             momentum = rule.intercept_momentum
-        center[position] = weight + momentum * change * keeps_direction
+        if not keeps_direction:
+            momentum = rule.restart_momentum
+        if rule.common_ratio:
+            ratio = rule.common_ratio * rho_ratio
+            momentum += (rule.common_momentum - momentum) / (1.0 + ratio * ratio)
+        center[position] = weight + momentum * change
         if rule.relaxation != 1.0:
             center[position] += (rule.relaxation - 1.0) * (weight - anchor.center[position])
         streaks[position] = streak

@@ -18,13 +18,18 @@ from dualgap.solver.certificate import (
     estimate_gap,
     extrapolate_gap,
 )
-from dualgap.solver.controller_state import ControllerState, get_acceleration
+from dualgap.solver.controller_state import ControllerState, get_acceleration, get_step_tuning
 from dualgap.solver.evaluation import LOSS_SUM, ROW_RESIDUAL
 from dualgap.solver.failure_checks import require_finite_values, require_progress
 from dualgap.solver.intercept_feedback import choose_feedback
 from dualgap.solver.mixing import Mixing, has_few_blocks, observe_mixing
 from dualgap.solver.new_rows import merge_shifts
-from dualgap.solver.opening import get_scheduled_step, is_opening_suitable, should_repeat_step
+from dualgap.solver.opening import (
+    estimate_worker_count,
+    get_scheduled_step,
+    is_opening_suitable,
+    should_repeat_step,
+)
 from dualgap.solver.outliers import adapt_outlier_shift
 from dualgap.solver.parameters import (
     AnchorMode,
@@ -68,9 +73,10 @@ from dualgap.solver.shard_settings import (
     create_metric,
 )
 from dualgap.solver.starting_fit import is_worse_than_constant, merge_fits, resolve_start
-from dualgap.solver.warm_steps import get_first_rho_ratio, limit_warm_rho_change
+from dualgap.solver.warm_steps import limit_warm_rho_change
 
 _MAX_RHO_RANGE = 1e12
+_HESSIAN_SHARE_DECAY = 0.5
 _MIN_CURVATURE_SHARE = 0.02
 # A job with fewer nonzeros repeats its pass, because a round's fixed cost exceeds that of a pass.
 _MIN_NONZEROS_PER_ROUND = 1_000_000
@@ -107,6 +113,7 @@ def plan_step(
     curvature_factor = 1 - relaxation * get_acceleration(problem, controller) / pass_count
     if step := get_scheduled_step(problem, controller.is_opening, controller.step_count):
         curvature_factor = step.curvature_factor or curvature_factor
+        pass_count = max(pass_count, step.pass_count)
     return StepParameters(
         is_sweep=False,
         reads_model=True,
@@ -121,8 +128,8 @@ def plan_step(
         and controller.step_count >= controller.anderson.window_end,
         repair=choose_dual_repair(problem, summaries),
         feedback=controller.feedback,
-        new_row_shift=controller.new_row_shift.value,
         outlier_shift=controller.outlier_shift,
+        new_row_shift=None if controller.is_opening else controller.new_row_shift.value,
     )
 
 
@@ -151,8 +158,13 @@ def decide_step(
             return controller, ShardStep(metric=None)
     problem = resolve_start(problem, controller.starting_fit)
     if parameters.is_sweep:
-        is_opening = is_single_pass and is_opening_suitable(problem, block_count, reports)
-        controller = _start_solving(problem, replace(controller, is_opening=is_opening), reductions)
+        worker_count = estimate_worker_count(problem, reports)
+        is_opening = is_single_pass and is_opening_suitable(problem, block_count, worker_count)
+        is_mixed = is_single_pass and not (
+            problem.large_columns or has_few_blocks(problem, block_count, worker_count)
+        )
+        controller = replace(controller, is_opening=is_opening, is_mixed=is_mixed)
+        controller = _start_solving(problem, controller, reductions)
     else:
         require_finite_values(summaries, base_sums)
         dual_movement = sum_dual_movements(problem, controller.safeguard, parameters, reports)
@@ -226,7 +238,7 @@ def decide_step(
         metric, rule = override_settings(controller.anderson, metric, rule)
     feedback = InterceptFeedback()
     if controller.safeguard.acceleration == 1 and not controller.safeguard.damping:
-        feedback = choose_feedback(problem, metric, base_sums)
+        feedback = choose_feedback(problem, get_step_tuning(problem, controller), metric, base_sums)
     return replace(controller, feedback=feedback), ShardStep(
         metric=metric,
         mode=mode,
@@ -261,16 +273,18 @@ def _count_passes(problem: Problem) -> int:
 def _start_solving(
     problem: Problem, controller: ControllerState, reductions: Sequence[ShardReduction]
 ) -> ControllerState:
-    tuning = get_tuning(problem)
+    tuning = get_step_tuning(problem, controller)
     totals = [reduction.columns for reduction in reductions]
     column_count = max(1, sum(total.column_count for total in totals))
     ratio_sum = math.fsum(total.ratio_sum for total in totals) or 1.0
     initial = tuning.initial_rho * ratio_sum / math.sqrt(column_count * problem.row_count)
-    rho_scale = initial * get_first_rho_ratio(problem)
+    rho_ratio = tuning.warm_rho if problem.is_warm else tuning.cold_rho
+    hessian_share = 0.0 if problem.is_warm or controller.is_opening else tuning.cold_hessian_share
     return replace(
         controller,
-        rho_scale=rho_scale,
+        rho_scale=rho_ratio * initial,
         initial_rho_scale=initial,
+        hessian_share=hessian_share,
         precision=create_precision(problem, math.fsum(total.square_sum for total in totals)),
     )
 
@@ -340,10 +354,12 @@ def _adapt_rho(
     # Rows that missed this step converge only slowly once rho is small, so wait for them.
     share = sum(report.processed_row_count for report in reports) / problem.row_count
     change *= share**4
+    hessian_share = controller.hessian_share * _HESSIAN_SHARE_DECAY ** (share**4)
     ratio = controller.rho_scale * math.exp(change) / controller.initial_rho_scale
     ratio = min(_MAX_RHO_RANGE, max(1 / _MAX_RHO_RANGE, ratio))
     return replace(
         controller,
         rho_scale=ratio * controller.initial_rho_scale,
+        hessian_share=0.0 if controller.safeguard.damping else hessian_share,
         safeguard=observe_processed_rows(controller.safeguard, share),
     )

@@ -9,7 +9,7 @@ from dualgap.solver.precision import Precision
 from dualgap.solver.problem import Problem
 from dualgap.solver.radial_step import RadialStep
 from dualgap.solver.safeguard import Safeguard
-from dualgap.solver.scaling import get_tuning
+from dualgap.solver.scaling import get_mixed_tuning, get_tuning
 from dualgap.solver.tuning import Tuning
 
 
@@ -19,6 +19,8 @@ class ControllerState(msgspec.Struct, frozen=True):
     residual_imbalance, is_residual_stalled and is_finishing (see rho.py) need evaluated blocks.
     safety_factor is that of StepParameters for the anchored method.
     friction_factor estimates by how much H_j overstates the curvature of nearly separable rows.
+    hessian_share is that of Metric, outside the schedules of opening.py.
+    is_mixed selects get_mixed_tuning, and is set when the sweep completes.
     While is_opening, the next step is one of the opening; see opening.py.
     repetition_count counts its repeated steps, which step_count omits.
     """
@@ -42,6 +44,8 @@ class ControllerState(msgspec.Struct, frozen=True):
     outlier_shift: float = 0.0
     radial_step: RadialStep = RadialStep()
     anderson: Anderson = Anderson()
+    hessian_share: float = 0.0
+    is_mixed: bool = False
 
 
 def get_acceleration(problem: Problem, controller: ControllerState) -> float:
@@ -51,4 +55,5 @@ def get_acceleration(problem: Problem, controller: ControllerState) -> float:
 
 
 def get_step_tuning(problem: Problem, controller: ControllerState) -> Tuning:
-    return adapt_tuning(controller.mixing, get_tuning(problem))
+    tuning = get_mixed_tuning(problem) if controller.is_mixed else get_tuning(problem)
+    return adapt_tuning(controller.mixing, tuning)

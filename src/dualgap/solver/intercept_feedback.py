@@ -19,14 +19,15 @@ from dualgap.solver.arrays import Floats
 from dualgap.solver.evaluation import CURVATURE_SUM, DUAL_ERROR
 from dualgap.solver.parameters import InterceptFeedback, Metric
 from dualgap.solver.problem import Problem
-from dualgap.solver.scaling import get_tuning
+from dualgap.solver.tuning import Tuning
 
 
-def choose_feedback(problem: Problem, metric: Metric, sums: Floats) -> InterceptFeedback:
+def choose_feedback(
+    problem: Problem, tuning: Tuning, metric: Metric, sums: Floats
+) -> InterceptFeedback:
     """Return the feedback for the step from metric's model. sums cover the evaluated blocks."""
     if not (metric.local_momentum and sums[CURVATURE_SUM] > 0):
         return InterceptFeedback()
-    tuning = get_tuning(problem)
     hessian = problem.curvature * problem.weight_sum
     # Workers have different column means, so the feedback is also a gradient step on the model.
     # It diverges unless its gain is bounded by a multiple of rho_j / H_j of the frequent features.

@@ -10,6 +10,9 @@ No worker knows these sums during the sweep, so each uses those of its own rows.
 the same v, but fits the noise of its labels. In the first solve step, it changes to the mean of the
 workers' shifts. These changes nearly cancel in v, so they bypass the local model.
 
+The workers of an opening keep their own shifts. They are few, so the noise costs little, whereas
+the opening's small rho would amplify the part of the changes that does not cancel.
+
 Hinge loss has no curvature. Its shift is exact: a dual changes from its upper to its lower limit
 when the shift passes the row's kink, so the duals sum to 0 at a weighted quantile of the kinks.
 
@@ -85,6 +88,8 @@ class NewRows:
         valued_sums: Integers,
     ) -> None:
         """Change the first solve step's duals, and add the change of v to the step's sums."""
+        if parameters.new_row_shift is None:
+            return
         changes = self._compute_changes(parameters.new_row_shift, parameters.quantum, duals)
         scales = self._problem.product_scales
         _add_changes(self._indices, changes, scales, duals, matrix, records, valued_sums)

@@ -28,12 +28,13 @@ MAX_REPETITION_COUNT = 3
 
 
 class ScheduledStep(NamedTuple):
-    """rho_ratio is relative to the initial rho_scale of a cold start.
+    """rho_ratio is relative to the reference rho_scale of Tuning.
 
     See Metric and StepParameters. Without a curvature_factor, the controller chooses it.
     A step of the opening typically multiplies the row residual by residual_factor.
     It is repeated while a worker has skipped more than max_skipped_passes beyond those repetitions,
     because the later steps have too small a rho to reconcile that worker's duals.
+    A pass_count of 2 replaces a round whose only purpose would be a more accurate local solution.
     """
 
     rho_ratio: float
@@ -41,6 +42,7 @@ class ScheduledStep(NamedTuple):
     curvature_factor: float | None = None
     residual_factor: float = 0.3
     max_skipped_passes: float = math.inf
+    pass_count: int = 1
 
 
 OPENING_STEPS = (
@@ -53,10 +55,10 @@ OPENING_STEPS = (
     ScheduledStep(0.01, 0.0, 0.6, residual_factor=0.7),
 )
 _WARM_OPENING_STEPS = (
-    ScheduledStep(0.02, 0.012, 0.55),
-    ScheduledStep(0.01, 0.014, 0.55),
-    ScheduledStep(0.013, 0.006, 0.64),
-    ScheduledStep(0.04, 0.009, 0.66),
+    ScheduledStep(0.004, 0.001, 0.8, residual_factor=0.1, pass_count=2),
+    ScheduledStep(0.003, 0.001, 0.65),
+    ScheduledStep(0.004, 0.001, 0.6),
+    ScheduledStep(0.01, 0.001, 0.66),
 )
 _WARM_STEPS = (
     ScheduledStep(0.045, 0.006),
@@ -86,12 +88,13 @@ def should_repeat_step(
     return is_behind and repetition_count < MAX_REPETITION_COUNT
 
 
-def is_opening_suitable(
-    problem: "Problem", block_count: int, reports: Sequence[WorkerReport]
-) -> bool:
+def estimate_worker_count(problem: "Problem", reports: Sequence[WorkerReport]) -> int:
     """reports are those of the step that completes the sweep, which may have only stragglers."""
     row_count = max(1, sum(report.row_count for report in reports))
-    worker_count = round(len(reports) * problem.row_count / row_count)
+    return round(len(reports) * problem.row_count / row_count)
+
+
+def is_opening_suitable(problem: "Problem", block_count: int, worker_count: int) -> bool:
     return (
         _has_schedules(problem)
         and not (problem.is_constrained or problem.large_columns)

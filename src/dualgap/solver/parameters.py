@@ -64,6 +64,14 @@ class AnchorRule(NamedTuple):
     |w_j| grows and subtracted otherwise: a growing weight that leads its anchor has |v_j| > l1,
     which costs the dual bound far more.
 
+    A momentum restarts if it overshot. With a positive restart_momentum it also restarts if the
+    weight has reversed its direction, because it would amplify an oscillation of period 2.
+    A restart keeps that small momentum, so that c_j - z_j records the direction.
+
+    Frequent features drift together in directions that change no margin, and a restart of only one
+    would change the margins. Unless common_ratio is 0, each momentum therefore moves toward
+    common_momentum, without restarts, by the share 1 / (1 + (common_ratio * rho_j / H_j)^2).
+
     A weight that shrinks has the slack l1_j - |v_j| = rho_j * |c_j - z_j|, and its anchor keeps
     hold_share of that. This stops the drift between collinear features, in which those that grow
     have |v_j| > l1_j.
@@ -93,6 +101,9 @@ class AnchorRule(NamedTuple):
     drift_streak: float = 0.0
     attraction: float = 1.0
     scale: float = 1.0
+    restart_momentum: float = 0.0
+    common_momentum: float = 0.0
+    common_ratio: float = 0.0
 
 
 class DualRepair(NamedTuple):
@@ -136,6 +147,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     curvature_factor in (0.5, 1] over-relaxes the coordinate steps, which remain ascent steps.
     uses_local_momentum is false if any worker has lost its own, because they cancel only together.
     With revisits_changed_rows, all passes but the first visit only the rows whose dual it changed.
+    Without a new_row_shift, every worker keeps its own; see new_rows.py.
     With reports_skipped_shares, each update includes its terms of skipped_shares.py.
     With measures_subspace, each reduction includes its SubspaceTerms.
     outlier_shift lowers a margin in the pass, per unit of the row's size; see outliers.py.
@@ -150,7 +162,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     repair: DualRepair = DualRepair()
     feedback: InterceptFeedback = InterceptFeedback()
     uses_local_momentum: bool = True
-    new_row_shift: float = 0.0
+    new_row_shift: float | None = None
     revisits_changed_rows: bool = False
     reports_skipped_shares: bool = False
     measures_subspace: bool = False

@@ -91,12 +91,17 @@ class PassRunner:
             if is_stopping:
                 self._resumed_order = np.roll(order, -stop)
                 break
-        if base_duals is None:
-            # Only jobs far smaller than nonzeros_per_poll have several passes.
+        is_complete = self._resumed_order is None
+        if is_complete and base_duals is None:
             for _ in range(1, parameters.pass_count):
                 generator.shuffle(order)
-                totals[:] = self._run_pass(parameters, order, duals, True, float(has_slopes))
-        elif self._resumed_order is None:
+                repeated_totals = self._repeat_pass(
+                    parameters, order, duals, float(has_slopes), should_stop, runs_per_poll
+                )
+                if repeated_totals is None:
+                    break
+                totals = repeated_totals
+        elif is_complete:
             changed_rows = np.flatnonzero(duals != base_duals)
             self._revisit_rows(parameters, changed_rows, duals, float(has_slopes), generator)
         row_count, nonzero_count, rounding_residual, row_movement = totals.tolist()
@@ -104,6 +109,27 @@ class PassRunner:
             rounding_residual = 0.0  # The grid is the finest, and outliers would dominate the sum.
         report = WorkerReport(rows.row_count, int(row_count), rounding_residual, row_movement)
         return report, int(nonzero_count)
+
+    def _repeat_pass(
+        self,
+        parameters: StepParameters,
+        order: Integers,
+        duals: Integers,
+        progress: float,
+        should_stop: Callable[[float], bool],
+        runs_per_poll: int,
+    ) -> Floats | None:
+        """Return the sum of the results of _run_pass, or None if the budget ended the pass.
+
+        The first pass has added all slopes and computed all margins, so this one can end anywhere.
+        """
+        totals = np.zeros(4)
+        for start in range(0, len(order), runs_per_poll):
+            if len(order) > runs_per_poll and should_stop(1.0):
+                return None
+            runs = order[start : start + runs_per_poll]
+            totals += self._run_pass(parameters, runs, duals, True, progress)
+        return totals
 
     def _revisit_rows(
         self,

@@ -16,14 +16,13 @@ from dualgap.kernels import compile_kernel
 from dualgap.solver.model_function import decode_magnitude, decode_scale
 from dualgap.solver.parameters import WorkerReport
 from dualgap.solver.problem import Problem
-from dualgap.solver.scaling import get_tuning
+from dualgap.solver.tuning import Tuning
 
 
-def choose_scale_offset(problem: Problem, reports: Sequence[WorkerReport]) -> float:
+def choose_scale_offset(problem: Problem, tuning: Tuning, reports: Sequence[WorkerReport]) -> float:
     """Return the offset for the step after the solve step that gave reports."""
     row_count = sum(report.processed_row_count for report in reports)
     changed_count = max(1, sum(report.changed_row_count + 1 for report in reports))
-    tuning = get_tuning(problem)
     offset = tuning.min_scale_offset + tuning.scale_offset_factor * (row_count / changed_count - 1)
     # This limit keeps the factors of dense columns safe when almost no dual has changed.
     max_offset = row_count / max(1, len(reports)) - 1

@@ -9,7 +9,13 @@ limited. Beyond that size, rho stays larger and the local momentum has more fric
 import math
 
 from dualgap.solver.problem import Problem
-from dualgap.solver.tuning import L1_LOGISTIC_TUNING, TUNINGS, Tuning
+from dualgap.solver.tuning import (
+    L1_LOGISTIC_TUNING,
+    MIXED_L1_LOGISTIC_TUNING,
+    MIXED_L2_LOGISTIC_TUNING,
+    TUNINGS,
+    Tuning,
+)
 
 _SMALL_ROW_COUNT, _LARGE_ROW_COUNT = 4e8, 4e9
 
@@ -28,3 +34,11 @@ def get_tuning(problem: Problem) -> Tuning:
         movement_ratio=tuning.movement_ratio * 0.47**share,
         root_friction=tuning.root_friction ** (1 - share),
     )
+
+
+def get_mixed_tuning(problem: Problem) -> Tuning:
+    """Return the constants of a job with one pass per round and enough blocks per worker."""
+    tuning = get_tuning(problem)
+    if problem.objective.loss != "logistic" or problem.row_count > _SMALL_ROW_COUNT:
+        return tuning
+    return tuning._replace(**(MIXED_L1_LOGISTIC_TUNING if problem.l1 else MIXED_L2_LOGISTIC_TUNING))

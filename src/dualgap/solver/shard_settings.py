@@ -25,6 +25,7 @@ from dualgap.solver.scaling import get_tuning
 from dualgap.solver.warm_steps import adapt_warm_step, get_scale_offset_share
 
 _HOLD_EXPONENT = 3
+_COMMON_RAMP_STEP_COUNT = 7
 # The share of the steps so far keeps a slow rotation from counting as a drift.
 _DRIFT_STREAK, _DRIFT_STREAK_SHARE = 40, 0.2
 # Until the safeguard damps all features, a loss with rare_attraction damps the rare ones.
@@ -63,6 +64,9 @@ def create_anchor_rule(
         attraction = min(_HINGE_ATTRACTION, MAX_DAMPING / damping)
         if not controller.safeguard.is_conservative:
             base_momentum = max(base_momentum, _MIN_HINGE_MOMENTUM)
+    # Without restarts a momentum is less stable, so the first stall ends the common one.
+    is_accelerated = get_acceleration(problem, controller) == 1 and not controller.safeguard.damping
+    common_share = min(1.0, max(0, controller.step_count - 1) / _COMMON_RAMP_STEP_COUNT)
     return AnchorRule(
         initial_damping=tuning.initial_damping,
         base_momentum=base_momentum,
@@ -71,6 +75,9 @@ def create_anchor_rule(
         streak_friction=tuning.streak_friction,
         growth_momentum=acceleration * tuning.growth_momentum * (problem.l1 > 0),
         intercept_momentum=acceleration * tuning.intercept_momentum,
+        restart_momentum=tuning.restart_momentum * is_accelerated,
+        common_momentum=tuning.common_momentum * common_share,
+        common_ratio=tuning.common_ratio * controller.friction_factor * is_accelerated,
         hold_share=hold_share,
         damping=damping,
         relaxation=controller.safeguard.relaxation,
@@ -103,7 +110,9 @@ def create_metric(
         norm_margin *= controller.safeguard.step_share
     scale_offset = 0.0
     if controller.step_count and is_single_pass and not controller.safeguard.damping:
-        scale_offset = get_acceleration(problem, controller) * choose_scale_offset(problem, reports)
+        scale_offset = get_acceleration(problem, controller) * choose_scale_offset(
+            problem, tuning, reports
+        )
         scale_offset *= get_scale_offset_share(problem, controller)
     primal_resolution, dual_resolution = choose_resolutions(problem, controller.precision)
     if controller.safeguard.damping and problem.objective.loss == "hinge":
@@ -129,6 +138,7 @@ def create_metric(
         root_friction=tuning.root_friction * math.sqrt(controller.friction_factor),
         is_initial=float(controller.step_count == 0),
         scale_offset=scale_offset,
+        hessian_share=controller.hessian_share,
         min_marked_share=problem.min_offset_share,
     )
 

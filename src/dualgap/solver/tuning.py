@@ -10,9 +10,9 @@ from dualgap.data.objective import Loss
 
 
 class Tuning(NamedTuple):
-    # The first rho_scale, relative to the scale at which rho_j is about H_j.
+    # The reference rho_scale, relative to the scale at which rho_j is about H_j.
     initial_rho: float
-    # A warm start's first rho_scale, relative to that of a cold start.
+    # A warm start's first rho_scale, relative to that reference.
     warm_rho: float
     # See get_scale_offset_share and limit_warm_rho_change.
     warm_scale_offset_share: float
@@ -68,6 +68,13 @@ class Tuning(NamedTuple):
     quantum_share: float
     rounding_share: float
     model_resolution: float
+    # A cold start's first rho_scale relative to the reference, and its first hessian_share.
+    cold_rho: float = 1.0
+    cold_hessian_share: float = 0.0
+    # See AnchorRule.
+    restart_momentum: float = 0.0
+    common_momentum: float = 0.0
+    common_ratio: float = 0.0
 
 
 TUNINGS: dict[Loss, Tuning] = {
@@ -205,3 +212,19 @@ L1_LOGISTIC_TUNING = {
     "streak_friction": 1.5,
     "curvature_factor": 0.6,
 }
+
+# Well-mixed workers (see mixing.py) tolerate more momentum. Only their frequent features need a
+# large first rho_j. The others start near their final rho_j, and converge at the same time.
+_MIXED_LOGISTIC_TUNING = {
+    "cold_rho": 0.17,
+    "cold_hessian_share": 0.5,
+    "restart_momentum": 0.01,
+    "common_momentum": 0.94,
+    "common_ratio": 14.0,
+    "intercept_factor": 0.035,
+    "linear_friction": 0.25,
+    "min_scale_offset": 1.5,
+}
+MIXED_L2_LOGISTIC_TUNING = _MIXED_LOGISTIC_TUNING | {"base_momentum": 0.5, "streak_momentum": 0.2}
+# A smaller rho_j of frequent features shortens their drift, but needs less intercept feedback.
+MIXED_L1_LOGISTIC_TUNING = _MIXED_LOGISTIC_TUNING | {"rho_exponent": 0.5, "feedback_ratio": 2.5}
