@@ -336,7 +336,7 @@ def estimate_gap(
     residual += _extrapolate_row_residual(problem, sums, evaluated_row_count)
     residual += _sum_primal_terms(summaries, scale)
     residual += linearize_conjugate(problem, _list_large_columns(summaries, scale))
-    residual /= problem.weight_sum
+    residual = max(0.0, residual / problem.weight_sum)  # Huge terms can cancel to below 0.
     return residual + discount_cost(problem, max(0.0, gap - residual))
 
 

@@ -308,9 +308,7 @@ def _observe_gap(
     min_residual = _MIN_UNSTABLE_RESIDUAL_SHARE * min(gap, problem.constant_loss)
     if is_smooth and row_residual > max(problem.target_gap, min_residual):
         safeguard = detect_instability(safeguard, gap, movement)
-    # A tiny error in the weight of an outlier column gives a huge row residual at any rho.
-    if not problem.has_outliers:
-        safeguard = detect_divergence(safeguard, row_residual, problem.constant_loss)
+    safeguard = detect_divergence(safeguard, row_residual, problem.constant_loss)
     residuals = row_residual, max(gap - row_residual, min_gap)
     return replace(
         controller,

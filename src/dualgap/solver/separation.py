@@ -18,8 +18,6 @@ from dualgap.solver.arrays import Flags, Floats
 
 # In typical distances from the column's center.
 _MIN_EXTREME_DISTANCE = 32.0
-# The weight of all rows with extreme entries, relative to that of the ordinary rows.
-_BARRIER_WEIGHT = 0.25
 _MIN_SEPARATED_MARGIN = 8.0
 # Heavy tails overstate a scale by less. They cost few rounds, and outliers lengthen the messages.
 _MIN_SCALE_RATIO = 16.0
@@ -64,7 +62,7 @@ def separate_rows(sample: RowSample, full_factor: Floats, fit_intercept: bool) -
     is_separable = margins > _MIN_SEPARATED_MARGIN
     if is_separable.all() or not is_separable.any():
         return None
-    shares[is_separable] = _BARRIER_WEIGHT / is_extreme.sum() / (1 + margins[is_separable]) ** 2
+    shares[is_separable] = (1 + margins[is_separable]) ** -2 / is_extreme.sum()
     factor = compute_factor(matrix * np.sqrt(shares[:, None]))
     ratios = full_factor @ np.linalg.inv(compute_factor(np.vstack([factor, penalty])))
     if np.linalg.norm(ratios, 2) < _MIN_SCALE_RATIO * abs(full_factor[0, 0]):
@@ -106,7 +104,7 @@ def find_outlier_columns(ranges: Floats, fit_intercept: bool) -> Iterator[tuple[
 
 def _find_center(root: Floats, constraints: Floats) -> Floats:
     """Minimize |root w|^2 / 2 plus the mean barrier, and return the margins constraints w."""
-    root = root * np.sqrt(len(constraints) / _BARRIER_WEIGHT)
+    root = root * np.sqrt(len(constraints))
     weights = np.zeros(len(root))
 
     def compute_objective(weights: Floats) -> float:
