@@ -1,7 +1,8 @@
 """A small weighted sample of a few columns, which keeps each rare combination of extreme values.
 
 A stratum holds the rows of one class whose entries have the same signs and orders of magnitude,
-relative to each column's typical entries. The sample of a union is the sample of the samples.
+relative to each column's typical entries. If there are too many strata, those with the largest sums
+of squares remain. The sample of a union is the sample of the samples.
 """
 
 from collections.abc import Sequence
@@ -61,6 +62,7 @@ def merge_samples(samples: Sequence[RowSample]) -> RowSample:
     sample = RowSample(*map(np.concatenate, zip(*samples, strict=True)))
     centers, distances = estimate_typical_entries(sample.values)
     ratios = (sample.values - centers) / (_TYPICAL_DISTANCE_COUNT * distances)
+    curvatures = sample.counts * np.maximum(1.0, np.vecdot(ratios, ratios))
     rows, columns = np.nonzero(abs(ratios) > 1)
     ratios = ratios[rows, columns]
     levels = np.copysign(np.ceil(np.emath.logn(STRATUM_RATIO, abs(ratios))), ratios)
@@ -69,13 +71,17 @@ def merge_samples(samples: Sequence[RowSample]) -> RowSample:
     parts = []
     for label in np.unique(sample.labels):
         rows = np.flatnonzero(sample.labels == label)
-        selected, counts = _select_rows(keys[rows], sample.counts[rows], sample.values[rows])
+        selected, counts = _select_rows(
+            keys[rows], sample.counts[rows], curvatures[rows], sample.values[rows]
+        )
         parts.append((rows[selected], counts))
     rows, counts = map(np.concatenate, zip(*parts, strict=True))
     return RowSample(sample.labels[rows], counts, sample.values[rows])
 
 
-def _select_rows(keys: np.ndarray, counts: Floats, values: Floats) -> tuple[np.ndarray, Floats]:
+def _select_rows(
+    keys: np.ndarray, counts: Floats, curvatures: Floats, values: Floats
+) -> tuple[np.ndarray, Floats]:
     """Return the indices and the new counts of one class's rows. keys identifies their strata."""
     column_count = values.shape[1]
     _, first_rows, strata = np.unique(keys, return_index=True, return_inverse=True)
@@ -83,7 +89,7 @@ def _select_rows(keys: np.ndarray, counts: Floats, values: Floats) -> tuple[np.n
     stratum_count = _MIN_STRATUM_COUNT + _STRATA_PER_COLUMN * column_count
     regular_rows = np.concatenate(
         [
-            first_rows[np.argsort(-totals, kind="stable")[:stratum_count]],
+            first_rows[np.argsort(-np.bincount(strata, curvatures), kind="stable")[:stratum_count]],
             _select_evenly(np.arange(len(keys)), _MIN_FURTHER_ROW_COUNT + column_count),
             _select_evenly(np.flatnonzero(keys == 0), _TYPICAL_ROW_COUNT),
         ]
