@@ -23,8 +23,8 @@ from dualgap.solver.subspace import minimize_in_subspace
 _WINDOW_LENGTH, _FIRST_WINDOW_END, _MAX_SNAPSHOT_COUNT = 6, 18, 12
 # The history and the leader's work grow with the number of nonempty columns.
 _MAX_COLUMN_COUNT = 2**14
-# The phase starts if the gap has not halved for this many steps, unless the error falls quickly.
-_START_TIMEOUT, _FAST_ERROR_DECAY = 12, 0.1
+# The phase starts once the gap has not halved for a timeout, unless the error falls quickly.
+_MIN_START_TIMEOUT, _MAX_NARROW_COLUMN_COUNT, _FAST_ERROR_DECAY = 12, 256, 0.1
 # The gap of a lasso with a tiny l1 equals the objective until the last few steps.
 _END_TIMEOUT = 400
 # rho_j / H_j follows the ratio of the row residual to the movement.
@@ -63,7 +63,7 @@ def is_window_complete(
         (problem.objective.loss, problem.method) == ("squared", "anchored")
         and not state.has_ended
         and step_count >= state.window_end
-        and sum(reduction.columns.column_count for reduction in reductions) <= _MAX_COLUMN_COUNT
+        and _count_columns(reductions) <= _MAX_COLUMN_COUNT
     )
 
 
@@ -85,7 +85,7 @@ def end_window(
         state = replace(state, gap=gap, gap_step=step_count)
     stalled_step_count = step_count - state.gap_step
     if not state.is_active:
-        if is_fast or stalled_step_count < _START_TIMEOUT:
+        if is_fast or stalled_step_count < _choose_start_timeout(problem, state, reductions):
             return state, None
     elif row_residual > problem.constant_loss or stalled_step_count > _END_TIMEOUT:
         return Anderson(has_ended=True), None
@@ -114,3 +114,18 @@ def override_settings(
         intercept_momentum=_ANCHOR_MOMENTUM,
         hold_share=rule.hold_share,
     )
+
+
+def _count_columns(reductions: Sequence[ShardReduction]) -> int:
+    return sum(reduction.columns.column_count for reduction in reductions)
+
+
+def _choose_start_timeout(
+    problem: Problem, state: Anderson, reductions: Sequence[ShardReduction]
+) -> int:
+    # The cost of many large columns keeps the gap flat while a job converges normally.
+    timeout = max(_MIN_START_TIMEOUT, len(problem.large_columns))
+    if _count_columns(reductions) <= _MAX_NARROW_COLUMN_COUNT:
+        return timeout
+    # A wide lasso has an irregular gap, and drifts in more directions than the history holds.
+    return timeout + state.gap_step - _FIRST_WINDOW_END
