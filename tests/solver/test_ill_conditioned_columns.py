@@ -164,7 +164,20 @@ def test_rounding_errors_of_nanoseconds_are_fitted_like_any_feature(loss, penalt
     weights, intercept = solve_precisely(reduced_rows, objective)
     optimum = compute_objective(reduced_rows, objective, weights, intercept)
     optimum += 2 * objective.l1 * abs(weights[10]) + 2 * objective.l2 * weights[10] ** 2
-    assert train_and_check_bounds(simulation, rows, optimum, 400).gap <= 1e-4
+    assert train_and_check_bounds(simulation, rows, optimum, 400, max_error=5e-5).gap <= 1e-4
+    assert simulation.audit_state().mismatches == []
+
+
+def test_lasso_on_prices_certifies_with_a_rounded_multiple_of_a_timestamp():
+    rows = generate_price_labels(1)
+    milliseconds = 1.7e12 + np.random.default_rng(0).integers(3e10, size=rows.row_count)
+    matrix = np.c_[convert_to_csr(rows, 10).toarray(), milliseconds, milliseconds / 3]
+    rows = create_rows(matrix, rows.labels)
+    objective = create_objective(rows, "squared", "l1")
+    optimum = compute_objective(rows, objective, *solve_precisely(rows, objective))
+    simulation = create_simulation(rows, objective, target_gap=1e-3 * optimum)
+    record = train_and_check_bounds(simulation, rows, optimum, 400, max_error=1e-3 * optimum)
+    assert record.gap <= 1e-3 * optimum and record.base[0].summary.export_error > 0
     assert simulation.audit_state().mismatches == []
 
 
@@ -181,7 +194,7 @@ def test_constant_column_replaces_the_intercept_for_labels_far_from_zero(constan
 
 
 def test_duals_beyond_the_limit_of_the_rounding_errors_give_no_bound(monkeypatch):
-    monkeypatch.setattr(certificate, "_MAX_DUAL_GROWTH", 0.01)
+    monkeypatch.setattr(certificate, "MAX_DUAL_GROWTH", 0.01)
     simulation, _, _ = create_price_regression(1e-4)
     assert all(record.bounds.dual == 0 for record in list(simulation.run_rounds(60))[2:])
 

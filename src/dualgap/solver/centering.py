@@ -140,13 +140,14 @@ def add_virtual_rows(
         else:
             dual = -solution.subgradients[0]
         shared[positions] += dual * values
-        if solution is None and not problem.rounds_constrained_weights:
+        if solution is None and not problem.rounds_coupled_weights:
             # The offsets would multiply the errors of the model's grid, so users get exact weights.
             totals = shared[positions]
             weights = solve_anchored_problem(
                 metric, codes[positions], True, totals, center[positions]
             )
-            solution = PivotSolution(positions, weights, weights, totals, np.zeros(len(weights)))
+            zeros = np.zeros(len(weights))
+            solution = PivotSolution(positions, weights, weights, totals, zeros, zeros)
         error = 16 * EPSILON * float(abs(dual) + abs(shared[0]))
     effective_shared = shared.copy() if solution else shared
     if solution is not None:

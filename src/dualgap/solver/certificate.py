@@ -36,7 +36,7 @@ from dualgap.solver.evaluation import (
 )
 from dualgap.solver.fixed_point import EPSILON, PRODUCT_ERROR
 from dualgap.solver.large_columns import bound_dual_cost, linearize_conjugate
-from dualgap.solver.parameters import DualRepair, LargeColumnTerms, ShardSummary
+from dualgap.solver.parameters import MAX_DUAL_GROWTH, DualRepair, LargeColumnTerms, ShardSummary
 from dualgap.solver.penalty import compute_conjugate, compute_penalty
 from dualgap.solver.pivots import restore_weights
 from dualgap.solver.problem import Problem
@@ -46,7 +46,6 @@ from dualgap.solver.sweep import ColumnStatistics
 # A bound, in multiples of EPSILON, on the error of one classification row's loss or dual term that
 # is not relative to the term. The entropy's slope reaches log(1 / EPSILON) = 36 near its ends.
 _ROW_ERROR = 256
-_MAX_DUAL_GROWTH = 8.0
 
 
 class Bounds(msgspec.Struct, frozen=True):
@@ -124,15 +123,17 @@ def summarize_shard(
         )
     )
     large_errors += fixed_error + norm_error * bound_norms(large_elements, np.zeros(len(columns)))
-    subgradients = np.zeros(len(columns))
+    subgradients, export_error = np.zeros(len(columns)), 0.0
     if solution is not None:
         elements = solution.elements
         subgradients = np.equal.outer(large_elements, elements) @ solution.subgradients
         # The model function rounds the solver's weights, and the exported model does not.
         errors = solution.solver_weights - weights[elements]
         margin_norm += math.fsum(abs(errors) * bound_norms(elements, errors)) / EPSILON
+        errors = solution.export_errors
+        export_error = math.fsum(abs(errors) * bound_norms(elements, errors))
         weights = weights.copy()
-        weights[elements] = solution.solver_weights
+        weights[elements] = solution.solver_weights + errors
     fields = large_shared, large_errors, user_weights[large_elements], subgradients
     terms = [*map(LargeColumnTerms, features, *(field.tolist() for field in fields))]
     if problem.moves_dual_sum and problem.has_intercept_column and shard_index == 0:
@@ -152,6 +153,7 @@ def summarize_shard(
         nonzero_count=nonzero_count,
         large_columns=tuple(terms),
         max_rms_dual=max_rms_dual,
+        export_error=export_error,
     )
 
 
@@ -269,6 +271,9 @@ def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Fl
     loss_error = (
         margin_error * math.sqrt(sums[MARGIN_SENSITIVITY]) + (margin_error * term_count) ** 2
     )
+    export_error = math.fsum(summary.export_error for summary in summaries)
+    slope_sum = problem.weight_sum if problem.class_labels else 2 * (sums[LOSS_SUM] + loss_error)
+    loss_error += export_error * (math.sqrt(slope_sum) + export_error)
     primal = (sums[LOSS_SUM] + penalty + loss_error) * (1 + relative_error) + row_error
     dual_error = relative_error * (sums[DUAL_MAGNITUDE] + conjugate) + row_error
     dual = float(sums[DUAL_SUM] - conjugate - dual_error) / problem.weight_sum
@@ -286,7 +291,7 @@ def choose_max_rms_dual(problem: Problem, summaries: Sequence[ShardSummary], sum
     """
     if problem.objective.loss != "squared":
         return 0.0
-    return _MAX_DUAL_GROWTH * _bound_rms_dual(problem, summaries, sums)
+    return MAX_DUAL_GROWTH * _bound_rms_dual(problem, summaries, sums)
 
 
 def _bound_rms_dual(problem: Problem, summaries: Sequence[ShardSummary], sums: Floats) -> float:

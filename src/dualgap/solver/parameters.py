@@ -5,6 +5,9 @@ from typing import NamedTuple
 
 import msgspec
 
+# Metric.max_rms_dual is this multiple of the bound on the previous duals.
+MAX_DUAL_GROWTH = 8.0
+
 
 class Metric(NamedTuple):
     """The arguments of the model function (see model_function.py). Every field must be a float.
@@ -12,7 +15,7 @@ class Metric(NamedTuple):
     l1 and l2 are the solver's penalties, in sum-loss units. A primal_resolution of 0 turns
     quantization off. The defaults give a model without thresholds, which sweeps use. The fields
     from local_momentum to is_initial do not affect the weights; see compute_local_momentum. Nor
-    do scale_offset (see safety_factors.py) and max_rms_dual (see ShardSummary).
+    does scale_offset; see safety_factors.py. For max_rms_dual, see ShardSummary.
     """
 
     l1: float = 0.0
@@ -267,6 +270,7 @@ class ShardSummary(msgspec.Struct, frozen=True):
     max|v'_j| from above. product is v.w and repaired_product is v'.w. margin_norm bounds
     sum_j |w_j| * sqrt(S_j), which bounds the rounding error of the margins. conjugate and
     max_magnitude omit large_columns. Unless max_rms_dual is 0, it replaces that of Problem.
+    export_error bounds the norm of the margins of PivotSolution.export_errors.
     """
 
     is_model: bool
@@ -280,3 +284,4 @@ class ShardSummary(msgspec.Struct, frozen=True):
     nonzero_count: int = 0
     large_columns: tuple[LargeColumnTerms, ...] = ()
     max_rms_dual: float = 0.0
+    export_error: float = 0.0

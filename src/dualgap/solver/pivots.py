@@ -12,6 +12,7 @@ the same bits on every CPU.
 """
 
 import decimal
+import math
 from collections.abc import Iterable
 from decimal import Decimal
 from typing import NamedTuple
@@ -22,7 +23,7 @@ from numpy.typing import NDArray
 from dualgap.solver.anchor import Anchor
 from dualgap.solver.arrays import Codes, Floats, Integers
 from dualgap.solver.model_function import compute_column_metric
-from dualgap.solver.parameters import Metric
+from dualgap.solver.parameters import MAX_DUAL_GROWTH, Metric
 from dualgap.solver.problem import Problem
 from dualgap.solver.retained_positions import RetainedPositions
 
@@ -30,6 +31,7 @@ Decimals = NDArray[np.object_]
 _CONTEXT = decimal.Context(prec=114, traps=[])
 # The certificate holds for any weights, so ending the search early could only cost rounds.
 _MAX_SIGN_ITERATIONS = 200
+_EXPORT_ERROR_SHARE = 0.4
 
 
 class PivotSolution(NamedTuple):
@@ -37,6 +39,7 @@ class PivotSolution(NamedTuple):
 
     The model function gives solver_weights for effective_shared in place of v. subgradients are
     those of the penalty at user_weights. Column 0 holds b' in both kinds of weights.
+    user_weights are rounded, so they correspond to solver_weights + export_errors.
     """
 
     elements: Integers
@@ -44,6 +47,7 @@ class PivotSolution(NamedTuple):
     solver_weights: Floats
     effective_shared: Floats
     subgradients: Floats
+    export_errors: Floats
 
 
 class _VirtualRows(NamedTuple):
@@ -70,7 +74,7 @@ def solve_pivots(
     rows = _list_virtual_rows(problem, problem.is_constrained)
     elements = retained.find_elements(rows.columns)
     columns = [compute_column_metric(metric, codes[index], index == 0) for index in elements]
-    _, rho, strengths, model_l1, _, _ = np.array(columns).T
+    hessians, rho, strengths, model_l1, _, _ = np.array(columns).T
     center, l1 = center[elements], model_l1.copy()
     # A pivot's weight can be as large as those of its reduced columns, so it needs their margin.
     l1[rows.pivots] = (metric.l1 + np.where(rows.matrix != 0, l1, 0.0).max(axis=1)) / 2
@@ -80,27 +84,56 @@ def solve_pivots(
         linear = _convert_floats(shared[elements]) + exact_rho * exact_center
         exact_center[rows.pivots] = rows.matrix @ exact_center
         signs = np.sign(exact_center.astype(float)).astype(np.int64) * (elements != 0)
-        weights, subgradients = _minimize_objective(
+        exact_weights, subgradients = _minimize_objective(
             rows, linear, exact_rho, _convert_floats(l1), Decimal(metric.l2), signs
         )
-    solver_weights = _invert_rows(rows, weights)
-    if problem.is_constrained and not problem.rounds_constrained_weights:
-        # Rounding the weights of nearly equal columns changes b' by the errors times their means.
-        # Another centered column cancels that with a far smaller change of the margins.
-        error = solver_weights[0] - (center[0] + (shared[0] - subgradients[0]) / rho[0])
-        offsets = -rows.matrix[0].astype(float)
-        offsets *= (weights != 0) & (rows.matrix[1:] == 0).all(axis=0)
-        if offsets.any():
-            index = np.argmax(offsets * offsets / strengths)
-            weights[index] -= error / offsets[index]
-            solver_weights = _invert_rows(rows, weights)
+    weights = exact_weights.astype(float) + 0.0  # The sum has no -0.0.
+    solver_weights = exported = _invert_rows(rows, _convert_floats(weights))
+    if not problem.rounds_coupled_weights:
+        unrounded = _invert_rows(rows, exact_weights)
+        if problem.is_constrained:
+            _cancel_intercept_error(rows, strengths, exported[0] - unrounded[0], weights)
+            solver_weights = exported = _invert_rows(rows, _convert_floats(weights))
+        if _is_error_affordable(problem, metric, hessians, exported - unrounded):
+            solver_weights = unrounded
     totals = np.where(
         solver_weights == 0,
         np.clip(subgradients, -model_l1, model_l1),
         strengths * solver_weights + np.copysign(model_l1, solver_weights),
     )
-    weights = np.where(elements == 0, solver_weights, weights)
-    return PivotSolution(elements, weights, solver_weights, totals - rho * center, subgradients)
+    weights = np.where(elements == 0, exported, weights)
+    errors = exported - solver_weights
+    return PivotSolution(
+        elements, weights, solver_weights, totals - rho * center, subgradients, errors
+    )
+
+
+def _cancel_intercept_error(
+    rows: _VirtualRows, strengths: Floats, error: float, weights: Floats
+) -> None:
+    """Rounding the weights of nearly equal columns changes b' by their errors times their means.
+
+    Another centered column cancels that, in place, with a far smaller change of the margins.
+    """
+    offsets = -rows.matrix[0].astype(float) * (weights != 0) * (rows.matrix[1:] == 0).all(axis=0)
+    if offsets.any():
+        index = np.argmax(offsets * offsets / strengths)
+        weights[index] -= error / offsets[index]
+
+
+def _is_error_affordable(
+    problem: Problem, metric: Metric, hessians: Floats, errors: Floats
+) -> bool:
+    """Estimate whether the primal bound can cover export_errors within the target gap.
+
+    Otherwise workers must evaluate the rounded weights, whose noise then limits the dual bound.
+    """
+    slope = 1.0
+    if problem.objective.loss == "squared":
+        slope = metric.max_rms_dual / MAX_DUAL_GROWTH or math.sqrt(2 * problem.constant_loss)
+    norms = np.sqrt(hessians / (metric.curvature * problem.weight_sum))
+    cost = slope * math.fsum(abs(errors) * norms)
+    return cost < _EXPORT_ERROR_SHARE * problem.target_gap and not problem.has_outliers
 
 
 def release_pivot_slack(
@@ -125,7 +158,7 @@ def convert_user_weights(problem: Problem, weights: Floats) -> Floats:
     if not problem.has_pivots:
         return weights
     rows, converted = _list_virtual_rows(problem, has_constraint=False), weights.copy()
-    converted[rows.columns - 1] = _invert_rows(rows, weights[rows.columns - 1])
+    converted[rows.columns - 1] = _invert_rows(rows, _convert_floats(weights[rows.columns - 1]))
     return converted
 
 
@@ -147,10 +180,10 @@ def _convert_floats(values: Iterable[float]) -> Decimals:
     return np.array([Decimal.from_float(value) for value in values])
 
 
-def _invert_rows(rows: _VirtualRows, user_weights: Floats) -> Floats:
+def _invert_rows(rows: _VirtualRows, user_weights: Decimals) -> Floats:
     """Return u with one rounding, although a pivot's u_k can be far smaller than its w_k."""
     with decimal.localcontext(_CONTEXT):
-        weights = _convert_floats(user_weights)
+        weights = user_weights.copy()
         residuals = weights[rows.pivots] - rows.matrix @ weights
         weights[rows.pivots] += _solve_system(rows.matrix[:, rows.pivots], residuals)
     return weights.astype(float)
@@ -158,7 +191,7 @@ def _invert_rows(rows: _VirtualRows, user_weights: Floats) -> Floats:
 
 def _minimize_objective(
     rows: _VirtualRows, linear: Decimals, rho: Decimals, l1: Decimals, l2: Decimal, signs: Integers
-) -> tuple[Floats, Floats]:
+) -> tuple[Decimals, Floats]:
     """Return w and its subgradients, by block principal pivoting from a guess of w's signs.
 
     Correcting all wrong signs at once can cycle. Unless their number has reached a new minimum,
@@ -185,7 +218,7 @@ def _minimize_objective(
         changed = wrong if len(wrong) < min_wrong_count else wrong[-1:]
         min_wrong_count = min(min_wrong_count, len(wrong))
         signs[changed] = np.where(signs, 0, np.where(subgradients > 0, 1, -1))[changed]
-    return weights.astype(float) + 0.0, subgradients.astype(float)  # The sum has no -0.0.
+    return weights, subgradients.astype(float)
 
 
 def _solve_system(matrix: Decimals, right_side: Decimals) -> Decimals:

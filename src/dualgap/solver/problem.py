@@ -63,7 +63,7 @@ class Problem(msgspec.Struct, frozen=True):
     offsets are subtracted from the rows; see centering.py.
     large_columns ascends by feature; see large_columns.py.
     min_offset_share, unless 0, is the smallest rho_j / H_j of a centered column.
-    rounds_constrained_weights is true only in jobs that earlier releases stored.
+    rounds_coupled_weights is true only in jobs that earlier releases stored.
     max_rms_dual, unless 0, limits the duals that have a bound; see certificate.py.
     max_dual_scale multiplies the duals in the certificate.
     min_variance_share limits the reduction of M_j for nearly constant columns; 1 turns it off.
@@ -92,7 +92,7 @@ class Problem(msgspec.Struct, frozen=True):
     max_rms_dual: float = 0.0
     min_variance_share: float = 1.0
     min_offset_share: float = 0.0
-    rounds_constrained_weights: bool = True
+    rounds_coupled_weights: bool = True
     max_dual_scale: float = 1.0
     projects_duals: bool = False
 
@@ -271,7 +271,7 @@ def create_problem(
         * (objective.loss == "hinge" and bool(columns.large_columns)),
         min_offset_share=_MIN_OFFSET_SHARE
         * (is_lasso and bool(columns.offsets) and not objective.fit_intercept),
-        rounds_constrained_weights=False,
+        rounds_coupled_weights=False,
         min_variance_share=TUNINGS[objective.loss].min_variance_share,
     )
 
