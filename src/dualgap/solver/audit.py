@@ -13,18 +13,18 @@ from dualgap.solver.arrays import Bytes, Floats, Integers, Matrix
 from dualgap.solver.centering import center_rows
 from dualgap.solver.certificate import (
     Bounds,
+    bound_loss_error,
     choose_dual_repair,
     choose_intercept_repair,
     compute_bounds,
 )
 from dualgap.solver.controller_state import ControllerState
-from dualgap.solver.evaluation import compute_block_sums, count_sums
+from dualgap.solver.evaluation import LOSS_SUM, compute_block_sums, count_sums
 from dualgap.solver.exact_objective import sum_exact_losses
 from dualgap.solver.fixed_point import LIMB_COUNT
 from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.losses import LOSS_CODES
 from dualgap.solver.parameters import ShardStep
-from dualgap.solver.pivots import convert_user_weights
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard import ModelState, ShardState, assemble_weights
 from dualgap.solver.shard_statistics import ShardStatistics
@@ -36,12 +36,15 @@ from dualgap.solver.sweep import (
     convert_labels,
 )
 
+_MAX_REPRODUCIBLE_ERROR = 5e-11
+
 
 @dataclass(frozen=True)
 class AuditResult:
     """bounds are true only if mismatches is empty.
 
-    objective is P(w) from the original rows and the exported weights, in a job with large columns.
+    objective is P(w) from the original rows and the exported weights. It is set if the rounding
+    errors of the margins, which depend on the order of their terms, can show in the primal bound.
     """
 
     mismatches: list[str]
@@ -60,8 +63,12 @@ class Auditor:
         if len(self._shards) != problem.shard_count:
             raise InvalidInputError("the audited state is not a model version")
         self._user_model = assemble_weights(problem, [shard.get_weights() for shard in shards])
-        weights, _ = self._user_model
-        self._model = convert_user_weights(problem, weights), float(shards[0].get_weights()[0])
+        # The bounds start from the weights that workers evaluate, and cover the exported ones.
+        columns = np.column_stack(
+            [shard.retained.expand_elements(shard.weights) for shard in shards]
+        )
+        self._model = columns.ravel()[1:], float(columns[0, 0])
+        self._has_exact_losses = bool(problem.large_columns) or problem.objective.loss == "squared"
         large_features = [column.feature for column in problem.large_columns]
         self._slot_weights = np.append(0.0, self._model[0][large_features])
         self._repair = choose_dual_repair(problem, [shard.summary for shard in shards])
@@ -87,7 +94,7 @@ class Auditor:
         centered_rows, duals = center_rows(problem, rows), duals.copy()
         matrix = self._create_matrix(centered_rows)
         loss_sum = 0.0
-        if problem.large_columns:
+        if self._has_exact_losses:
             loss, original_matrix = LOSS_CODES[problem.objective.loss], self._create_matrix(rows)
             loss_sum = sum_exact_losses(loss, original_matrix, labels, weights, *self._user_model)
         block_sums = compute_block_sums(
@@ -142,7 +149,9 @@ class Auditor:
             ]
         summaries = [shard.summary for shard in self._shards]
         objective = None
-        if problem.large_columns:
+        loss_error = bound_loss_error(problem, summaries, self._sums)
+        has_cancellation = loss_error > _MAX_REPRODUCIBLE_ERROR * self._sums[LOSS_SUM]
+        if problem.large_columns or (self._has_exact_losses and has_cancellation):
             penalty = math.fsum(summary.penalty for summary in summaries)
             objective = (self._exact_loss_sum + penalty) / problem.weight_sum
         return AuditResult(mismatches, compute_bounds(problem, summaries, self._sums), objective)

@@ -259,12 +259,8 @@ def _list_large_columns(summaries: Sequence[ShardSummary], scale: float) -> list
     return sorted({column.feature: column for column in columns}.values())
 
 
-def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Floats) -> Bounds:
-    """Return true bounds. sums must cover every block exactly once."""
-    _, conjugate = _bound_conjugate(problem, summaries, sums)
-    penalty = math.fsum(summary.penalty for summary in summaries)
-    relative_error = problem.summation_error
-    row_error = 0.0 if problem.class_labels is None else _ROW_ERROR * EPSILON * problem.weight_sum
+def bound_loss_error(problem: Problem, summaries: Sequence[ShardSummary], sums: Floats) -> float:
+    """Bound how far the loss of the exported model's exact margins exceeds sums[LOSS_SUM]."""
     margin_error = EPSILON * math.fsum(summary.margin_norm for summary in summaries)
     # A product with a weight of 0 adds no rounding error to a margin.
     term_count = sum(summary.nonzero_count for summary in summaries) + 2
@@ -273,7 +269,16 @@ def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Fl
     )
     export_error = math.fsum(summary.export_error for summary in summaries)
     slope_sum = problem.weight_sum if problem.class_labels else 2 * (sums[LOSS_SUM] + loss_error)
-    loss_error += export_error * (math.sqrt(slope_sum) + export_error)
+    return float(loss_error + export_error * (math.sqrt(slope_sum) + export_error))
+
+
+def compute_bounds(problem: Problem, summaries: Sequence[ShardSummary], sums: Floats) -> Bounds:
+    """Return true bounds. sums must cover every block exactly once."""
+    _, conjugate = _bound_conjugate(problem, summaries, sums)
+    penalty = math.fsum(summary.penalty for summary in summaries)
+    relative_error = problem.summation_error
+    row_error = 0.0 if problem.class_labels is None else _ROW_ERROR * EPSILON * problem.weight_sum
+    loss_error = bound_loss_error(problem, summaries, sums)
     primal = (sums[LOSS_SUM] + penalty + loss_error) * (1 + relative_error) + row_error
     dual_error = relative_error * (sums[DUAL_MAGNITUDE] + conjugate) + row_error
     dual = float(sums[DUAL_SUM] - conjugate - dual_error) / problem.weight_sum
