@@ -6,7 +6,7 @@ from decimal import Decimal
 import numpy as np
 import pytest
 
-from benchmarks.hard_inputs import create_objective, generate_amounts
+from benchmarks.hard_inputs import Case, count_rounds, create_objective, generate_amounts
 from benchmarks.matrices import convert_to_csr
 from dualgap.solver.dual_projection import generate_projections
 from dualgap.solver.fixed_point import EPSILON
@@ -73,3 +73,8 @@ def test_l1_hinge_on_large_columns_has_true_bounds(
     assert result.mismatches == []
     expected = train_and_check_bounds(simulation, rows, optimum, 1).bounds.dual
     assert result.bounds.dual == pytest.approx(expected, rel=1e-10)
+
+
+def test_constant_columns_without_an_intercept_do_not_diverge():
+    case = Case("constant columns and one-hot fields", "hinge", "both", False, False, 16, True, 555)
+    assert count_rounds(case, 500) <= 500

@@ -174,7 +174,7 @@ def decide_step(
             row_residual /= problem.weight_sum
             movement = (dual_movement + primal_movement) / problem.weight_sum
             gap = estimate_gap(problem, summaries, base_sums, evaluated_row_count)
-            gap += estimate_projected_residual(problem, reductions)
+            gap += estimate_projected_residual(problem, controller.safeguard, reductions)
             controller = _observe_gap(
                 problem,
                 controller,
@@ -301,7 +301,8 @@ def _observe_gap(
     min_gap = 1e-16 * problem.constant_loss
     gap, row_residual = max(gap, min_gap), max(row_residual, min_gap)
     # A far too large rho leaves almost no row residual. Any other fall of rho is no progress.
-    rho_scale = controller.rho_scale if row_residual < movement else math.inf
+    is_rho_large = row_residual < min(movement, problem.constant_loss)
+    rho_scale = controller.rho_scale if is_rho_large else math.inf
     safeguard = observe_progress(controller.safeguard, gap, movement, rho_scale)
     # The row residual of hinge loss is linear in the error, so it is always large and slow.
     is_smooth = problem.objective.loss != "hinge"

@@ -60,17 +60,20 @@ def sum_dual_movements(
     )
 
 
-def estimate_projected_residual(problem: Problem, reductions: Sequence[ShardReduction]) -> float:
-    """Return the feature residual of a job that projects its duals, in mean-loss units.
+def estimate_projected_residual(
+    problem: Problem, safeguard: Safeguard, reductions: Sequence[ShardReduction]
+) -> float:
+    """Return the feature residual of a damped job that projects its duals, in mean-loss units.
 
     Its dual bound is near 0 until the projection is feasible, which tells nothing about rho or
-    progress. The estimate is the norm of the error of v times that of the weights.
+    progress. The estimate is the norm of the error of v times that of the weights. It is
+    limited, or a diverging job would lower its own rho.
     """
-    if not problem.projects_duals:
+    if not (problem.projects_duals and safeguard.damping):
         return 0.0
     movement = math.fsum(reduction.movement for reduction in reductions)
     square_norm = math.fsum(reduction.square_norm for reduction in reductions)
-    return math.sqrt(movement * square_norm) / problem.weight_sum
+    return min(problem.constant_loss, math.sqrt(movement * square_norm) / problem.weight_sum)
 
 
 def is_finishing(
