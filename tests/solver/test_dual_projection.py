@@ -8,6 +8,8 @@ import pytest
 
 from benchmarks.hard_inputs import Case, count_rounds, create_objective, generate_amounts
 from benchmarks.matrices import convert_to_csr
+from dualgap.client.audits import is_dual_confirmed
+from dualgap.solver.certificate import Bounds
 from dualgap.solver.dual_projection import generate_projections
 from dualgap.solver.fixed_point import EPSILON
 from tests.solver.problems import compute_objective, create_simulation, train_and_check_bounds
@@ -78,3 +80,19 @@ def test_l1_hinge_on_large_columns_has_true_bounds(
 def test_constant_columns_without_an_intercept_do_not_diverge():
     case = Case("constant columns and one-hot fields", "hinge", "both", False, False, 16, True, 555)
     assert count_rounds(case, 500) <= 500
+
+
+@pytest.mark.parametrize(
+    ("loss", "primal", "excess", "expected"),
+    [
+        ("hinge", 0.5001, 1e-9, True),
+        ("hinge", 0.5001, 1e-7, False),
+        ("hinge", 1e9, 1e-5, False),
+        ("logistic", 0.5001, 1e-9, False),
+        ("logistic", 0.5001, -0.1, True),
+    ],
+)
+def test_audit_tolerates_only_the_rounding_of_a_projection(loss, primal, excess, expected):
+    rows = generate_amounts(0, 5, 100)
+    problem = create_simulation(rows, create_objective(rows, loss, "l2")).problem
+    assert is_dual_confirmed(problem, 0.5 + excess, Bounds(primal, 0.5)) == expected

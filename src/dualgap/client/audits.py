@@ -27,6 +27,7 @@ from dualgap.protocol.manifest import Manifest, Plan, select_groups
 from dualgap.protocol.records import Version
 from dualgap.solver.audit import Auditor, AuditResult, verify_step
 from dualgap.solver.certificate import Bounds
+from dualgap.solver.problem import Problem
 from dualgap.solver.shard import ShardState, assemble_weights
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
@@ -37,6 +38,8 @@ MAX_CONCURRENT_BATCHES = 6
 MAX_PARALLEL_BLOCK_COUNT = 32
 # The audit adds the same terms as the workers, but in another order.
 BOUND_RELATIVE_TOLERANCE = 1e-10
+# Projected duals come from an ill-conditioned system, which amplifies the effect of that order.
+PROJECTION_GAP_SHARE, MAX_PROJECTION_TOLERANCE = 1e-4, 1e-6
 
 
 @dataclass(frozen=True)
@@ -93,12 +96,21 @@ async def _compare_version(connection: Connection, version: Version, served: Mod
         if state.manifest.plan != plan_digest:
             mismatches.append(f"the dual bound belongs to another job, {state.plan.job_id!r}")
         bounds = Bounds(bounds.primal, result.bounds.dual)
-    if state.plan.problem.large_columns and version.dual is not None:
-        # Earlier releases bounded the cost of large columns less tightly. Their bounds are true.
-        bounds = Bounds(bounds.primal, min(bounds.dual, version.dual))
+    if version.dual is not None and is_dual_confirmed(state.plan.problem, version.dual, bounds):
+        bounds = Bounds(bounds.primal, version.dual)
     mismatches += compare_certificate(version, bounds)
     gap = max(0.0, bounds.primal - bounds.dual)
     return AuditReport(version, mismatches, gap, bounds.primal, bounds.dual)
+
+
+def is_dual_confirmed(problem: Problem, reported_dual: float, bounds: Bounds) -> bool:
+    """Return whether bounds confirm reported_dual without having to equal it.
+
+    Earlier releases bounded the cost of large columns less tightly. Their bounds are true.
+    """
+    tolerance = PROJECTION_GAP_SHARE * max(0.0, bounds.primal - bounds.dual)
+    max_dual = bounds.dual + problem.projects_duals * min(tolerance, MAX_PROJECTION_TOLERANCE)
+    return bool(problem.large_columns) and reported_dual <= max_dual
 
 
 def compare_certificate(version: Version, bounds: Bounds) -> list[str]:
