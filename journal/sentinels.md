@@ -56,16 +56,36 @@ The nine failures known at f9996d4 took 18 to 239 rounds after the first change 
 Each change fixes other jobs. Two hinge rows of opposite classes that share a sentinel have a constant sum of losses, and both duals at
 their limit. The weight then has to cross that flat region at a speed of 1e-7 per round, or the move needs room that the duals lack.
 
+## Wide tables and many combinations
+
+With 30 to 200 columns, 21 of 49 fuzzed jobs were uncertified after 400 rounds. Columns with -999 were not listed beyond 24, a column counted as 0
+in the partitions that did not list it, and there was no sample beyond 64 columns. With those three changes and the move of
+[hinge.md](hinge.md), 19 of the 21 certified within 450 rounds. Two of the earlier runs reached gaps of 1e39 and more. The cause was not isolated, but the
+momentum of 1.3 now ends at a speed of 0.01 per round.
+
+| Change | Input | Before | After |
+|---|---|---|---|
+| The shift follows its measured cost | 86 slow jobs with outliers; the geometric means of three fuzzers | 71, 97, 97 | 62, 80, 89 |
+| | 175 listed columns, logistic | 427 rounds | 89 |
+| Divergence detection with outliers | the slowest 25 of the last fuzzer | 192 | 177 |
+| Instead, a barrier weight of 2 for 0.25; 1 is used | the same | 192 | 180 |
+| Strata ranked by their sum of squares, not their count | one job | over 10,000 | 15 |
+| 1,024 more strata for huge entries | 4 failures among 600 tables | over 1,000 | 14 to 362 |
+
+Bug: to save space, the sample dropped a column's minimum and maximum if they looked typical. A column whose unit changes looked typical in
+one merge and extreme in the next, so two rows made it seem separable, and an easy job did not certify. Nearly every late failure was such a
+row that the sample had lost.
+
 ## Heavy tails
 
 The ranges had marked 6 of 8 tables of lognormal counters as having outliers, which gives a job the finest grids and the longest
-messages. The sample did too, at first. It now needs a scale that is 16 times too large, which 1 of the 8 has. Their rounds
-were 9, 19, 15, 48, 52, 62, 29 and 60, and are 9, 19, 32, 24, 53, 61, 25 and 69. Thresholds of 8 and 32 changed the fuzzers' mean by 2% at most.
+messages. The sample did too, at first. It now needs a scale that is 16 times too large, which none of the 8 has. Their rounds
+were 9, 19, 15, 48, 52, 62, 29 and 60, and are 9, 19, 32, 24, 53, 61, 25 and 156. Thresholds of 8 and 32 changed the fuzzers' mean by 2% at most.
 
 ## Costs
 
 With 13 such counters, a partition's summary grew from 1.7 KB to 28 KB. Fewer rows and compression left 6 KB, and plans no longer
-contain profiles. Summarizing 1M rows took 0.9 to 1.2 s, against 0.9 s, on busy cores. Merging 1,000 summaries takes 0.3 s, or 2.4 s with 40 columns.
+contain profiles. Summarizing 1M rows took 0.9 to 1.2 s, against 0.9 s, on busy cores. Merging 1,000 summaries takes 0.3 s, or 0.9 s with 40 columns.
 
-Versions that earlier commits stored for a job with outliers still open, but their summaries used other rounding bounds, so their
-audit can report a mismatch.
+Versions that earlier commits stored for a job with outliers used other rounding bounds, so their audit can report a mismatch. Wrong
+guess: that their weights stay the same. The independent check found other weights in 7 of 61, all with L1, so such states are now refused.

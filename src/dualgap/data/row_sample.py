@@ -24,6 +24,8 @@ _SCALE_ROW_COUNT = 512
 # Each class keeps a constant number plus a number per column: of strata, and of further rows.
 _MIN_STRATUM_COUNT, _STRATA_PER_COLUMN = 16, 2
 _MIN_FURTHER_ROW_COUNT, _TYPICAL_ROW_COUNT = 12, 8
+# Omitting one stratum beyond this ratio can make a job unsolvable, so far more of those remain.
+_MIN_HUGE_RATIO, _MAX_HUGE_STRATUM_COUNT = 4096.0, 1024
 
 
 class RowSample(NamedTuple):
@@ -62,7 +64,7 @@ def merge_samples(samples: Sequence[RowSample]) -> RowSample:
     sample = RowSample(*map(np.concatenate, zip(*samples, strict=True)))
     centers, distances = estimate_typical_entries(sample.values)
     ratios = (sample.values - centers) / (_TYPICAL_DISTANCE_COUNT * distances)
-    curvatures = sample.counts * np.maximum(1.0, np.vecdot(ratios, ratios))
+    squares = np.maximum(1.0, np.vecdot(ratios, ratios))
     rows, columns = np.nonzero(abs(ratios) > 1)
     ratios = ratios[rows, columns]
     levels = np.copysign(np.ceil(np.emath.logn(STRATUM_RATIO, abs(ratios))), ratios)
@@ -72,7 +74,7 @@ def merge_samples(samples: Sequence[RowSample]) -> RowSample:
     for label in np.unique(sample.labels):
         rows = np.flatnonzero(sample.labels == label)
         selected, counts = _select_rows(
-            keys[rows], sample.counts[rows], curvatures[rows], sample.values[rows]
+            keys[rows], sample.counts[rows], squares[rows], sample.values[rows]
         )
         parts.append((rows[selected], counts))
     rows, counts = map(np.concatenate, zip(*parts, strict=True))
@@ -80,16 +82,17 @@ def merge_samples(samples: Sequence[RowSample]) -> RowSample:
 
 
 def _select_rows(
-    keys: np.ndarray, counts: Floats, curvatures: Floats, values: Floats
+    keys: np.ndarray, counts: Floats, squares: Floats, values: Floats
 ) -> tuple[np.ndarray, Floats]:
     """Return the indices and the new counts of one class's rows. keys identifies their strata."""
     column_count = values.shape[1]
     _, first_rows, strata = np.unique(keys, return_index=True, return_inverse=True)
     totals = np.bincount(strata, counts)
     stratum_count = _MIN_STRATUM_COUNT + _STRATA_PER_COLUMN * column_count
+    stratum_count += min(_MAX_HUGE_STRATUM_COUNT, (squares[first_rows] > _MIN_HUGE_RATIO**2).sum())
     regular_rows = np.concatenate(
         [
-            first_rows[np.argsort(-np.bincount(strata, curvatures), kind="stable")[:stratum_count]],
+            first_rows[np.argsort(-totals * squares[first_rows], kind="stable")[:stratum_count]],
             _select_evenly(np.arange(len(keys)), _MIN_FURTHER_ROW_COUNT + column_count),
             _select_evenly(np.flatnonzero(keys == 0), _TYPICAL_ROW_COUNT),
         ]
