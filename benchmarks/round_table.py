@@ -26,8 +26,8 @@ from dualgap.data.objective import Loss, Objective
 from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.solver.warmup import load_kernels
 
-# The solver's constants were chosen on seeds below 4,000.
-SEEDS = (4001, 4002, 4003)
+# The solver's constants were chosen on seeds below 6,000.
+SEEDS = (6001, 6002, 6003)
 TARGET_GAP = 1e-4
 BLOCKS_PER_WORKER = 64
 MAX_ROUND_COUNT = 400

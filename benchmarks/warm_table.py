@@ -25,7 +25,7 @@ from benchmarks.round_table import (
 from dualgap.solver.warmup import load_kernels
 
 # The solver's constants were chosen on other seeds.
-SEEDS = (5001, 5002, 5003)
+SEEDS = (7001, 7002, 7003)
 # The workers and the blocks per worker of a single machine, which uses the opening.
 SMALL_LAYOUT = 8, 160
 

@@ -10,6 +10,9 @@ Other warm starts have a schedule too, because they end before the controller's 
 Their error is in the new rows, which the workers own in unequal numbers. The second step has a
 large rho, which resolves the workers' disagreement, and the third a small one, which removes the
 feature residual.
+
+A warm start's intercept is near its optimum. It first gets a large rho, which lets the workers'
+dual sums agree. In the later steps, that rho would leave a large v_0.
 """
 
 import math
@@ -30,7 +33,7 @@ MAX_REPETITION_COUNT = 3
 class ScheduledStep(NamedTuple):
     """rho_ratio is relative to the reference rho_scale of Tuning.
 
-    See Metric and StepParameters. Without a curvature_factor, the controller chooses it.
+    See Metric and StepParameters. The controller chooses a factor that is None.
     A step of the opening typically multiplies the row residual by residual_factor.
     It is repeated while a worker has skipped more than max_skipped_passes beyond those repetitions,
     because the later steps have too small a rho to reconcile that worker's duals.
@@ -43,6 +46,7 @@ class ScheduledStep(NamedTuple):
     residual_factor: float = 0.3
     max_skipped_passes: float = math.inf
     pass_count: int = 1
+    intercept_factor: float | None = None
 
 
 OPENING_STEPS = (
@@ -55,16 +59,15 @@ OPENING_STEPS = (
     ScheduledStep(0.01, 0.0, 0.6, residual_factor=0.7),
 )
 _WARM_OPENING_STEPS = (
-    ScheduledStep(0.004, 0.001, 0.8, residual_factor=0.1, pass_count=2),
+    ScheduledStep(0.004, 0.001, 0.8, residual_factor=0.1, pass_count=2, intercept_factor=0.6),
     ScheduledStep(0.003, 0.001, 0.65),
-    ScheduledStep(0.004, 0.001, 0.6),
-    ScheduledStep(0.01, 0.001, 0.66),
+    ScheduledStep(0.006, 0.0, 0.7),
 )
 _WARM_STEPS = (
-    ScheduledStep(0.045, 0.006),
-    ScheduledStep(0.07, 0.02),
-    ScheduledStep(0.02, 0.006),
-    ScheduledStep(0.05, 0.003),
+    ScheduledStep(0.045, 0.006, intercept_factor=0.6),
+    ScheduledStep(0.07, 0.02, intercept_factor=0.6),
+    ScheduledStep(0.02, 0.005, 0.58),
+    ScheduledStep(0.05, 0.002, 0.58),
 )
 
 

@@ -154,7 +154,7 @@ def apply_schedule(
     step = get_scheduled_step(problem, controller.is_opening, controller.step_count)
     mode = AnchorMode.EXTRAPOLATE
     if step and problem.is_warm:
-        metric, rule = adapt_warm_step(problem, controller, metric, rule)
+        metric, rule = adapt_warm_step(problem, controller, step, metric, rule)
     if controller.is_opening:
         is_opening = step is not None and controller.repetition_count <= MAX_REPETITION_COUNT
         controller = replace(controller, is_opening=is_opening)

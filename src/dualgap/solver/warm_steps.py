@@ -1,16 +1,11 @@
-"""How the steps of a warm start differ from cold ones, apart from the schedule of opening.py.
-
-The first two steps divide the new rows' change of v among the workers. The intercept is near its
-optimum, so it gets a large rho, which lets the workers' dual sums agree. The later steps remove the
-feature residual, where that rho would leave a large v_0.
-"""
+"""How the steps of a warm start differ from cold ones, apart from the schedule of opening.py."""
 
 from dualgap.solver.controller_state import ControllerState
+from dualgap.solver.opening import ScheduledStep
 from dualgap.solver.parameters import AnchorRule, Metric
 from dualgap.solver.problem import Problem
 from dualgap.solver.scaling import get_tuning
 
-_EARLY_STEP_COUNT, _EARLY_INTERCEPT_FACTOR = 2, 0.6
 # The first step changes few duals besides the new ones; see safety_factors.py.
 _FIRST_SCALE_OFFSET = 9.0
 # Rows whose entries have a larger mean square contain an unscaled column.
@@ -26,14 +21,18 @@ def get_scale_offset_share(problem: Problem, controller: ControllerState) -> flo
 
 
 def adapt_warm_step(
-    problem: Problem, controller: ControllerState, metric: Metric, rule: AnchorRule
+    problem: Problem,
+    controller: ControllerState,
+    step: ScheduledStep,
+    metric: Metric,
+    rule: AnchorRule,
 ) -> tuple[Metric, AnchorRule]:
     if controller.step_count == 0:
         mean_weight = problem.weight_sum / problem.row_count
         metric = metric._replace(scale_offset=_FIRST_SCALE_OFFSET * mean_weight)
     mean_square = controller.precision.row_norm / (1 + problem.nonzero_count / problem.row_count)
-    if controller.step_count < _EARLY_STEP_COUNT:
-        metric = metric._replace(intercept_factor=_EARLY_INTERCEPT_FACTOR)
+    if step.intercept_factor:
+        metric = metric._replace(intercept_factor=step.intercept_factor)
     elif mean_square > _MAX_SCALED_MEAN_SQUARE and not problem.large_columns:
         # Without the repair of large_columns.py, the residual of such a column dominates the gap.
         # It is rho_j times the column's step, plus its mean times v_0.
