@@ -5,6 +5,8 @@ from concurrent.futures import ProcessPoolExecutor
 
 from numba.core import event
 
+from benchmarks.simulation import Simulation, generate_partitions, split_partitions
+from dualgap.data.generator import GeneratorSettings
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.solver.warmup import load_kernels
 from tests.solver.problems import create_simulation, generate_rows
@@ -12,6 +14,7 @@ from tests.solver.problems import create_simulation, generate_rows
 
 def count_late_kernel_loads() -> int:
     rows = {loss: generate_rows(loss) for loss in LOSSES}
+    partitions = generate_partitions(GeneratorSettings(60_000, 750, 8))
     load_kernels()
     # Numba takes this lock to compile a kernel, and also to load one from the cache.
     with event.install_recorder("numba:compiler_lock") as recorder:
@@ -21,6 +24,12 @@ def count_late_kernel_loads() -> int:
                 cold = create_simulation(rows[loss], objective)
                 list(cold.run_rounds(20))
                 list(create_simulation(rows[loss], objective, previous=cold).run_rounds(3))
+        opening = Simulation(
+            split_partitions(partitions, 320), Objective("logistic", 0.0, 2e-4, True), 2
+        )
+        opening.run_round()
+        assert opening.run_round(slow={0}).parameters.reports_skipped_shares
+        list(opening.run_rounds(10))
     return len(recorder.buffer)
 
 

@@ -84,13 +84,12 @@ async def read_duals(
     payloads = await blobs.get_ranges(ranges, timeout)
 
     def sum_chunks() -> dict[int, Duals]:
-        duals = {
-            block_id: np.full(
-                blocks[block_id].reference.row_count, 0 if group.chain else UNSET_DUAL, np.int64
-            )
-            for group in groups
-            for block_id in group.block_ids
-        }
+        duals: dict[int, Duals] = {}
+        for group in groups:
+            # A worker uses the views of one array without concatenating them.
+            row_counts = [blocks[block_id].reference.row_count for block_id in group.block_ids]
+            values = np.full(sum(row_counts), 0 if group.chain else UNSET_DUAL, np.int64)
+            duals.update(zip(group.block_ids, split_duals(values, row_counts), strict=True))
         for (chunk, block_ids), payload in zip(selected, payloads, strict=True):
             parts = split_duals(decode_integers(payload), chunk.row_counts)
             for key, values in zip(chunk.block_keys, parts, strict=True):

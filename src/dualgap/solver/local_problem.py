@@ -2,7 +2,7 @@
 
 import dataclasses
 import enum
-from collections.abc import Callable, Collection, Hashable
+from collections.abc import Callable, Collection, Hashable, Iterator
 
 import numpy as np
 import xxhash
@@ -196,12 +196,16 @@ class LocalProblem:
         self._validate_step(parameters, duals)
         block_indices = self._find_blocks(selected)
         blocks_per_poll = self._count_items_per_poll(len(self.block_ids))
-        for start, stop in split_poll_ranges(len(block_indices), blocks_per_poll):
-            if start > 0 and should_stop(start / len(block_indices)):
-                raise StepInterruptedError(
-                    f"the evaluation stopped at block {start} of {len(block_indices)}"
-                )
-            self._passes.compute_margins(parameters, block_indices[start:stop])
+
+        def iterate_blocks() -> Iterator[int]:
+            for start, stop in split_poll_ranges(len(block_indices), blocks_per_poll):
+                if start > 0 and should_stop(start / len(block_indices)):
+                    raise StepInterruptedError(
+                        f"the evaluation stopped at block {start} of {len(block_indices)}"
+                    )
+                yield from block_indices[start:stop].tolist()
+
+        self._passes.compute_margins(parameters, iterate_blocks())
         return self._sum_blocks(parameters, duals, block_indices)
 
     def _count_items_per_poll(self, item_count: int) -> int:

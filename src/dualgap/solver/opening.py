@@ -54,7 +54,7 @@ OPENING_STEPS = (
     ScheduledStep(0.019, 2.1, 0.71),
     ScheduledStep(0.056, 3.6, 0.96, max_skipped_passes=1.4),
     ScheduledStep(0.0032, 0.0094, 0.53, residual_factor=2.3),
-    ScheduledStep(0.0045, 0.00036, 0.53, residual_factor=0.45),
+    ScheduledStep(0.0045, 0.00036, 0.53),
     ScheduledStep(0.01, 0.0, 0.6, residual_factor=0.7),
     ScheduledStep(0.01, 0.0, 0.6, residual_factor=0.7),
 )

@@ -1,6 +1,6 @@
 """The order in which a worker visits its rows, and how an interrupted pass stops and resumes."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 
@@ -47,10 +47,10 @@ class PassRunner:
         self._run_length = min(_MAX_RUN_LENGTH, max(1, local.rows.row_count // _MIN_RUN_COUNT))
         self._resumed_order: Integers | None = None
 
-    def compute_margins(self, parameters: StepParameters, block_indices: Integers) -> None:
+    def compute_margins(self, parameters: StepParameters, block_indices: Iterable[int]) -> None:
         """Set the blocks' base margins, with the same bits as a solve step."""
         unused_duals = np.zeros(len(self._margins), np.int64)
-        for index in block_indices.tolist():
+        for index in block_indices:
             start, stop = self._local.row_offsets[index : index + 2]
             self._run_pass(
                 parameters, np.arange(start, stop, self._run_length), unused_duals, False

@@ -17,6 +17,7 @@ from dualgap.solver.model_function import compute_column_metric
 from dualgap.solver.outliers import bound_margin_errors, sum_clipped_squares
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard import create_shard_state, decode_shard_state
+from dualgap.solver.skipped_shares import compute_skipped_shares
 from dualgap.solver.starting_fit import measure_fit
 from dualgap.solver.sweep import UNSET_DUAL
 from dualgap.solver.updates import UpdateSum
@@ -65,4 +66,5 @@ def load_kernels() -> None:
     sum_clipped_squares(problem, empty_matrix, slots, np.zeros(0))
     measure_fit(problem, np.zeros(2), rows.labels, rows.weights, duals > 0)
     compute_column_metric(shard.metric, shard.codes[0], False)
+    compute_skipped_shares(shard.codes, shard.codes, 1.0)
     measure_shared_movement(shard.metric, shard.codes, False, np.zeros(0))
