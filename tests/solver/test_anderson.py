@@ -44,10 +44,23 @@ def create_redundant_lasso() -> tuple[Simulation, Rows, float]:
     return create_simulation(rows, objective, 4, shard_count=3), rows, optimum
 
 
-@pytest.mark.parametrize("create_job", [create_price_lasso, create_redundant_lasso])
+def create_pivot_lasso() -> tuple[Simulation, Rows, float]:
+    """Two timestamps have large opposite weights, so the l1_j of their pivot matters."""
+    _, rows, _ = create_redundant_lasso()
+    starts, delays = np.random.default_rng(1).integers([[3e10], [8]], size=(2, rows.row_count))
+    matrix = np.c_[convert_to_csr(rows, 12).toarray(), 1.7e12 + starts, 1.7e12 + starts + delays]
+    rows = create_rows(matrix, rows.labels - 9900 + 2 * delays + 1e-10 * starts)
+    objective = Objective("squared", 1e-2, 0.0, False)
+    optimum = compute_objective(rows, objective, *solve_precisely(rows, objective))
+    return create_simulation(rows, objective, 4), rows, optimum
+
+
+@pytest.mark.parametrize(
+    "create_job", [create_price_lasso, create_redundant_lasso, create_pivot_lasso]
+)
 def test_collinear_lasso_certifies_with_true_gaps(create_job):
     simulation, rows, optimum = create_job()
-    record = train_and_check_bounds(simulation, rows, optimum, 250)
+    record = train_and_check_bounds(simulation, rows, optimum, 250, max_error=5e-5)
     assert record.gap <= simulation.problem.target_gap
     assert simulation.audit_state().mismatches == []
 

@@ -181,6 +181,16 @@ def test_lasso_on_prices_certifies_with_a_rounded_multiple_of_a_timestamp():
     assert simulation.audit_state().mismatches == []
 
 
+def test_duplicate_timestamp_adds_no_error_to_the_primal_bound():
+    generator = np.random.default_rng(0)
+    times = generator.integers(1e6, size=200) * 1.0
+    rows = create_rows(1.7e12 + np.c_[times, times], generator.normal(1e-4 * times, 30))
+    objective = Objective("squared", 1e-3, 0.0, True)
+    optimum = compute_objective(rows, objective, *solve_precisely(rows, objective))
+    simulation = create_simulation(rows, objective)
+    assert train_and_check_bounds(simulation, rows, optimum, 300).gap <= 1e-4
+
+
 @pytest.mark.parametrize(("constant", "label_mean"), [(1e9, 1e4), (2024, 1e6), (1, 1e5)])
 def test_constant_column_replaces_the_intercept_for_labels_far_from_zero(constant, label_mean):
     generator = np.random.default_rng(0)

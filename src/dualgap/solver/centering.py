@@ -147,7 +147,7 @@ def add_virtual_rows(
                 metric, codes[positions], True, totals, center[positions]
             )
             zeros = np.zeros(len(weights))
-            solution = PivotSolution(positions, weights, weights, totals, zeros, zeros)
+            solution = PivotSolution(positions, weights, weights, totals, zeros, zeros, {})
         error = 16 * EPSILON * float(abs(dual) + abs(shared[0]))
     effective_shared = shared.copy() if solution else shared
     if solution is not None:

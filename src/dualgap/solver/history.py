@@ -12,6 +12,7 @@ from dualgap.solver.centering import VirtualRowSums
 from dualgap.solver.codecs import decode_floats, encode_floats
 from dualgap.solver.model_function import compute_column_metric
 from dualgap.solver.parameters import Metric, SubspaceTerms
+from dualgap.solver.pivots import PivotSolution
 
 # The solver's weights, the user's weights (see pivots.py), and v.
 _VECTOR_COUNT = 3
@@ -31,14 +32,23 @@ def decode_history(buffer: Buffer, element_count: int) -> Floats:
 
 
 def measure_subspace(
-    metric: Metric, codes: Codes, has_intercept: bool, history: Floats
+    metric: Metric,
+    codes: Codes,
+    has_intercept: bool,
+    solution: PivotSolution | None,
+    history: Floats,
 ) -> SubspaceTerms:
     """-v is the gradient of the loss, up to the error that the row residual measures."""
     steps, user_steps, shared_steps = np.diff(history, axis=0).transpose(1, 0, 2)
     _, weights, shared = history[-1]
     user_steps[:, : int(has_intercept)] = 0.0
     moved = np.flatnonzero(user_steps.any(axis=0) & (metric.l1 > 0))
-    l1 = [compute_column_metric(metric, code, False).l1 for code in codes[moved]]
+    # With another l1_j than the steps between them, the shifts would never let a job converge.
+    overrides = solution.l1_by_element if solution else {}
+    l1 = [
+        overrides.get(element) or compute_column_metric(metric, codes[element], False).l1
+        for element in moved.tolist()
+    ]
     l1_terms = np.vstack([weights, user_steps])[:, moved] * l1
     return SubspaceTerms(
         gradient=encode_floats(metric.l2 * user_steps @ weights - steps @ shared),

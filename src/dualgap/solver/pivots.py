@@ -40,6 +40,7 @@ class PivotSolution(NamedTuple):
     The model function gives solver_weights for effective_shared in place of v. subgradients are
     those of the penalty at user_weights. Column 0 holds b' in both kinds of weights.
     user_weights are rounded, so they correspond to solver_weights + export_errors.
+    l1_by_element replaces l1_j of the model function.
     """
 
     elements: Integers
@@ -48,6 +49,7 @@ class PivotSolution(NamedTuple):
     effective_shared: Floats
     subgradients: Floats
     export_errors: Floats
+    l1_by_element: dict[int, float]
 
 
 class _VirtualRows(NamedTuple):
@@ -103,8 +105,15 @@ def solve_pivots(
     )
     weights = np.where(elements == 0, exported, weights)
     errors = exported - solver_weights
+    l1_by_element = dict(zip(elements.tolist(), l1.tolist(), strict=True))
     return PivotSolution(
-        elements, weights, solver_weights, totals - rho * center, subgradients, errors
+        elements,
+        weights,
+        solver_weights,
+        totals - rho * center,
+        subgradients,
+        errors,
+        l1_by_element,
     )
 
 

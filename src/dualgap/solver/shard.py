@@ -308,7 +308,9 @@ class ModelState(ShardState):
         subspace = None
         if parameters.measures_subspace:
             history = self._extend_history()
-            subspace = measure_subspace(self.metric, self.codes, self.shard_index == 0, history)
+            subspace = measure_subspace(
+                self.metric, self.codes, self.shard_index == 0, self._pivot_solution, history
+            )
         return msgspec.structs.replace(
             super().reduce_updates(parameters, total),
             movement=movement,

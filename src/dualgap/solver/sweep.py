@@ -42,7 +42,7 @@ from dualgap.solver.vectors import Vector, add_to_row, convert_lanes, create_vec
 SHARED_CHANNEL, POSITIVE_CHANNEL, NEGATIVE_CHANNEL, SQUARE_CHANNEL = range(4)
 CHANNEL_COUNT = 4
 UNSET_DUAL = -(2**62)  # Outside every limit, and its difference from a dual fits an int64.
-_MIN_REDUCED_SQUARE, _MIN_RESIDUAL_SHARE = 2.0**-92, 2.0**-56
+_MIN_REDUCED_SQUARE, _MIN_RESIDUAL_SHARE = 2.0**-92, 2.0**-58
 
 
 class ColumnStatistics(NamedTuple):
@@ -251,7 +251,7 @@ def compute_statistics(
     ]
     square_sums[indices] /= [column.factor**2 for column in columns.values()]
     square_sums[indices] += [
-        problem.weight_sum * (_MIN_RESIDUAL_SHARE * column.term_sum) ** 2
+        problem.weight_sum * problem.limit_scale * (_MIN_RESIDUAL_SHARE * column.term_sum) ** 2
         for column in columns.values()
     ]
     square_sums += binary_sums
