@@ -65,6 +65,18 @@ def test_collinear_lasso_certifies_with_true_gaps(create_job):
     assert simulation.audit_state().mismatches == []
 
 
+def test_weights_far_beyond_the_labels_stay_within_the_models_grid():
+    generator = np.random.default_rng(0)
+    deviations = generator.normal(size=500)
+    matrix = np.c_[np.ones(500), -122.4 + 0.01 * deviations]
+    rows = create_rows(matrix, generator.normal(deviations, 0.5))
+    objective = Objective("squared", 1e-8, 0.0, False)
+    optimum = compute_objective(rows, objective, *solve_precisely(rows, objective))
+    simulation = create_simulation(rows, objective, target_gap=1e-7)
+    record = train_and_check_bounds(simulation, rows, optimum, 300)
+    assert record.gap <= 1e-7 and simulation.get_model(record.base)[0][0] > 1e4
+
+
 def test_absent_workers_do_not_make_a_version_worse_than_the_zero_model():
     simulation, _, _ = create_price_lasso()
     simulation.run_round()

@@ -14,7 +14,7 @@ _MAX_MOVEMENT_SHARE = 0.1
 # Rounded weights violate the virtual rows of centering.py, and the signs of outliers.py.
 _CONSTRAINED_RESOLUTION = 2.0**-46
 # With this grid, a column can contribute 1,024 times a typical margin.
-_MIN_RESOLUTION = 2.0**-50
+_MIN_RESOLUTION, _CANCELLING_TERM_SHARE = 2.0**-50, 2.0**-5
 # Below this share of the target gap, the error falls by a bounded factor per step, so that one
 # step without movement does not refine the grids for the rest of the job.
 _MIN_ERROR_SHARE, _MIN_ERROR_DECAY = 1e-4, 0.5
@@ -85,10 +85,12 @@ def choose_resolutions(problem: Problem, precision: Precision) -> tuple[float, f
     return resolution, share * tolerance
 
 
-def choose_min_resolution(problem: Problem) -> float:
+def choose_min_resolution(problem: Problem, margin_norm: float) -> float:
     """Return min_resolution of Metric. A grid has 2^61 points, so a finer one clips weights."""
     mean_square = 2 * problem.constant_loss + problem.curvature * problem.constant_margin**2
-    return _MIN_RESOLUTION * math.sqrt(mean_square * problem.weight_sum)
+    # Without an intercept, a column of ones can cancel terms that far exceed any margin.
+    term_norm = _CANCELLING_TERM_SHARE * margin_norm * problem.is_constrained
+    return _MIN_RESOLUTION * max(term_norm, math.sqrt(mean_square * problem.weight_sum))
 
 
 def _get_mean_weight(problem: Problem) -> float:

@@ -131,7 +131,7 @@ def create_metric(
         min_intercept_rho=0.0,
         primal_resolution=primal_resolution,
         dual_resolution=dual_resolution,
-        min_resolution=choose_min_resolution(problem),
+        min_resolution=choose_min_resolution(problem, margin_norm),
         local_momentum=get_acceleration(problem, controller)
         * _compute_ramp(controller, tuning.local_delay),
         linear_friction=tuning.linear_friction * controller.friction_factor,
