@@ -20,7 +20,7 @@ MAX_SAMPLED_COLUMN_COUNT = 256
 # The entries of a stratum differ by at most this factor, unless they are typical.
 STRATUM_RATIO = 4.0
 _TYPICAL_DISTANCE_COUNT = 8.0
-_SCALE_ROW_COUNT = 512
+_SCALE_ROW_COUNT, _MAX_FLAG_VALUE_COUNT = 512, 8
 # Each class keeps a constant number plus a number per column: of strata, and of further rows.
 _MIN_STRATUM_COUNT, _STRATA_PER_COLUMN = 16, 2
 _MIN_FURTHER_ROW_COUNT, _TYPICAL_ROW_COUNT = 12, 8
@@ -56,7 +56,9 @@ def estimate_typical_entries(values: Floats) -> tuple[Floats, Floats]:
         entries = np.unique(column)
         middle = (len(entries) - 1) // 2
         centers[index] = min(entries[middle], entries[-1 - middle], key=abs)
-        distances[index] = np.sort(abs(entries - centers[index]))[middle]
+        # Several sentinels can outnumber the values of a flag.
+        rank = middle if len(entries) > _MAX_FLAG_VALUE_COUNT else min(1, middle)
+        distances[index] = np.sort(abs(entries - centers[index]))[rank]
     return centers, np.maximum(1.0, distances)
 
 

@@ -121,20 +121,19 @@ def plan_columns(
         moments = factor[:, 1:] / factor[0, 0]
         if separation:
             moments = separation.moments
-            shifts = np.array([dict(previous_offsets).get(feature, 0.0) for feature in features])
-            max_distances = np.linalg.norm(moments[1:], axis=0) + 2 * _RESIDUAL_MEAN
-            is_distant = abs(moments[0] - shifts) > max_distances
-            shifts = (
-                np.where(is_distant, moments[0] - _RESIDUAL_MEAN, shifts) * objective.fit_intercept
-            )
+            previous_shifts = [dict(previous_offsets).get(feature, 0.0) for feature in features]
+            shifts = _select_offsets(moments, [shifts, np.array(previous_shifts)])
+            shifts *= objective.fit_intercept
         if is_anchored and shard_count == 1:
             coefficients = _choose_coefficients(moments, objective.l2)
         shifts, scales = _center_columns(moments, coefficients, shifts, objective.fit_intercept)
         if separation:
             entries = sample.values - sample.values @ coefficients - shifts
             limits = choose_outlier_limits(entries, separation.is_separable, scales)
-        elif can_saturate and not summary.profile.sample:
-            for index, shift, limit in find_outlier_columns(ranges, objective.fit_intercept):
+        elif can_saturate:
+            for index, shift, limit in find_outlier_columns(
+                ranges, scales, objective.fit_intercept
+            ):
                 can_center = objective.fit_intercept or shard_count == 1 or not shift
                 if can_center and not coefficients[:, index].any():
                     shifts[index], limits[index], scales[index] = shift, limit, max(1.0, limit / 4)
@@ -177,6 +176,15 @@ def plan_columns(
     return ColumnPlan(
         offsets, columns, max_ordinary_value, max(max_ordinary_value, *bounds.tolist())
     )
+
+
+def _select_offsets(moments: Floats, candidates: Sequence[Floats]) -> Floats:
+    """Return each column's last candidate within a deviation of its mean, or else that mean."""
+    offsets: Floats = moments[0] - _RESIDUAL_MEAN
+    max_distances = np.linalg.norm(moments[1:], axis=0) + 2 * _RESIDUAL_MEAN
+    for candidate in candidates:
+        offsets = np.where(abs(moments[0] - candidate) <= max_distances, candidate, offsets)
+    return offsets
 
 
 def _center_columns(

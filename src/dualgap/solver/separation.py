@@ -28,8 +28,6 @@ _MAX_STEP_COUNT, _MIN_DECREMENT = 150, 1e-6
 # Outliers count in S_j as their limit. So it is small, unless that would clip other rows severely.
 _LIMIT_PER_SCALE, _MIN_LIMIT_SHARE = 3.0, 0.25
 _MIN_OUTLIER_RATIO = 2.0
-# The factor by which a column's range in one class must exceed the range that both classes have.
-_MIN_RANGE_RATIO = 8.0
 
 
 class Separation(NamedTuple):
@@ -83,10 +81,12 @@ def choose_outlier_limits(entries: Floats, is_separable: Flags, scales: Floats) 
     return np.where(has_outliers, limits, 0.0)
 
 
-def find_outlier_columns(ranges: Floats, fit_intercept: bool) -> Iterator[tuple[int, float, float]]:
+def find_outlier_columns(
+    ranges: Floats, scales: Floats, fit_intercept: bool
+) -> Iterator[tuple[int, float, float]]:
     """Yield the index, the offset and the outlier_limit of each column that separates rows alone.
 
-    This needs only the ranges of a profile, so it also covers tables too wide for a sample.
+    This covers tables too wide for a sample, and columns whose extreme entries look typical.
     """
     for index, (minima, maxima) in enumerate(ranges.T.tolist() if len(ranges) == 2 else ()):
         lower, upper = max(minima), min(maxima)
@@ -98,7 +98,7 @@ def find_outlier_columns(ranges: Floats, fit_intercept: bool) -> Iterator[tuple[
         extremes = [max(maxima[label] - center, center - minima[1 - label]) for label in (0, 1)]
         limit = max(width, min(extremes))
         is_sentinel = max(*maxima, -min(minima)) > MIN_SENTINEL_VALUE
-        if is_sentinel and max(extremes) > _MIN_RANGE_RATIO * limit:
+        if is_sentinel and scales[index] > limit:
             yield index, center, limit
 
 
