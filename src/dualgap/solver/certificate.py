@@ -60,7 +60,11 @@ def choose_intercept_repair(
 ) -> DualRepair:
     """Return the repair that makes the duals sum to 0. The arguments are the intercept's sums."""
     # This repair would multiply the tiny duals of outliers. large_columns.py replaces it.
-    if dual_sum == 0 or problem.moves_dual_sum:
+    if dual_sum == 0 or problem.has_outliers:
+        return DualRepair()
+    # Projected duals use it only once it is cheap. It lets the duals that are 0 move too.
+    max_cheap_sum = (1 - problem.max_dual_scale) * problem.weight_sum / 2
+    if problem.projects_duals and abs(dual_sum) > max_cheap_sum:
         return DualRepair()
     if problem.class_labels is None:
         return DualRepair(1.0, -dual_sum / positive_sum, 0.0)
@@ -136,7 +140,8 @@ def summarize_shard(
         weights[elements] = solution.solver_weights + errors
     fields = large_shared, large_errors, user_weights[large_elements], subgradients
     terms = [*map(LargeColumnTerms, features, *(field.tolist() for field in fields))]
-    if problem.moves_dual_sum and problem.has_intercept_column and shard_index == 0:
+    moves_dual_sum = problem.moves_dual_sum and repair == DualRepair()
+    if moves_dual_sum and problem.has_intercept_column and shard_index == 0:
         dual_sum = float(shared[0])
         terms.append(
             LargeColumnTerms(-1, dual_sum, virtual_row_error + EPSILON * abs(dual_sum), 0.0)

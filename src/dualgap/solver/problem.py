@@ -120,7 +120,7 @@ class Problem(msgspec.Struct, frozen=True):
 
     @property
     def moves_dual_sum(self) -> bool:
-        """Whether the move of large_columns.py, not the first repair, makes the duals sum to 0."""
+        """Whether the move of large_columns.py may replace the repair of the duals' sum."""
         return self.has_outliers or self.projects_duals
 
     @property
