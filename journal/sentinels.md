@@ -79,8 +79,8 @@ row that the sample had lost.
 ## Heavy tails
 
 The ranges had marked 6 of 8 tables of lognormal counters as having outliers, which gives a job the finest grids and the longest
-messages. The sample did too, at first. It now needs a scale that is 16 times too large, which none of the 8 has. Their rounds
-were 9, 19, 15, 48, 52, 62, 29 and 60, and are 9, 19, 32, 24, 53, 61, 25 and 156. Thresholds of 8 and 32 changed the fuzzers' mean by 2% at most.
+messages. The sample did too, at first. It now needs a scale that is 16 times too large, which 1 of the 8 has. Their rounds
+were 9, 19, 15, 48, 52, 62, 29 and 60, and are 9, 19, 32, 24, 53, 61, 25 and 63. Thresholds of 8 and 32 changed the fuzzers' mean by 2% at most.
 
 ## Costs
 

@@ -131,9 +131,10 @@ def plan_columns(
             entries = sample.values - sample.values @ coefficients - shifts
             limits = choose_outlier_limits(entries, separation.is_separable, scales)
         elif can_saturate:
-            for index, shift, limit in find_outlier_columns(
-                ranges, scales, objective.fit_intercept
-            ):
+            outliers = list(find_outlier_columns(ranges, objective.fit_intercept))
+            # Unlike a sentinel, a heavy tail leaves the scale within the range of both classes.
+            is_severe = any(scales[index] > limit for index, _, limit in outliers)
+            for index, shift, limit in outliers if is_severe else ():
                 can_center = objective.fit_intercept or shard_count == 1 or not shift
                 if can_center and not coefficients[:, index].any():
                     shifts[index], limits[index], scales[index] = shift, limit, max(1.0, limit / 4)

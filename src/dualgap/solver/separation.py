@@ -18,6 +18,7 @@ from dualgap.solver.arrays import Flags, Floats
 
 # In typical distances from the column's center.
 _MIN_EXTREME_DISTANCE = 32.0
+_MIN_CLASS_RATIO = 1024.0
 _MIN_SEPARATED_MARGIN = 8.0
 # Heavy tails overstate a scale by less. They cost few rounds, and outliers lengthen the messages.
 _MIN_SCALE_RATIO = 16.0
@@ -28,6 +29,8 @@ _MAX_STEP_COUNT, _MIN_DECREMENT = 150, 1e-6
 # Outliers count in S_j as their limit. So it is small, unless that would clip other rows severely.
 _LIMIT_PER_SCALE, _MIN_LIMIT_SHARE = 3.0, 0.25
 _MIN_OUTLIER_RATIO = 2.0
+# The factor by which a column's range in one class must exceed the range that both classes have.
+_MIN_RANGE_RATIO = 8.0
 
 
 class Separation(NamedTuple):
@@ -42,6 +45,16 @@ def separate_rows(sample: RowSample, full_factor: Floats, fit_intercept: bool) -
     if not len(sample.labels):
         return None
     centers, distances = estimate_typical_entries(sample.values)
+    for label in np.unique(sample.labels):
+        # The extreme entries of one class can outnumber the distinct ordinary entries.
+        class_centers, class_distances = estimate_typical_entries(
+            sample.values[sample.labels == label]
+        )
+        is_smaller = _MIN_CLASS_RATIO * (abs(class_centers) + class_distances) < distances
+        centers[is_smaller], distances[is_smaller] = (
+            class_centers[is_smaller],
+            class_distances[is_smaller],
+        )
     is_far = abs(sample.values - centers) > _MIN_EXTREME_DISTANCE * distances
     is_extreme = is_far @ (abs(sample.values).max(axis=0) > MIN_SENTINEL_VALUE)
     if not is_extreme.any():
@@ -81,9 +94,7 @@ def choose_outlier_limits(entries: Floats, is_separable: Flags, scales: Floats) 
     return np.where(has_outliers, limits, 0.0)
 
 
-def find_outlier_columns(
-    ranges: Floats, scales: Floats, fit_intercept: bool
-) -> Iterator[tuple[int, float, float]]:
+def find_outlier_columns(ranges: Floats, fit_intercept: bool) -> Iterator[tuple[int, float, float]]:
     """Yield the index, the offset and the outlier_limit of each column that separates rows alone.
 
     This covers tables too wide for a sample, and columns whose extreme entries look typical.
@@ -98,7 +109,7 @@ def find_outlier_columns(
         extremes = [max(maxima[label] - center, center - minima[1 - label]) for label in (0, 1)]
         limit = max(width, min(extremes))
         is_sentinel = max(*maxima, -min(minima)) > MIN_SENTINEL_VALUE
-        if is_sentinel and scales[index] > limit:
+        if is_sentinel and max(extremes) > _MIN_RANGE_RATIO * limit:
             yield index, center, limit
 
 
