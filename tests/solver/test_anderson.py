@@ -60,7 +60,8 @@ def create_pivot_lasso() -> tuple[Simulation, Rows, float]:
 )
 def test_collinear_lasso_certifies_with_true_gaps(create_job):
     simulation, rows, optimum = create_job()
-    record = train_and_check_bounds(simulation, rows, optimum, 250, max_error=5e-5)
+    max_error = 5e-5 if simulation.problem.has_pivots else 1e-9
+    record = train_and_check_bounds(simulation, rows, optimum, 250, max_error)
     assert record.gap <= simulation.problem.target_gap
     assert simulation.audit_state().mismatches == []
 
