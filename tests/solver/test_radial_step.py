@@ -1,13 +1,22 @@
 """The step along the weights, and the other rules of slow hinge jobs."""
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.hard_inputs import Case, count_rounds, create_case_simulation
 from dualgap.solver.audit import verify_step
-from dualgap.solver.parameters import ColumnTotals, ShardReduction, StepParameters, WorkerReport
+from dualgap.solver.controller_state import ControllerState
+from dualgap.solver.parameters import (
+    ColumnTotals,
+    ShardReduction,
+    StartingFit,
+    StepParameters,
+    WorkerReport,
+)
 from dualgap.solver.radial_step import RadialStep, choose_radial_step
 from dualgap.solver.rho import sum_dual_movements
 from dualgap.solver.safeguard import Safeguard
+from dualgap.solver.shard_settings import create_anchor_rule
 
 SEPARABLE_INPUT = "separable rows scaled by 1000"
 DAMPED = Safeguard(step_count=500, gap_step=490)
@@ -71,3 +80,16 @@ def test_rounding_residual_of_the_finest_quantum_is_no_movement():
         for size in (1, 2)
     ]
     assert movements == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("previous_dual_unit", "new_weight_sum", "expected"),
+    [(None, 0.0, False), (1.0, 0.0, False), (1.0, 20.0, True)],
+)
+def test_only_a_warm_start_with_new_rows_is_damped_early(
+    previous_dual_unit, new_weight_sum, expected
+):
+    simulation, _ = create_case_simulation(Case(SEPARABLE_INPUT, "hinge", "l2"))
+    problem = replace(simulation.problem, previous_dual_unit=previous_dual_unit)
+    controller = ControllerState(step_count=5, starting_fit=StartingFit(0.0, new_weight_sum))
+    assert (create_anchor_rule(problem, controller, 0.0).damping > 0) == expected

@@ -22,14 +22,16 @@ from dualgap.solver.problem import Problem
 from dualgap.solver.safeguard import MAX_DAMPING, Safeguard
 from dualgap.solver.safety_factors import choose_scale_offset
 from dualgap.solver.scaling import get_tuning
-from dualgap.solver.warm_steps import adapt_warm_step, get_scale_offset_share
+from dualgap.solver.warm_steps import adapt_warm_step, get_scale_offset_share, has_new_rows
 
 _HOLD_EXPONENT = 3
 _COMMON_RAMP_STEP_COUNT = 7
 # The share of the steps so far keeps a slow rotation from counting as a drift.
 _DRIFT_STREAK, _DRIFT_STREAK_SHARE = 40, 0.2
 # Until the safeguard damps all features, a loss with rare_attraction damps the rare ones.
-_RARE_DAMPING_STEP, _RARE_DAMPING_SCALE, _MAX_RARE_DAMPING = 10, 14.0, 0.5
+# A schedule is the last undamped step, the damping times the step count, and the largest damping.
+# A warm start with new rows begins in the tail of a cold one, so it is damped earlier and less.
+_COLD_RARE_SCHEDULE, _WARM_RARE_SCHEDULE = (10, 14.0, 0.5), (3, 6.0, 0.2)
 # Hinge loss has no curvature that would damp a rotation, so a damped job attracts its anchor more.
 # That slows every drift, which momentum compensates.
 _HINGE_ATTRACTION, _MIN_HINGE_MOMENTUM = 2.0, 0.3
@@ -56,8 +58,10 @@ def create_anchor_rule(
         controller, tuning.anchor_delay
     )
     damping, rare_attraction = controller.safeguard.damping, 0.0
-    if tuning.rare_attraction and not damping and controller.step_count > _RARE_DAMPING_STEP:
-        damping = min(_MAX_RARE_DAMPING, _RARE_DAMPING_SCALE / controller.step_count)
+    schedule = _WARM_RARE_SCHEDULE if has_new_rows(problem, controller) else _COLD_RARE_SCHEDULE
+    last_undamped_step, damping_scale, max_rare_damping = schedule
+    if tuning.rare_attraction and not damping and controller.step_count > last_undamped_step:
+        damping = min(max_rare_damping, damping_scale / controller.step_count)
         rare_attraction = tuning.rare_attraction
     base_momentum, attraction = acceleration * tuning.base_momentum, 1.0
     if controller.safeguard.damping and problem.objective.loss == "hinge":

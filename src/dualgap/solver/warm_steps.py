@@ -14,10 +14,13 @@ _MAX_SCALED_MEAN_SQUARE, _UNSCALED_INTERCEPT_FACTOR = 32.0, 0.01
 _MIN_FINISHING_RHO_RATIO = 0.01
 
 
+def has_new_rows(problem: Problem, controller: ControllerState) -> bool:
+    return problem.is_warm and controller.starting_fit.new_weight_sum > 0
+
+
 def get_scale_offset_share(problem: Problem, controller: ControllerState) -> float:
     """The duals of a new feature can change far more often than safety_factors.py assumes."""
-    has_new_rows = problem.is_warm and controller.starting_fit.new_weight_sum > 0
-    return get_tuning(problem).warm_scale_offset_share if has_new_rows else 1.0
+    return get_tuning(problem).warm_scale_offset_share if has_new_rows(problem, controller) else 1.0
 
 
 def adapt_warm_step(
