@@ -175,6 +175,8 @@ def apply_schedule(
     if step:
         controller = replace(controller, rho_scale=step.rho_ratio * controller.initial_rho_scale)
         metric = metric._replace(rho_scale=controller.rho_scale, hessian_share=step.hessian_share)
+        # The weaker damping of get_mixed_tuning relies on a large cold_hessian_share.
+        rule = rule._replace(initial_damping=get_tuning(problem).initial_damping)
     return controller, metric, rule, mode
 
 

@@ -216,15 +216,23 @@ L1_LOGISTIC_TUNING = {
 # Well-mixed workers (see mixing.py) tolerate more momentum. Only their frequent features need a
 # large first rho_j. The others start near their final rho_j, and converge at the same time.
 _MIXED_LOGISTIC_TUNING = {
-    "cold_rho": 0.17,
+    "cold_rho": 0.19,
     "cold_hessian_share": 0.5,
+    "initial_damping": 3.0,
     "restart_momentum": 0.01,
     "common_momentum": 0.94,
-    "common_ratio": 14.0,
     "intercept_factor": 0.035,
     "linear_friction": 0.25,
     "min_scale_offset": 1.5,
 }
-MIXED_L2_LOGISTIC_TUNING = _MIXED_LOGISTIC_TUNING | {"base_momentum": 0.5, "streak_momentum": 0.2}
+MIXED_L2_LOGISTIC_TUNING = _MIXED_LOGISTIC_TUNING | {
+    "common_ratio": 25.0,
+    "base_momentum": 0.42,
+    "streak_momentum": 0.2,
+}
 # A smaller rho_j of frequent features shortens their drift, but needs less intercept feedback.
-MIXED_L1_LOGISTIC_TUNING = _MIXED_LOGISTIC_TUNING | {"rho_exponent": 0.5, "feedback_ratio": 2.5}
+MIXED_L1_LOGISTIC_TUNING = _MIXED_LOGISTIC_TUNING | {
+    "common_ratio": 14.0,
+    "rho_exponent": 0.5,
+    "feedback_ratio": 2.5,
+}
