@@ -66,7 +66,7 @@ _WARM_OPENING_STEPS = (
 _WARM_STEPS = (
     ScheduledStep(0.045, 0.006, intercept_factor=0.6),
     ScheduledStep(0.07, 0.02, intercept_factor=0.6),
-    ScheduledStep(0.02, 0.005, 0.58),
+    ScheduledStep(0.027, 0.0, 0.58),
     ScheduledStep(0.05, 0.002, 0.58),
 )
 

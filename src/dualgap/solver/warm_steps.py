@@ -9,7 +9,7 @@ from dualgap.solver.scaling import get_tuning
 # The first step changes few duals besides the new ones; see safety_factors.py.
 _FIRST_SCALE_OFFSET = 9.0
 # Rows whose entries have a larger mean square contain an unscaled column.
-_MAX_SCALED_MEAN_SQUARE, _UNSCALED_INTERCEPT_FACTOR = 32.0, 0.01
+_MAX_SCALED_MEAN_SQUARE, _UNSCALED_INTERCEPT_FACTOR = 32.0, 0.007
 # The rho_ratio (see ScheduledStep) down to which limit_warm_rho_change applies.
 _MIN_FINISHING_RHO_RATIO = 0.01
 
