@@ -387,3 +387,47 @@ Logistic loss with both penalties by advertiser took 26 on seed 4001. Afterwards
   frozen at 4e-3.
 - Logistic loss at `l2*n` = 1 by advertiser takes 23 to 25 rounds of its 25.
 - With the counter column, the last rounds wait for a round in which the noise of that column's `v_j` is small: 15 to 19 of 20.
+
+## Fifth table: a margin for logistic loss
+
+Single runs at 2M rows and 400 workers on seeds below 6,000. A fraction interpolates the last two gaps, and rounds up to the count.
+The columns are `l1*n` = 4 with `l2*n` = 0.1 (advertiser, 4001), `l2*n` = 1 (advertiser, 4001 and 4002), `l2*n` = 10 (advertiser and
+hour, 4001) and the counter (advertiser, 4002). Each row adds to the one above.
+
+| Change | L1 and L2 | 1 | 1 | 10 | 10 by hour | Counter |
+|---|---|---|---|---|---|---|
+| before | 25.4 | 24.7 | 24.6 | 14.1 | 12.5 | 18.3 |
+| a quarter of the first `rho_scale`, and a `hessian_share` of 0.5 that halves | 24.0 | 23.5 | 22.7 | 13.3 | 12.6 | 14.4 |
+| restart when a weight reverses | 24.8 | 23.9 | 23.3 | 13.3 | 11.8 | 14.5 |
+| scale offset 2, less linear friction | 24.7 | 23.0 | 22.6 | 13.0 | 11.9 | 14.4 |
+| common momentum of frequent features, smaller `intercept_factor` | 23.0 | 21.9 | 21.5 | 12.9 | 12.3 | 14.4 |
+| a sixth of the first `rho_scale`, `initial_damping` 3 | 23.0 | 21.5 | 21.0 | 12.8 | 12.1 | 14.2 |
+| final constants: offset 1.5, fewer features with the common momentum, `rho_exponent` 0.5 with L1 | 21.8 | 22.3 | 21.4 | | | |
+
+- **The start.** Rare features did not move in the first five rounds, while `rho_scale` fell from a value that only frequent ones need.
+- **Reversals.** With a scale offset of 4, the job by hour took 22 to 26 rounds: one weight alternated between 0.25 and 1.25.
+  The overshoot test `(z - c) * (z - previous z) > 0` holds in every step of such an oscillation, so its streak and momentum grew.
+- **Common momentum.** Late rounds had spikes of the primal error, to 4 and 6 times the target. The likely cause is the restart of one
+  feature among several that drift in a direction without margins. A common momentum of 1 overshot a nearly constant column (27 rounds).
+  Extending it to `H_j / rho_j` near 2 or 5 took the counter to 21 to 24 rounds.
+
+| Failed attempt | Result |
+|---|---|
+| Safety factors from the rows' exact curvatures, as an oracle | At most one round. Wrong guess: that the rows of high curvature set the tail's rate of 0.72 per round |
+| `H_j` from each feature's own positive rate | One round fewer by hour, up to four more by advertiser |
+| A scale offset that vanishes for frequent features | The oscillation by hour stayed, unless the gain by advertiser vanished too |
+| `rho_exponent` that falls during the job | Up to 28 rounds |
+| Negative momentum after a reversal, with offset 4 | 29 rounds by region |
+| `rho_exponent` 0.47 with L1 | 20.5 in the first column, but 44 to 155 rounds at a gap of 1e-6 after an opening |
+| The new start with 12 and 3 blocks per worker (400k rows, 40 workers, `l2*n` = 1) | 37 to 54 rounds, and 121 to over 250 |
+| The other new constants on unmixed rows | One test no longer certified in 100 rounds |
+
+The last two rows are why `ControllerState.is_mixed` selects all of these changes. Other cold jobs keep their constants, and so do jobs
+beyond 4e8 rows. Nothing between 16M and 4e8 rows was measured.
+
+- Mistake: the first version on main was tuned on 400 workers only. On 100 workers by hour, six seeds took 12.1 to 12.6 rounds against
+  11.1 to 12.2 before. With `initial_damping` 3, `common_ratio` 25 and `base_momentum` 0.42 they took 10.7 to 11.7.
+- That first version took 21 or 22 rounds at `l2*n` = 1 and 18 to 21 with both penalties, on ten more seeds by advertiser. On eight it
+  took 12 or 13 at `l2*n` = 10, and 13 to 16 with the counter.
+- 16M rows by hour on 100 workers, seed 2002: 13.2 rounds before and 11.2 with the final constants.
+- Workers do the same work per round. The anchor step now computes each column's metric without L1 too. Its time was not measured.

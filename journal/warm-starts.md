@@ -101,3 +101,35 @@ Half of 7 rounds leaves one pass. Five settings of its `rho`, damping and over-r
 `dualgap train` on a local cluster of 8 workers, with 2M rows of seed 5001. `rounds` omits the final evaluation.
 With `--l2 10/n` it was 3 against 6 cold, and with `1/n` 4 against 8. Audits reproduced the bounds. The warm job sent
 20 MB, against 133 MB for the first job. Its import took 3.0 s on busy cores, and one without new files 2.8 s.
+
+## One solve step on few workers
+
+The gap after one solve step, times 1e4, at `l2*n` = 10 with 2M rows on 8 workers. A cell is the range over seven seeds.
+
+| Attempt | Gap |
+|---|---|
+| before | 2.6 to 6.4 |
+| three passes | 1.6 to 4.9 |
+| two passes and a third of the `rho` | 0.58 to 8.1 |
+| the same, with each partition's blocks divided equally among the workers | 0.54 to 2.1 |
+| the same `rho` and passes, and workers keep their own shifts | 0.53 to 1.05 |
+| the same, and the sweep solves a local problem on the new rows | 0.51 to 1.04 |
+| **two passes, a fifth of the `rho`, own shifts** | 0.49 to 0.89 |
+| one pass with that `rho`, own shifts and `initial_damping` 1 | 0.75 to 1.8 |
+| the same with the local problem in the sweep | 0.74 to 1.3 |
+
+- The change to the mean shift cancels in `v_0`, but not in the hour columns, because the workers own different hours of the new rows.
+  A small `rho` turned that remainder into a large primal error. On 400 workers the mean is still needed: 5.0 rounds against 6.5.
+- Wrong guess: that the sweep should fit the new rows. It gained 16% with one pass and almost nothing with two, and was not built.
+- The second pass replaces a round, so the passes of this job are unchanged. A job that needs more steps can do one pass more than before.
+- Ten more runs on 8 workers took 3 rounds. One on 32 workers took 3.1.
+- With the large `rho` of the intercept in the first step only, the counter went from 4.2 to 4.5 rounds to 3.5 to 3.8.
+- On a local cluster of 8 workers on 7 cores (seed 5001), `rounds` was 2 against 6 cold in three runs. The last two took 0.69 and 0.73 s
+  against 1.03 and 0.96 s. The audit reproduced the gap.
+
+## The counter on seed 2
+
+The faster cold start left 5 rounds for the test's warm job, which took 6. In the third step, `hessian_share * H_j` was most of the
+counter's `rho_j`, so `magnitude_exponent` 0 had little effect. Without that share, and with `intercept_factor` 0.007, the job takes 4.97.
+A share near 0 in the fourth step too took seed 5003 on 400 workers from 5.0 to over 6. Eleven variants of the later steps moved
+`l2*n` = 1 on 400 workers by at most 0.3 of its 9.4 rounds, so that row has little margin.
