@@ -74,6 +74,9 @@ returns to the previous solution, and the controller takes over. With 2 of 8 wor
 jobs took 18, 13, 13, 12 and 9 rounds, against 12, 11, 12, 15 and 14 without an opening. Interrupted passes in one
 round gave 7 to 9 against 10 or 11, and in five consecutive rounds 14 against 12.
 
+That handover has been replaced: the step is now repeated, and interrupted passes report what they skipped. See
+"Small clusters" in stragglers.md.
+
 A repeated attempt used to reuse the applied model, whose drifts the first pass had overwritten. It now pulls again.
 
 ## The last pass only evaluates
@@ -82,3 +85,7 @@ The leader knows the feature residual of a new version before any pass. If that 
 meets the target, it evaluates first. A worker of the 4M job then takes 33 to 49 ms instead of 68 to 83, and sends
 no update. A wrong prediction wastes that exchange, which `rounds` does not count. It is limited to the opening, where
 the fall of the residual is predictable.
+
+The factor 0.3 was wrong for the fourth step, whose small `rho` raises the row residual 2.1 to 2.9 times (2M rows; 8, 20 and 32
+workers). Jobs with one evicted worker then wasted an evaluation of 0.35 s in 4.5 s. Each step now has its own factor. The fifth
+measured 0.36 to 0.39, but with 0.45 a job on 32 workers no longer evaluated first, so it keeps 0.3.

@@ -176,3 +176,68 @@ The new messages shifted the simulator's schedule, and `test_workers_neither_pol
 failed with 9 workers after the election. Only 9 had blocks before it: the test's setup restarts all workers and allowed
 17 rounds for a rebalancing that may take 30. One of 12 seeds fails that way at ef71354 too. The test now waits for all 10
 before it kills the leader, and keeps its seed and its assertions. A second reader agreed, and it passes on 24 seeds.
+
+## Small clusters
+
+On 20 workers, rotating stragglers cost 2.1x to 2.2x and 30% lost 2.8x to 3.0x. "Passes" below are from the simulation, count the
+final evaluation, and interpolate the last two gaps. An undisturbed opening takes 5.6 to 5.8.
+
+| Cause | Change | Effect alone |
+|---|---|---|
+| A sweep of two rounds disabled the opening, in two places | The worker count is estimated from the last sweep | With the next row in place, 13-16 rounds became 7-8 |
+| An interrupted pass forced the whole withheld step on 8% of its rows | It stops, and reports its skipped share of each feature | 20 workers: 8.1-9.6 passes to 6.1-6.3. 8 workers: 15-21 to about 7, or see the next row |
+| A worker that skips two of the first three passes is never reconciled | The third step is repeated | 8 workers, 30 draws: nine took 14-18 passes; now the worst takes 8.6 |
+| An absent worker ended the opening | Roll back and repeat the step | 30% lost in one of passes 1 to 5, on 8, 20 and 32 workers: 7.5-15.0 passes to 6.0-7.1 |
+| The evaluation that ends an opening had no budget, and so no backup | It gets a revised budget | 0.65 s with the backup; not timed without |
+| A slow sweep started again from row 0 | It resumes | The round that confirms a straggler: 0.3 s to 0.1-0.25 s, with the next row |
+| That round counted as an aborted attempt | No retry delay | 0.05 s |
+| Taking over a block moved all rows, to keep ids in order | Append it | Rebuild 0.14-0.16 s to 0.06-0.11 s. `memmove` had gained nothing |
+| A first job waited 1.6 loads for a slow worker | Heartbeats carry the progress of a load | The load took 6.0 s against 2.9 undisturbed; now 3.7-4.5 against 3.1-3.9 |
+| Cold caches made healthy workers stop at 7% of a pass | The prediction allows 5% of the budget | Not timed alone |
+| The stopping share lengthens a straggler's round | 8% to 4% | About 3% more rounds in simulation (three losses), for an estimated tenth of each round. The timing was inconclusive |
+
+Rejected: the skipped share for momentum slopes too, as a float remainder that the next model withholds. It would have replaced the
+stopping share. But the remainder stays in `v`, and the gap has its square: 100 workers took 10.6 to 12.3 passes against 10.4, and
+L1 logistic 16 against 14. Hinge, elastic net and lasso were about equal. It was never committed. After an absence, returning to
+the third step took up to 1.7 passes more than repeating the missed one.
+
+`_postpone_slow_sweeps` is gone, and revised budgets remain. At first two sweep tests failed, and rightly: a thread that is stalled
+between two checks never sees its budget, and one real sweep round took 0.9 s instead of 0.4. The worker now also has a timer
+for that budget. The tests are unchanged.
+
+Two mistakes slowed undisturbed jobs until `2047baa`. The new kernel was missing from `load_kernels`, so the first job of a cluster took
+2.9 to 4.8 s instead of 2.7; the warmup test now runs an opening. And the evaluation allocated an array at every budget check.
+
+### The harness was unfair
+
+With `SCHED_IDLE` for the other threads, this kernel did not always run the main thread. In a test with 36 busy processes, shares
+were 0.17 to 0.36 of a core, and a sleep of 0.1 s took up to 0.88 s. On 100 workers, every two rotating jobs had six or seven
+evictions, as absent or too slow. With `SCHED_FIFO` for the main thread, shares are 0.230 to 0.238, and those of stragglers
+0.045 to 0.047. All earlier figures from this harness have that fault, including the times in the table above. The fair
+harness is harder for small clusters, because no healthy worker is slow enough to hide a straggler's fixed work.
+
+### Final figures
+
+Both commits use the new harness, alternately. Seconds undisturbed, then the ratios for slow, rotating and lost:
+
+| Workers, seed | `f9996d4` | New | Commit |
+|---|---|---|---|
+| 100, 8201 | 10.8: 1.03, 1.32, 1.16 | 11.2: 1.02, 1.24, 1.11 | `ae50fa2` |
+| 100, 8301 | not run | 10.4: 1.15, 1.55, not run | `2047baa` |
+| 20, 8202 | 2.54: 1.32, 2.14, 2.80 | 2.80: 1.15, 1.30, 1.51 | `ae50fa2`, with the two mistakes |
+| 20, 8302 | 2.89: 1.28, 2.24, 3.02 | 3.25: 1.10, 1.51, 1.52 | `2047baa` |
+| 20, 8302, first job | 4.79: 1.24, 2.45 | 4.00: 1.11, 1.56 | `2047baa` |
+| 32, 11, busy machine | 3.77: 1.24, 2.61, 2.71 | 3.66: 1.28, 1.60, 1.88 | `2047baa` |
+| 8, 11, busy machine | 4.48: 1.38, 2.36, 2.37 | 4.22: 1.40, 1.67, 2.01 | `2047baa` |
+
+The new ratios on 20 workers are too favourable, because their undisturbed medians are higher. Against the old ones they are
+1.26, 1.43, 1.66 and 1.23, 1.70, 1.71. On seed 8302 that is probably noise (2.5-4.1 s old, 2.8-5.2 s new): the last three rows
+show no slowdown, nor did eight more jobs on 20 workers (4.54 s old, 4.44 s new). Seed 11 was used during development.
+
+The margins on 100 workers did not widen. Between the two new commits, `ac1cce8` cut undisturbed jobs to 11 rounds, while rotating
+ones still take 15 to 17. The host was also contended in the second run. The simulation, with up to 20M rows, adds only 0 to 2
+passes for them, and the cause of the rest is unknown.
+
+One slow worker on 20 still costs about 0.55 s of 2.65: its share of the passes, its load of retained rows, the round that
+confirms it, and the takeover, in similar parts. Not tried: sending the sweep with the load, and loading its blocks elsewhere
+during the confirming round. Each would save an estimated 2% to 4%.
