@@ -186,7 +186,7 @@ final evaluation, and interpolate the last two gaps. An undisturbed opening take
 |---|---|---|
 | A sweep of two rounds disabled the opening, in two places | The worker count is estimated from the last sweep | With the next row in place, 13-16 rounds became 7-8 |
 | An interrupted pass forced the whole withheld step on 8% of its rows | It stops, and reports its skipped share of each feature | 20 workers: 8.1-9.6 passes to 6.1-6.3. 8 workers: 15-21 to about 7, or see the next row |
-| A worker that skips two of the first three passes is never reconciled | The third step is repeated | 8 workers, 30 draws: nine took 14-18 passes; now the worst takes 8.6 |
+| A worker that skips two of the first three passes is never reconciled | The third step is repeated | 8 workers, 30 draws: ten took 14-18 passes; now the worst takes 8.6 |
 | An absent worker ended the opening | Roll back and repeat the step | 30% lost in one of passes 1 to 5, on 8, 20 and 32 workers: 7.5-15.0 passes to 6.0-7.1 |
 | The evaluation that ends an opening had no budget, and so no backup | It gets a revised budget | 0.65 s with the backup; not timed without |
 | A slow sweep started again from row 0 | It resumes | The round that confirms a straggler: 0.3 s to 0.1-0.25 s, with the next row |
@@ -236,7 +236,7 @@ show no slowdown, nor did eight more jobs on 20 workers (4.54 s old, 4.44 s new)
 
 The margins on 100 workers did not widen. Between the two new commits, `ac1cce8` cut undisturbed jobs to 11 rounds, while rotating
 ones still take 15 to 17. The host was also contended in the second run. The simulation, with up to 20M rows, adds only 0 to 2
-passes for them, and the cause of the rest is unknown.
+passes for them, and repeated sweeps add one or two rounds. The cause of the rest is unknown.
 
 One slow worker on 20 still costs about 0.55 s of 2.65: its share of the passes, its load of retained rows, the round that
 confirms it, and the takeover, in similar parts. Not tried: sending the sweep with the load, and loading its blocks elsewhere
