@@ -77,12 +77,13 @@ and 110, 104 and 70 after, on a loaded machine.
 - Bug, on main for 15 minutes: that product grows with a diverging model and lowered `rho`. A job with constant columns and no
   intercept reached 1e30. The safeguard had an older hole: it took the falling `rho` for progress. Both are fixed.
 - Bug, found by the checker: the bound depends on the order of summation by up to 5e-7 of the gap, which an audit rejected.
-  The choice of columns has thresholds, so a larger difference is possible in principle. None was seen.
+  The choice of columns has thresholds, so the bound can also jump. The checker saw that once in about 1,600 jobs,
+  by 0.3, in an uncertified round. Not fixed.
 
 ## Warm starts: the target is still missed
 
 2M rows on 400 workers. Seeds 1, 2 and 5003 take 50.7, 61.8 and 58.3 rounds (interpolated), and their first windows 86 to 90.
-Counts above 55 are mostly extrapolated from the gap at round 55. Nothing below was adopted.
+Counts above 55 are mostly extrapolated from the gap at round 55. Only the bold row was adopted.
 
 | Attempt | Rounds |
 |---|---|
@@ -92,9 +93,21 @@ Counts above 55 are mostly extrapolated from the gap at round 55. Nothing below 
 | A decaying `hessian_share`, a first `rho` 4 times larger, or shorter first dual steps | 50 to 59 |
 | Four fixed schedules of `rho`, one of which alternates between the two bounds | 52 to 64 |
 | The schedules of a cold job's tail: damping of rare features from step 3, no ramp of the momenta | 52, 55 (seeds 2 and 5003) |
+| **That damping alone, `min(0.2, 6/t)`**; six variants | 43.5, 52.7, 54.8; 42 to 59 |
 | The damped mode from step 10; revisits from step 6 | 75 to 76; over 120 |
 
 At round 36 of seed 2, new features hold 3% of `R`, and features with over 10,000 rows 65%. New rows change their duals hardly more
 often than old ones (1.9% against 1.4%). Averaging 8 dual points gains at most 3e-5 of a gap of 2e-4. So the tail is not specific
 to the warm start: it is the cold job's tail, about 25 to 35 rounds earlier. A faster tail would shorten both, and the ratio reaches a
-half only if the warm job takes no more rounds than that lead. The 8-worker miss was not examined.
+half only if the warm job takes no more rounds than that lead.
+
+On 8 workers, the adopted damping took six seeds from 15.7, 14.2, 14.5, 13.0, 15.4 and 15.3 rounds to 15.7, 13.5, 14.2, 12.8, 15.1
+and 14.0. Their first windows took 28.5 to 30.9, so two still miss. Five other changes gained nothing.
+
+## Final figures, at c3717ab
+
+- Seed 424242: 164 of the 288 hinge cases of the three slow families ran, in random order until a deadline, and each that had
+  started ran to its end. All certified, within 3,702 rounds. The old code did not run on this seed.
+- Seed 424243 at 1e-7: 263 of 264 certify within 6,000 rounds.
+- Seeds 8001 to 8003 on 400 workers: warm 50, 60 and 43 rounds, against 93, 88 and 90 cold. One meets the target.
+- The cold first window of seed 1 takes 89.8 rounds before and after.
