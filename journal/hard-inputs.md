@@ -294,7 +294,7 @@ New seeds at 4aec934, default settings, 1 to 8 workers. No bound was false again
 
 - Sentinels whose rows overlap partly can saturate along a combination of columns, which the ranges of single columns do not show.
   Jobs with a large gap failed after about 4,000 rounds, and others stalled near 2e-4. [sentinels.md](sentinels.md) has the fix.
-- The remaining lassos run to the round limit, because those that certify also stall for thousands of rounds.
+- The remaining lassos ran to the round limit. [regression.md](regression.md) has the fix, and that of the rounding error below.
 - The failure at 1e15 and above is a timeout, not a proof: Newton rounds certified more than half of such jobs.
 - Two fuzzed regressions with a constant column and no intercept converged, but the primal bound's rounding error exceeded 1e-4.
 - A classification job with a gap below its rounding error still runs to its round limit. The fault tests rely on that.

@@ -8,7 +8,6 @@ from weakref import WeakKeyDictionary
 import msgspec
 import numpy as np
 
-from dualgap.errors import FormatVersionError
 from dualgap.solver.anchor import (
     Anchor,
     accelerate_drift,
@@ -71,6 +70,7 @@ from dualgap.solver.pivots import (
 )
 from dualgap.solver.problem import Problem
 from dualgap.solver.retained_positions import RetainedPositions, choose_retained_positions
+from dualgap.solver.shard_format import FORMAT_VERSION, StoredState, decode_stored_state
 from dualgap.solver.shard_statistics import ShardStatistics, decode_statistics
 from dualgap.solver.skipped_shares import compute_reached_center
 from dualgap.solver.sweep import (
@@ -80,28 +80,6 @@ from dualgap.solver.sweep import (
     convert_column_sums,
 )
 from dualgap.solver.updates import UpdateSum
-
-# Version 1 always retains every position. Versions 1 and 2 derived other weights from the same
-# state in a job with outliers and l1 > 0.
-_FORMAT_VERSION = 3
-
-
-class _StoredVersion(msgspec.Struct, frozen=True):
-    format_version: int
-
-
-class _StoredState(_StoredVersion, frozen=True):
-    """The part of a state that changes in every step. metric is None during the sweep."""
-
-    step_index: int
-    metric: Metric | None
-    summary: ShardSummary
-    limbs: list[bytes]
-    vectors: list[bytes]
-    streaks: bytes
-    drifts: bytes
-    skipped_shares: bytes = b""
-    has_history: bool = False
 
 
 class ShardState(ABC):
@@ -195,8 +173,8 @@ class ShardState(ABC):
         self, metric: Metric | None, vectors: Sequence[Floats], streaks: bytes = b""
     ) -> bytes:
         shares = self.skipped_shares
-        stored = _StoredState(
-            format_version=_FORMAT_VERSION,
+        stored = StoredState(
+            format_version=FORMAT_VERSION,
             step_index=self.step_index,
             metric=metric,
             summary=self.summary,
@@ -445,17 +423,7 @@ def create_shard_state(
 
 
 def decode_shard_state(problem: Problem, shard_index: int, parts: Sequence[Buffer]) -> ShardState:
-    format_version = msgspec.msgpack.decode(parts[0], type=_StoredVersion).format_version
-    if format_version not in (1, 2, _FORMAT_VERSION):
-        raise FormatVersionError(
-            f"shard {shard_index} has format version {format_version}; expected {_FORMAT_VERSION}"
-        )
-    if format_version < _FORMAT_VERSION and problem.has_outliers and problem.l1:
-        raise FormatVersionError(
-            f"shard {shard_index} has format version {format_version}, which is unsupported with "
-            "sentinel values and l1 > 0; train the model again without a warm start"
-        )
-    stored = msgspec.msgpack.decode(parts[0], type=_StoredState)
+    stored = decode_stored_state(problem, shard_index, parts[0])
     statistics_parts = parts[1 : len(parts) - stored.has_history]
     statistics = None if stored.metric is None else decode_statistics(problem, statistics_parts)
     size = statistics.retained.element_count if statistics else problem.shard_size
