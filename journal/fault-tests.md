@@ -176,3 +176,48 @@ fault set ended. Also at that commit:
 Weaknesses of this check: it used one machine, so no unsynced write was dropped outside the simulator. Postponing
 workers needs 50 of them, so only the modified simulator could reach it. SciPy finished only 4 of the 30 optima of
 the largest run in the available time; its other dual bounds were compared only with recomputed objectives.
+
+## Fifth release check
+
+A sixth checker reviewed the product changes after f9996d4. It derived each changed bound again, and found no false one.
+
+- About 5,000 fuzzed job runs, spread over the commits as they landed, had gaps of 1e-4, 1e-7 and 1e-10. Their tables
+  had sentinels up to 1e29, nanosecond timestamps, labels near 1e9 and up to 90 columns. The exact `P(w)` was computed in
+  the first 40 rounds, then in every fifth and near the target. The best dual bound of all rounds was compared with
+  those values and with a long-double Newton solution.
+- 6,825 move lengths and 2,489 projections on nearly singular Gram matrices hold in rational arithmetic.
+- 120 cold and warm openings with random slow and absent workers certify 1e-7, and their steps replay bit for bit.
+- 57 CLI jobs on sliding windows of CSV and Parquet files certify with true gaps and pass their audits. Some files had
+  no sentinel, one class, one row or none.
+
+| Finding | Measurement | Outcome |
+|---|---|---|
+| **A wrong answer.** Weights are derived, so removing the linearized penalty of outliers changed versions that f9996d4 had stored | 7 of 61 jobs with outliers gave other weights. In one, `P(w)` exceeded the stored bound by 3.6e-2 at a gap of 7e-3 | 7522e26 refuses every such version with L1, also those whose weights would be equal |
+| `audit` used the unrounded weights of a job without an intercept, and workers the rounded ones | The primal bound of correct versions differed by up to 3e-2 in regressions | Fixed in e6e4c71 |
+| `audit` rounded margins differently with labels near 1e9 (also at f9996d4) | 1.3e-9 on a cluster, against a tolerance of 1e-10 | Fixed in e6e4c71 |
+| The projected dual bound depends on the order of summation | Up to 8e-10, in 4 jobs | 6aa33ea adds a tolerance |
+| That order can also change the projected bound by far more, probably by deciding which columns move | 0.3 in one uncertified round, in about 2,400 later job runs. Both bounds were true | Open: `audit` would report a mismatch |
+| Slower than f9996d4 | 3 of 140 regressions and 3 of 130 sentinel tables went from 9 to 136 rounds to 279 or over 400 | The sentinel tables were measured again and are fixed. The regressions are, by their author's measurement |
+| Still slower at 4f837ee | 9 to 131 rounds, and 61 to 323. Of the 130 sentinel tables, 115 certify within 400 rounds, against 96 | Open |
+
+The compatibility tests passed despite the first finding. It showed in a comparison of downloads from both sides of
+the change. The fuzzer's first run reported dozens of false bounds, because its reference kept the rows of weight 0
+that the import drops, and so selected other rows for each window.
+
+Of 40 models in a cluster directory of f9996d4, the 23 without outliers have the same bits at 2f82a20 and pass their
+audits. Five with outliers and no L1 have the same bits and fail their audits. Twelve with outliers and L1 are refused.
+A running job and a warm start of that kind fail with a message that names the remedy. Queued jobs run.
+
+The recorded runs at 2f82a20 are in `docs/promises.md`. They had no violation. Of 16 default jobs that certified on
+the window, 14 took 6 rounds and two took 7. Commits resumed at most 5.3 s after a random fault set ended.
+
+- Seeds 9,100,000 to 9,102,999 pass. With at most 8 rounds and no large value, they miss most of the new solver code.
+  300 more seeds pass at 4f837ee, which only moves code, with an opening at any size, random interruptions and early
+  Anderson steps, and in 100 of them a sentinel. Their shard steps included 1,167 with skipped shares, 1,190 with
+  Anderson snapshots and 684 with projected duals.
+- All 192 reference runs certify, with true bounds in every round. The rcv1 lasso on 4 workers takes 457 rounds
+  at 1e-6. At ac1cce8 no run with those settings took more than 243.
+
+Weaknesses of this check: it used one machine, so no unsynced write was dropped outside the simulator. SciPy finished
+4 of the 22 optima of the largest run; its other dual bounds were compared only with recomputed objectives. Only 14
+updates of that run came from an interrupted pass of the opening.
