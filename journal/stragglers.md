@@ -241,3 +241,14 @@ passes for them, and repeated sweeps add one or two rounds. The cause of the res
 One slow worker on 20 still costs about 0.55 s of 2.65: its share of the passes, its load of retained rows, the round that
 confirms it, and the takeover, in similar parts. Not tried: sending the sweep with the load, and loading its blocks elsewhere
 during the confirming round. Each would save an estimated 2% to 4%.
+
+A third series on 100 workers (seed 8401, three alternating runs) tested whether the new controller had caused that miss. Probably not.
+Seconds undisturbed, with one slow worker, rotating and with 30% lost:
+
+| Commit | Run 1 | Run 2 | Run 3 | Ratios of the medians |
+|---|---|---|---|---|
+| `ae50fa2` | 11.6, 12.5, 12.7, 13.8 | 10.7, 12.4, 17.5, 11.6 | 14.7, 15.4, 20.3, 15.9 | 1.08, 1.52, 1.19 |
+| `4f837ee` | 9.6, 10.7, 11.8, 13.4 | 9.9, 10.8, 13.1, 14.8 | 12.3, 13.0, 15.4, 15.9 | 1.09, 1.32, 1.49 |
+
+So the older commit also misses on a contended host. Its virtual cores waited longer for the host (45 to 143 s per run, against 8 to 63),
+which favours the newer one. Losing workers now takes 12 rounds instead of 11.
