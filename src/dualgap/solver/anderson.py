@@ -25,6 +25,8 @@ _WINDOW_LENGTH, _FIRST_WINDOW_END, _MAX_SNAPSHOT_COUNT = 6, 18, 12
 _MAX_COLUMN_COUNT = 2**14
 # The phase starts once the gap has not halved for a timeout, unless the error falls quickly.
 _MIN_START_TIMEOUT, _MAX_NARROW_COLUMN_COUNT, _FAST_ERROR_DECAY = 12, 256, 0.1
+# The gap of a wide lasso can be flat for 40 steps, and then reach its target in 20 more.
+_MIN_WIDE_START_STEP = 100
 # The gap of a lasso with a tiny l1 equals the objective until the last few steps.
 _END_TIMEOUT = 400
 # rho_j / H_j follows the ratio of the row residual to the movement.
@@ -128,4 +130,4 @@ def _choose_start_timeout(
     if _count_columns(reductions) <= _MAX_NARROW_COLUMN_COUNT:
         return timeout
     # A wide lasso has an irregular gap, and drifts in more directions than the history holds.
-    return timeout + state.gap_step - _FIRST_WINDOW_END
+    return max(timeout + state.gap_step - _FIRST_WINDOW_END, _MIN_WIDE_START_STEP - state.gap_step)
