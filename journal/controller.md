@@ -431,3 +431,12 @@ beyond 4e8 rows. Nothing between 16M and 4e8 rows was measured.
   took 12 or 13 at `l2*n` = 10, and 13 to 16 with the counter.
 - 16M rows by hour on 100 workers, seed 2002: 13.2 rounds before and 11.2 with the final constants.
 - Workers do the same work per round. The anchor step now computes each column's metric without L1 too. Its time was not measured.
+
+### The fifth table's final run
+
+Seeds 6001 to 6003, once, at 2f82a20: 80 of 81 runs met their targets, and all 54 logistic runs were below them. Lasso by hour on seed
+6003 took 169 rounds, against 58 at f9996d4. Rows by hour have only 12,008 nonempty columns, so an Anderson phase started near round 32.
+6009c13 fixed that, and the run takes 58 again.
+
+The warm table (seeds 7001 to 7003, once, at 2f82a20) met its target in 49 of 54 runs. The same fault inflated its cold lasso jobs: on
+400 workers they took 105, 146 and 61 rounds after the window step, and 62, 225 and 330 with halved penalties.
