@@ -87,3 +87,9 @@ certified, then their median (maximum) rounds. No bound of a squared-loss job wa
 Of the tables that certified before, 10 became over 1.5 times faster, and 6 that much slower: at worst 53 to 119 rounds. The phase follows an
 L1 drift to its end, where held slack would have stopped it. The round table has too many columns for the phase. On seed 4001, by hour
 and by region, its lasso took 54 and 71 rounds, and its elastic net 39 and 40.
+
+## Wide lassos started the phase too early
+
+The final round table had one lasso of 169 rounds, against 58 without the phase, and six cold starts of the warm table took 105 to 330.
+A wide lasso's gap can be flat until round 40, so the growing timeout was not enough. Wide jobs now wait until step 100. That lasso takes
+58 rounds again, and rcv1 on 32 workers loses part of its gain: 784 rounds at 1e-6, against 381 with the early start and 1,165 without the phase.

@@ -89,3 +89,8 @@ contain profiles. Summarizing 1M rows took 0.9 to 1.2 s, against 0.9 s, on busy 
 
 Versions that earlier commits stored for a job with outliers used other rounding bounds, so their audit can report a mismatch. Wrong
 guess: that their weights stay the same. The independent check found other weights in 7 of 61, all with L1, so such states are now refused.
+
+## What remains
+
+`docs/convergence.md` has the final figures. In one hinge failure during development, the model was optimal within 3e-6, but no move could repair the
+duals: two rare rows that fix a direction both had duals of 0. The five final failures were not analysed.
