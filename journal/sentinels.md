@@ -93,4 +93,5 @@ guess: that their weights stay the same. The independent check found other weigh
 ## What remains
 
 `docs/convergence.md` has the final figures. In one hinge failure during development, the model was optimal within 3e-6, but no move could repair the
-duals: two rare rows that fix a direction both had duals of 0. The five final failures were not analysed.
+duals: two rare rows that fix a direction both had duals of 0. The three narrow final failures also have a primal error of at most 2e-5.
+In one, the shift itself kept the gap at 1e-4. It now vanishes during a stall, and that job takes 308 rounds. The other two are unchanged.

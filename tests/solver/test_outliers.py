@@ -1,5 +1,7 @@
 """Tables whose extreme entries classify some rows certify, with true bounds in every round."""
 
+from argparse import Namespace
+
 import msgspec
 import numpy as np
 import pytest
@@ -11,6 +13,7 @@ from benchmarks.hard_inputs import (
     generate_partial_sentinels,
 )
 from benchmarks.matrices import convert_to_csr
+from benchmarks.sentinel_tables import count_table_rounds
 from dualgap.data.column_profile import decode_profile, get_sample
 from dualgap.data.matrices import create_rows
 from dualgap.data.rows import slice_rows
@@ -153,3 +156,8 @@ def test_column_whose_unit_changes_in_late_rows_has_no_outliers(seed):
     rows = create_rows(matrix, labels)
     simulation = create_simulation(rows, create_objective(rows, "hinge", "l2"), worker_count=8)
     assert not simulation.problem.has_outliers
+
+
+def test_job_certifies_although_the_margin_shift_exceeds_its_budget():
+    arguments = Namespace(rows=[300, 1000, 4000], columns=[3, 6, 10, 20], max_rounds=3000)
+    assert count_table_rounds(arguments, 10786)[1] <= 3000

@@ -128,7 +128,7 @@ def plan_step(
         and controller.step_count >= controller.anderson.window_end,
         repair=choose_dual_repair(problem, summaries),
         feedback=controller.feedback,
-        outlier_shift=controller.outlier_shift,
+        outlier_shift=controller.outlier_shift * controller.safeguard.shift_share,
         new_row_shift=None if controller.is_opening else controller.new_row_shift.value,
     )
 
@@ -195,7 +195,7 @@ def decide_step(
                 controller,
                 float(base_sums[LOSS_SUM]) * problem.row_count / evaluated_row_count,
             )
-            if problem.has_outliers and controller.safeguard.step_share == 1:
+            if problem.has_outliers and not controller.safeguard.is_fallback:
                 product_sum = float(base_sums[-1]) * problem.row_count / evaluated_row_count
                 shift = adapt_outlier_shift(problem, controller.outlier_shift, product_sum)
                 controller = replace(controller, outlier_shift=shift)

@@ -86,6 +86,12 @@ class Safeguard(msgspec.Struct, frozen=True):
         return timeout / max(timeout, self.step_count - self.gap_step)
 
     @property
+    def shift_share(self) -> float:
+        """The shift of outliers.py biases the solution, so it vanishes during a stall."""
+        timeout = self.fallback_timeout
+        return timeout / max(timeout, self.step_count - self.gap_step)
+
+    @property
     def fallback_timeout(self) -> int:
         return _FALLBACK_TIMEOUT + self.gap_step
 
