@@ -12,19 +12,11 @@ from dualgap.client.audits import is_dual_confirmed
 from dualgap.solver.certificate import Bounds
 from dualgap.solver.dual_projection import generate_projections
 from dualgap.solver.fixed_point import EPSILON
+from dualgap.solver.pivots import solve_decimal_system
 from tests.solver.problems import compute_objective, create_simulation, train_and_check_bounds
 from tests.solver.test_large_columns import solve_standardized
 
 convert_to_decimals = np.vectorize(Decimal, otypes=[object])
-
-
-def solve_decimal_system(matrix, right_side):
-    table = np.column_stack([matrix, right_side])
-    for index in range(len(table)):
-        row = table[index] / table[index, index]
-        table -= np.outer(table[:, index], row)
-        table[index] = row
-    return table[:, -1]
 
 
 def test_exact_move_is_feasible_and_within_the_reported_errors():

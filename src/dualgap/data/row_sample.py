@@ -18,7 +18,7 @@ Floats = NDArray[np.float64]
 
 MAX_SAMPLED_COLUMN_COUNT = 256
 # The entries of a stratum differ by at most this factor, unless they are typical.
-STRATUM_RATIO = 4.0
+_STRATUM_RATIO = 4.0
 _TYPICAL_DISTANCE_COUNT = 8.0
 _SCALE_ROW_COUNT, _MAX_FLAG_VALUE_COUNT = 512, 8
 # Each class keeps a constant number plus a number per column: of strata, and of further rows.
@@ -69,7 +69,7 @@ def merge_samples(samples: Sequence[RowSample]) -> RowSample:
     squares = np.maximum(1.0, np.vecdot(ratios, ratios))
     rows, columns = np.nonzero(abs(ratios) > 1)
     ratios = ratios[rows, columns]
-    levels = np.copysign(np.ceil(np.emath.logn(STRATUM_RATIO, abs(ratios))), ratios)
+    levels = np.copysign(np.ceil(np.emath.logn(_STRATUM_RATIO, abs(ratios))), ratios)
     multipliers = np.random.default_rng(0).integers(2**40, size=len(centers))
     keys = np.bincount(rows, levels * multipliers[columns], len(sample.labels))
     parts = []

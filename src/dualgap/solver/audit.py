@@ -24,6 +24,7 @@ from dualgap.solver.exact_objective import sum_exact_losses
 from dualgap.solver.fixed_point import LIMB_COUNT
 from dualgap.solver.large_columns import assign_slots
 from dualgap.solver.losses import LOSS_CODES
+from dualgap.solver.outliers import measure_outlier_sizes
 from dualgap.solver.parameters import ShardStep
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard import ModelState, ShardState, assemble_weights
@@ -103,6 +104,7 @@ class Auditor:
             matrix,
             self._large_slots,
             self._slot_weights,
+            measure_outlier_sizes(problem, matrix, self._large_slots),
             labels,
             weights,
             duals,

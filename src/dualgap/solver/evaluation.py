@@ -28,7 +28,7 @@ from dualgap.solver.losses import (
     compute_dual_term,
     compute_loss,
 )
-from dualgap.solver.outliers import bound_margin_errors, measure_outlier_sizes
+from dualgap.solver.outliers import bound_margin_errors
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
 from dualgap.solver.vectors import sum_elements
@@ -65,6 +65,7 @@ def compute_block_sums(
     matrix: Matrix,
     large_slots: Slots,
     slot_weights: Floats,
+    outlier_sizes: Floats,
     labels: Floats,
     weights: Floats,
     duals: Integers,
@@ -74,7 +75,6 @@ def compute_block_sums(
 ) -> BlockSums:
     """Return the sums of the row ranges starts[k]:stops[k]. slot_weights are of the model."""
     if problem.has_outliers:
-        sizes = measure_outlier_sizes(problem, matrix, large_slots)
         margins = margins - labels * bound_margin_errors(problem, matrix, large_slots, slot_weights)
     sum_ranges = partial(
         _compute_block_sums,
@@ -93,10 +93,10 @@ def compute_block_sums(
     )
     sums = sum_ranges(starts, stops)
     if problem.has_outliers:
-        rows = np.flatnonzero(sizes > _MAX_OUTLIER_SIZE)
+        rows = np.flatnonzero(outlier_sizes > _MAX_OUTLIER_SIZE)
         residuals = [ROW_RESIDUAL, REPAIRED_RESIDUAL]
         excess = sum_ranges(rows, rows + 1)[:, residuals]
-        excess *= 1 - _MAX_OUTLIER_SIZE / sizes[rows, None]
+        excess *= 1 - _MAX_OUTLIER_SIZE / outlier_sizes[rows, None]
         for block_sums, start, stop in zip(sums, starts, stops, strict=True):
             totals = excess[slice(*rows.searchsorted([start, stop]))].sum(axis=0).clip(0.0)
             unit = (
@@ -109,7 +109,7 @@ def compute_block_sums(
         problem, repair, matrix, large_slots, labels, weights, duals, starts, stops
     )
     if problem.has_outliers:
-        products = abs(duals) * problem.dual_unit * sizes
+        products = abs(duals) * problem.dual_unit * outlier_sizes
         move_sums[-1] = sum(products[block].sum() for block in map(slice, starts, stops))
     return BlockSums(sums, move_sums)
 

@@ -97,9 +97,14 @@ class LocalProblem:
         self.touched_feature_count = record_count
         self._large_slots = assign_slots(self._problem, local.numbering.get_features())
         self._model_indices = [NO_BASE] * self._problem.shard_count
-        sizes = measure_outlier_sizes(self._problem, local.matrix, self._large_slots)
+        self._outlier_sizes = measure_outlier_sizes(self._problem, local.matrix, self._large_slots)
         self._passes = PassRunner(
-            self._problem, local, self._records, self._valued_sums, self._margins, sizes
+            self._problem,
+            local,
+            self._records,
+            self._valued_sums,
+            self._margins,
+            self._outlier_sizes,
         )
         # The slopes are valid if the last step was committed, and every shard has advanced once.
         self._stepped_checksum: int | None = None
@@ -238,6 +243,7 @@ class LocalProblem:
             self._local.matrix,
             self._large_slots,
             slot_weights,
+            self._outlier_sizes,
             self._local.rows.labels,
             self._local.rows.weights,
             np.require(duals, np.int64, ["C", "W"]),
@@ -293,7 +299,7 @@ class LocalProblem:
         return LocalSweep(
             problem,
             self._local,
-            self._large_slots,
+            self._outlier_sizes,
             parameters.quantum,
             duals,
             self._margins,

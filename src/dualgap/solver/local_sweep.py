@@ -2,10 +2,9 @@
 
 import numpy as np
 
-from dualgap.solver.arrays import Flags, Floats, Integers, Slots
+from dualgap.solver.arrays import Flags, Floats, Integers
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.new_rows import NewRows
-from dualgap.solver.outliers import measure_outlier_sizes
 from dualgap.solver.parameters import StartingFit
 from dualgap.solver.problem import Problem
 from dualgap.solver.starting_fit import convert_to_cold, measure_fit
@@ -19,7 +18,7 @@ class LocalSweep:
         self,
         problem: Problem,
         local: LocalMatrix,
-        large_slots: Slots,
+        outlier_sizes: Floats,
         quantum: int,
         base_duals: Integers,
         margins: Floats,
@@ -45,7 +44,7 @@ class LocalSweep:
             np.copyto(self.duals, cold_duals, where=is_derived)
             is_derived &= problem.objective.loss != "hinge"  # Its cold duals are 0.
         if problem.has_outliers:
-            self.duals[measure_outlier_sizes(problem, local.matrix, large_slots) > 0] = 0
+            self.duals[outlier_sizes > 0] = 0
         self.new_rows = NewRows(problem, is_derived, self.duals, margins, labels, weights)
         self.shift = self.new_rows.apply_own_shift(quantum, self.duals)
         np.copyto(self.duals, base_duals, where=~is_selected)

@@ -145,7 +145,8 @@ def plan_columns(
         )
         if not (separation or limits.any()):
             term_sums = bounds * coefficients.any(axis=0)
-            # No entry exceeds its column's norm. The profile counts unlisted values as 0.
+            # No entry exceeds its column's norm. The profile replaces an unlisted value by 0 or a
+            # mean, so its error is at most 2 * max_unlisted_value.
             norms = abs(factor[0, 0]) * (scales + _MAX_PROFILE_ERROR * bounds)
             norms += summary.max_unlisted_value * (1 + abs(coefficients).sum(axis=0))
             bounds = np.where(term_sums, np.minimum(bounds, 2 * norms), bounds)

@@ -194,7 +194,7 @@ def _invert_rows(rows: _VirtualRows, user_weights: Decimals) -> Floats:
     with decimal.localcontext(_CONTEXT):
         weights = user_weights.copy()
         residuals = weights[rows.pivots] - rows.matrix @ weights
-        weights[rows.pivots] += _solve_system(rows.matrix[:, rows.pivots], residuals)
+        weights[rows.pivots] += solve_decimal_system(rows.matrix[:, rows.pivots], residuals)
     return weights.astype(float)
 
 
@@ -213,7 +213,7 @@ def _minimize_objective(
         gains[pivots], shifted[pivots] = 1 / rho[pivots], linear[pivots]
         # A pivot has either w_k = 0, or the subgradient sign * l1 + l2 * w_k.
         scaled = np.array([[l2 if sign else Decimal(1)] for sign in signs[pivots]]) * matrix * gains
-        duals = _solve_system(
+        duals = solve_decimal_system(
             scaled @ matrix.T + np.diag(abs(signs[pivots])), scaled @ shifted + (signs * l1)[pivots]
         )
         changes = duals @ matrix
@@ -230,7 +230,7 @@ def _minimize_objective(
     return weights, subgradients.astype(float)
 
 
-def _solve_system(matrix: Decimals, right_side: Decimals) -> Decimals:
+def solve_decimal_system(matrix: Decimals, right_side: Decimals) -> Decimals:
     """Gauss-Jordan elimination for a matrix whose principal minors are positive."""
     table = np.column_stack([matrix, right_side])
     for index in range(len(table)):

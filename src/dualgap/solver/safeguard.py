@@ -82,13 +82,14 @@ class Safeguard(msgspec.Struct, frozen=True):
     @property
     def step_share(self) -> float:
         """Falls as 1 / t late in a stall: its sum diverges, and that of its square does not."""
-        timeout = _DIMINISHING_TIMEOUT_FACTOR * self.fallback_timeout
-        return timeout / max(timeout, self.step_count - self.gap_step)
+        return self._compute_stall_share(_DIMINISHING_TIMEOUT_FACTOR * self.fallback_timeout)
 
     @property
     def shift_share(self) -> float:
         """The shift of outliers.py biases the solution, so it vanishes during a stall."""
-        timeout = self.fallback_timeout
+        return self._compute_stall_share(self.fallback_timeout)
+
+    def _compute_stall_share(self, timeout: int) -> float:
         return timeout / max(timeout, self.step_count - self.gap_step)
 
     @property
