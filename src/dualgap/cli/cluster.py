@@ -36,6 +36,9 @@ def _add_start_arguments(parser: argparse.ArgumentParser) -> None:
         "--workers", type=int, metavar="K", help="default: the previous count, or one per core"
     )
     parser.add_argument(
+        "--threads", type=int, metavar="T", help="per worker (default: the cores divided by K)"
+    )
+    parser.add_argument(
         "--servers",
         type=int,
         metavar="S",
@@ -66,6 +69,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             arguments.servers,
             arguments.coordinators,
             arguments.metadata,
+            thread_count=arguments.threads,
             tls_directory=arguments.tls_directory,
             import_directory=arguments.import_directory,
             is_detached=True,

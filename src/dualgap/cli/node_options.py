@@ -10,6 +10,7 @@ from dualgap.cluster.settings import (
     NodeRole,
     NodeSettings,
     format_sqlite_endpoint,
+    validate_thread_count,
 )
 from dualgap.data.parallel import count_cores
 from dualgap.errors import InvalidInputError
@@ -24,7 +25,7 @@ DEFAULT_PORTS = {"coordinator": 7400, "server": 7401, "worker": 7402, "metadata"
 
 
 def add_node_arguments(parser: argparse.ArgumentParser, role: NodeRole) -> None:
-    parser.set_defaults(role=role, import_directory=None, peer_ports=None)
+    parser.set_defaults(role=role, import_directory=None, peer_ports=None, threads=None)
     parser.add_argument(
         "--data-directory",
         type=Path,
@@ -83,6 +84,7 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         raise InvalidInputError(
             f"--import-directory {arguments.import_directory} is not a directory"
         )
+    validate_thread_count(arguments.threads)
     return NodeSettings(
         role=arguments.role,
         data_directory=arguments.data_directory.resolve(),
@@ -95,6 +97,7 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         tls_directory=arguments.tls_directory and arguments.tls_directory.resolve(),
         import_directory=arguments.import_directory and arguments.import_directory.resolve(),
         peer_ports=arguments.peer_ports,
+        thread_count=arguments.threads or count_cores(),
     )
 
 

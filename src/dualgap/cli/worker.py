@@ -9,6 +9,9 @@ from dualgap.cli.node_options import add_node_arguments, run_role_command
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_arguments(parser, "worker")
     parser.add_argument(
+        "--threads", type=int, metavar="T", help="default: the cores that this process may use"
+    )
+    parser.add_argument(
         "--import-directory",
         type=Path,
         metavar="DIR",

@@ -99,6 +99,7 @@ def _create_settings(directory: Path, layout: Layout, nodes: list[NodeEntry]) ->
         role: math.ceil(count_cores() / len(layout.list_nodes(role)))
         for role in {node.role for node in nodes}
     }
+    thread_counts = {role: layout.get_thread_count(role) for role in core_counts}
     return [
         NodeSettings(
             role=node.role,
@@ -112,6 +113,7 @@ def _create_settings(directory: Path, layout: Layout, nodes: list[NodeEntry]) ->
             import_directory=Path(layout.import_directory) if layout.import_directory else None,
             peer_ports=tuple(member.ports[1] for member in members),
             caches_blocks=not layout.is_temporary,
+            thread_count=thread_counts[node.role],
         )
         for node in nodes
     ]

@@ -51,9 +51,15 @@ class Layout(VersionedRecord):
     owner: ProcessIdentity | None = None
     is_temporary: bool = False
     directory_inode: int | None = None
+    thread_count: int | None = None
 
     def list_nodes(self, role: NodeRole) -> list[NodeEntry]:
         return [node for node in self.nodes if node.role == role]
+
+    def get_thread_count(self, role: NodeRole) -> int:
+        """Return thread_count for a worker if it is set, and otherwise a share of the cores."""
+        share = max(1, count_cores() // len(self.list_nodes(role)))
+        return self.thread_count or share if role == "worker" else share
 
     def format_url(self, node: NodeEntry) -> str:
         return f"{'https' if self.tls_directory else 'http'}://{node.address}"

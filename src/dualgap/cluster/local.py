@@ -30,7 +30,7 @@ from dualgap.cluster.processes import (
     is_process_running,
     kill_process_groups,
 )
-from dualgap.cluster.settings import NodeRole
+from dualgap.cluster.settings import NodeRole, validate_thread_count
 from dualgap.cluster.status_query import query_status, require_voting_members
 from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
@@ -88,6 +88,7 @@ class LocalCluster:
         coordinator_count: int | None = None,
         metadata: str | None = None,
         *,
+        thread_count: int | None = None,
         tls_directory: Path | None = None,
         import_directory: Path | None = None,
         is_detached: bool = False,
@@ -98,8 +99,10 @@ class LocalCluster:
         An argument that is None keeps its stored value or takes its default; the default metadata
         is "sqlite". With directory=None the data is deleted when the cluster stops. Unless
         is_detached, the cluster stops when this process exits, even if it is killed. on_launch
-        runs while the launcher loads its code.
+        runs while the launcher loads its code. thread_count applies to each worker; by default
+        the workers divide the cores.
         """
+        validate_thread_count(thread_count)
         if metadata == "etcd":
             from dualgap.cluster.etcd_process import find_etcd_executable  # Imports aiohttp.
 
@@ -119,6 +122,7 @@ class LocalCluster:
                 layout.tls_directory = str(tls_directory.resolve())
             if import_directory is not None:
                 layout.import_directory = str(import_directory.resolve())
+            layout.thread_count = thread_count or layout.thread_count
             layout.owner = None if is_detached else identify_process(os.getpid())
             layout.is_temporary = directory is None
             return layout
@@ -313,7 +317,7 @@ def _retire_layout(previous: Layout, layout: Layout) -> bool:
     """Kill the nodes that layout no longer has. Return whether previous had a running node."""
     if not any(is_process_running(node.process) for node in previous.nodes):
         return False
-    for name in ("tls_directory", "import_directory", "owner"):
+    for name in ("tls_directory", "import_directory", "thread_count", "owner"):
         if getattr(previous, name) != getattr(layout, name):
             raise ConflictError(
                 f"the cluster is running with {name}={getattr(previous, name)}; stop it first"

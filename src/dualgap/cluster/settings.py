@@ -5,7 +5,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+from dualgap.errors import InvalidInputError
+
 NodeRole = Literal["metadata", "coordinator", "server", "worker"]
+MAX_THREAD_COUNT = 1024
 
 # Libraries read these variables when they are imported.
 NODE_ENVIRONMENT = {
@@ -47,3 +50,9 @@ class NodeSettings:
     import_directory: Path | None = None
     peer_ports: tuple[int, ...] | None = None
     caches_blocks: bool = True
+    thread_count: int = 1
+
+
+def validate_thread_count(thread_count: int | None) -> None:
+    if thread_count is not None and not 1 <= thread_count <= MAX_THREAD_COUNT:
+        raise InvalidInputError(f"--threads must be 1 to {MAX_THREAD_COUNT}, got {thread_count}")

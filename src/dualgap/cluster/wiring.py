@@ -35,7 +35,7 @@ async def serve_role(
     settings: NodeSettings, node_id: str, report_ready: Callable[[], None]
 ) -> None:
     """Run the node until it is cancelled. report_ready is called once it accepts connections."""
-    thread_count = settings.core_count + IO_THREAD_COUNTS[settings.role]
+    thread_count = max(settings.core_count, settings.thread_count) + IO_THREAD_COUNTS[settings.role]
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(thread_count))
     tls = load_tls(settings.tls_directory) if settings.tls_directory else None
     async with AsyncExitStack() as stack:
@@ -56,6 +56,7 @@ async def serve_role(
             scheme="https" if tls else "http",
             import_directory=settings.import_directory,
             memory_byte_count=psutil.virtual_memory().total * settings.core_count // count_cores(),
+            thread_count=settings.thread_count,
         )
         node, application = _create_node(settings, context)
         create_http_protocol = None

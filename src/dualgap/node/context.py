@@ -16,6 +16,7 @@ class NodeContext:
     address is the advertised HOST:PORT, and scheme is "http" or "https". A worker imports files
     only from import_directory. get_wall_time only labels records for display. get_monotonic_time
     measures durations, also in threads; the event loop's clock has a resolution of 1 ms.
+    thread_count is the number of threads that the node may compute on.
     """
 
     node_id: str
@@ -28,5 +29,6 @@ class NodeContext:
     scheme: str = "http"
     import_directory: Path | None = None
     memory_byte_count: int | None = None
+    thread_count: int = 1
     get_wall_time: Callable[[], float] = time.time
     get_monotonic_time: Callable[[], float] = time.monotonic
