@@ -2,31 +2,15 @@
 
 import math
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 from dualgap.client.client import ProgressCallback
 from dualgap.cluster.process_setup import discard_stream
 from dualgap.protocol.api import JobStatus
+from dualgap.protocol.views import estimate_seconds_left
 
-# The time left is extrapolated from the convergence rate over this many gaps.
-RATE_WINDOW = 10
-# An estimate above this multiple of the elapsed time only shows that the gap is flat.
-MAX_EXTRAPOLATION_FACTOR = 1000
 STALL_REPORT_POLL_COUNT = 5
-
-
-def estimate_seconds_left(gaps: Sequence[tuple[float, float]], target_gap: float) -> float | None:
-    """Extrapolate (elapsed seconds, smallest gap so far) pairs, assuming linear convergence."""
-    if gaps and gaps[-1][1] <= target_gap:
-        return 0.0
-    if len(gaps) < 3:
-        return None
-    (start_seconds, start_gap), (end_seconds, end_gap) = gaps[-RATE_WINDOW:][0], gaps[-1]
-    if end_gap >= start_gap:
-        return None
-    seconds = (end_seconds - start_seconds) * math.log(end_gap / target_gap, start_gap / end_gap)
-    return seconds if seconds < MAX_EXTRAPOLATION_FACTOR * end_seconds else None
 
 
 class JobProgress:
@@ -49,8 +33,8 @@ class JobProgress:
             gap_text = f"{version.gap:.2e}"
             if version.version > self._evaluated_number:
                 self._evaluated_number = version.version
-                self._add_gap(job.elapsed_seconds, version.gap, job.options.gap)
-        seconds_left = estimate_seconds_left(self._gaps, job.options.gap)
+                self._add_gap(job.elapsed_seconds, version.gap, job.target_gap)
+        seconds_left = estimate_seconds_left(self._gaps, job.target_gap)
         parts = [
             f"round {job.round_count:>3}",
             f"gap {gap_text:>8}",

@@ -42,6 +42,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="use a temporary local cluster of K workers (default without --cluster: one per "
         "core, and fewer for small files)",
     )
+    add("--threads", type=int, metavar="T", help="per worker (default: the cores divided by K)")
     add(
         "--output",
         type=Path,
@@ -58,7 +59,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--no-intercept", action="store_true", help="omit the unpenalized intercept")
 
     add = parser.add_argument_group("job").add_argument
-    add("--gap", type=float, metavar="X", help="target duality gap (default: 1e-4)")
+    add(
+        "--gap",
+        type=float,
+        metavar="X",
+        help="absolute target gap (default: 1e-4, limited to between 1e-8 and 1e-3 times the "
+        "objective of the best constant model)",
+    )
     add("--max-rounds", type=int, metavar="N", help="default: 10000")
     add("--timeout", type=float, metavar="SECONDS", help="end the job this long after submission")
     add("--method", choices=("anchored", "cocoa+"), help="default: anchored")
@@ -121,6 +128,8 @@ def _validate_arguments(
 ) -> None:
     if arguments.workers is not None and arguments.cluster is not None:
         raise InvalidInputError("--workers starts a temporary cluster and excludes --cluster")
+    if arguments.threads is not None and not is_temporary:
+        raise InvalidInputError("--threads applies to a temporary cluster and excludes --cluster")
     if is_temporary and (arguments.dataset or arguments.warm_start):
         raise InvalidInputError("--dataset and --warm-start require --cluster")
     if not arguments.files:
@@ -175,7 +184,7 @@ def _submit_job(
         "starting a temporary cluster; the first start after installation compiles kernels"
     )
     cluster = start_temporary_job(
-        worker_count, options, files, read_options, sampling_rate, retry_timeout
+        worker_count, arguments.threads, options, files, read_options, sampling_rate, retry_timeout
     )
     with cluster, Client(cluster.urls, retry_timeout=retry_timeout) as client:
         yield client

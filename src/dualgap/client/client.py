@@ -242,7 +242,7 @@ class Client:
 
     def evaluate_version(
         self, model: str, dataset: str, version: int | str = "certified"
-    ) -> dict[str, float | int | None]:
+    ) -> dict[str, Any]:
         """Return the version's number and its metrics on dataset, which workers compute."""
         from dualgap.client.evaluation import evaluate_version
 

@@ -45,16 +45,16 @@ def get_certified_version(job: Job) -> Version:
         last_gap = f"last gap={version.gap:.6g} at version {version.version}"
     raise NotCertifiedError(
         f"job {job.options.job_id!r} is not certified ({job.state}: {job.reason}); "
-        f"{last_gap}, target gap={job.options.gap:g}{_suggest_gap(job)}"
+        f"{last_gap}, target gap={job.target_gap:g}{_suggest_gap(job)}"
     )
 
 
 def _suggest_gap(job: Job) -> str:
-    """With labels such as prices, the default gap is below the rounding error of the objective."""
+    """With labels such as prices, a gap of 1e-4 is below the objective's rounding error."""
     version = job.evaluated_version
     if job.options.loss != "squared" or version is None or not version.dual:
         return ""
-    if job.options.gap > MIN_RELATIVE_GAP * version.dual:
+    if job.target_gap > MIN_RELATIVE_GAP * version.dual:
         return ""
     return (
         f"; the gap is absolute and the objective is {version.dual:.3g}, "

@@ -20,6 +20,7 @@ EXPORT_MODULES = ("dualgap.client.downloads", "dualgap.data.model_file", "encodi
 
 def start_temporary_job(
     worker_count: int,
+    thread_count: int | None,
     options: JobOptions,
     paths: Sequence[Path],
     read_options: ReadOptions,
@@ -54,7 +55,9 @@ def start_temporary_job(
             await connection.network.close()
 
     with ExitStack() as stack:
-        cluster = LocalCluster.start(None, worker_count, on_launch=start_parsing)
+        cluster = LocalCluster.start(
+            None, worker_count, thread_count=thread_count, on_launch=start_parsing
+        )
         try:
             assert loop is not None
             loop.run_coroutine(submit_job(Connection(cluster.urls, None, retry_timeout)))

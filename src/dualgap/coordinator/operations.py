@@ -129,9 +129,11 @@ class Operations:
             transitions.find_certified_version(root, options.model) if options.warm_start else None
         )
         with self._writer.hold_stamp() as stamp:
+            head, gap = await self._write_initial_manifest(root, options, source, stamp)
             new_job = Job(
-                options,
-                head=await self._write_initial_manifest(root, options, source, stamp),
+                replace(options, gap=gap),
+                head=head,
+                has_default_gap=options.gap is None,
                 submitted_at=self._term.context.get_wall_time(),
                 first_version=transitions.get_model(root, options.model).next_version,
                 warm_start_version=source.version if source else None,
@@ -213,7 +215,8 @@ class Operations:
 
     async def _write_initial_manifest(
         self, root: Root, options: JobOptions, source: Version | None, stamp: int
-    ) -> Digest:
+    ) -> tuple[Digest, float]:
+        """Return the manifest and the target gap."""
         blobs = self._term.blobs
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
         servers = self._term.membership.list_available_nodes("server").values()
@@ -233,7 +236,7 @@ class Operations:
             # The previous job's rho suits only its last steps.
             controller=ControllerState(),
         )
-        return await self._put_record(manifest, stamp)
+        return await self._put_record(manifest, stamp), plan.problem.target_gap
 
     async def _store_dataset(
         self, request: api.AddPartitions | api.DeleteDataset, dataset: Dataset, stamp: int

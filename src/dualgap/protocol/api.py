@@ -46,6 +46,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     sent_byte_count: int
     received_byte_count: int
     block_count: int
+    is_slow: bool = False
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):

@@ -10,11 +10,12 @@ from dualgap.data.sampling import reweight_summary
 from dualgap.data.specification import FeatureSpecification, require_same_specification
 from dualgap.data.summary import RowSummary, merge_summaries
 from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
 from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
-from dualgap.solver.problem import create_problem, limit_shard_count
+from dualgap.solver.problem import Problem, create_problem, limit_shard_count
 from dualgap.solver.starting_fit import plan_warm_start
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
@@ -67,15 +68,17 @@ def create_plan(
         options.loss, options.l1, options.l2, options.fit_intercept, summary.weight_sum
     )
     previous_problem = previous.problem if previous else None
-    problem = create_problem(
-        objective,
-        options.method,
-        options.gap,
-        summary,
-        feature_count,
-        shard_count,
-        previous_problem,
-    )
+
+    def create_problem_for_gap(gap: float) -> Problem:
+        return create_problem(
+            objective, options.method, gap, summary, feature_count, shard_count, previous_problem
+        )
+
+    problem = create_problem_for_gap(options.gap or NOMINAL_GAP)
+    if options.gap is None:
+        problem = create_problem_for_gap(
+            compute_default_gap(objective, summary, problem.constant_loss, problem.summation_error)
+        )
     problem = plan_warm_start(problem, previous_problem)
     source = previous_problem if problem.is_warm else None
     # Every worker reads the plan, and none needs the profiles.

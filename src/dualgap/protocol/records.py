@@ -7,6 +7,7 @@ import msgspec
 from dualgap.data.objective import Loss
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary
+from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import Digest
 
@@ -51,7 +52,10 @@ class Dataset(msgspec.Struct, frozen=True):
 
 
 class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """What a user submits; also the JSON body of POST /v1/jobs. A penalty may be "10/n"."""
+    """What a user submits; also the JSON body of POST /v1/jobs. A penalty may be "10/n".
+
+    A gap of None is that of default_gap.py. half_life is a number of partitions.
+    """
 
     job_id: str
     model: str
@@ -61,18 +65,21 @@ class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     l2: str | float | None = None
     fit_intercept: bool = True
     features: int | None = None
-    gap: float = 1e-4
+    gap: float | None = None
     max_rounds: int = 10_000
     timeout: float | None = None
     method: Literal["anchored", "cocoa+"] = "anchored"
     warm_start: bool = False
     expected_partitions: int | None = None
+    half_life: float | None = None
+    priority: int = 0
 
 
 class Version(msgspec.Struct, frozen=True):
     """A committed model. gap, primal and dual are None until every row has been evaluated.
 
     dual is the best bound of the job so far, and dual_manifest holds the duals that attain it.
+    weights is the index of the stored weights, which versions of release 0.1.0 lack.
     """
 
     model: str
@@ -89,6 +96,7 @@ class Version(msgspec.Struct, frozen=True):
     dual: float | None = None
     dual_manifest: Digest | None = None
     certified: bool = False
+    weights: Digest | None = None
 
 
 class RoundRecord(msgspec.Struct, frozen=True):
@@ -117,7 +125,10 @@ class RoundHistory(msgspec.Struct, frozen=True):
 
 
 class Job(msgspec.Struct, frozen=True):
-    """head is the last committed manifest. The rounds in history precede recent_rounds."""
+    """head is the last committed manifest. The rounds in history precede recent_rounds.
+
+    options.gap is never None. has_default_gap is true if it was submitted as None.
+    """
 
     options: JobOptions
     head: Digest
@@ -132,6 +143,11 @@ class Job(msgspec.Struct, frozen=True):
     evaluated_version: Version | None = None
     history: Digest | None = None
     recent_rounds: tuple[RoundRecord, ...] = ()
+    has_default_gap: bool = False
+
+    @property
+    def target_gap(self) -> float:
+        return self.options.gap or NOMINAL_GAP
 
     @property
     def is_active(self) -> bool:

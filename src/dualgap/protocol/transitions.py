@@ -11,6 +11,7 @@ from dualgap.errors import (
     NotFoundError,
     UnavailableError,
 )
+from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.protocol.records import (
     Job,
     JobOptions,
@@ -104,6 +105,9 @@ def require_idle_model(root: Root, model: str) -> None:
 
 
 def require_same_options(job: Job, options: JobOptions) -> None:
+    # Release 0.1.0 stored its default gap like a given one.
+    if options.gap is None and (job.has_default_gap or job.target_gap == NOMINAL_GAP):
+        options = replace(options, gap=job.target_gap)
     for name, value in asdict(job.options).items():
         if getattr(options, name) != value:
             raise ConflictError(

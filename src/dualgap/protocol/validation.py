@@ -33,7 +33,10 @@ def validate_options(options: JobOptions) -> None:
     validate_count("max_rounds", options.max_rounds)
     validate_count("features", options.features, MAX_FEATURE_COUNT)
     validate_count("expected_partitions", options.expected_partitions)
-    for name, value in (("gap", options.gap), ("timeout", options.timeout)):
+    if abs(options.priority) > MAX_COUNT:
+        raise InvalidInputError(f"priority={options.priority} is not a 64-bit integer")
+    for name in ("gap", "timeout", "half_life"):
+        value = getattr(options, name)
         if value is not None and not 0 < value < math.inf:
             raise InvalidInputError(f"{name}={value} must be positive and finite")
     resolve_objective(options.loss, options.l1, options.l2, options.fit_intercept, weight_sum=1.0)

@@ -1,5 +1,6 @@
 """Descriptions of jobs and nodes, shared by the HTTP API, the metrics and the CLI."""
 
+import math
 from collections.abc import Sequence
 from typing import Any, Literal
 
@@ -9,6 +10,10 @@ from dualgap.protocol.api import JobStatus, NodeStatus
 from dualgap.protocol.records import Job, RoundRecord
 
 NodeState = Literal["available", "suspended", "draining", "absent"]
+# The time left is extrapolated from the convergence rate over this many gaps.
+RATE_WINDOW = 10
+# An estimate above this multiple of the elapsed time only shows that the gap is flat.
+MAX_EXTRAPOLATION_FACTOR = 1000
 
 
 def get_node_state(node: NodeStatus) -> NodeState:
@@ -52,6 +57,19 @@ def list_gap_history(rounds: Sequence[RoundRecord]) -> list[dict[str, float]]:
         for record in rounds
         if record.version is not None and record.version.gap is not None
     ]
+
+
+def estimate_seconds_left(gaps: Sequence[tuple[float, float]], target_gap: float) -> float | None:
+    """Extrapolate (elapsed seconds, smallest gap so far) pairs, assuming linear convergence."""
+    if gaps and gaps[-1][1] <= target_gap:
+        return 0.0
+    if len(gaps) < 3:
+        return None
+    (start_seconds, start_gap), (end_seconds, end_gap) = gaps[-RATE_WINDOW:][0], gaps[-1]
+    if end_gap >= start_gap:
+        return None
+    seconds = (end_seconds - start_seconds) * math.log(end_gap / target_gap, start_gap / end_gap)
+    return seconds if seconds < MAX_EXTRAPOLATION_FACTOR * end_seconds else None
 
 
 def describe_job_status(status: JobStatus) -> dict[str, Any]:
