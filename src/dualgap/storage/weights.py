@@ -1,0 +1,89 @@
+"""The stored weights of a version, which do not depend on the solver.
+
+Version.weights is the digest of a WeightIndex, which lists the digests of its parts, so reading
+them verifies the whole model. Readers import this module, so it must not import Numba.
+"""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from dualgap.data.objective import Objective
+from dualgap.data.specification import FeatureSpecification
+from dualgap.storage.digests import Buffer, Digest
+from dualgap.storage.records import decode_record, encode_record
+
+# Follows the format version and the field count in both records. No other blob has it there.
+_TAG_OFFSET, _ENCODED_TAG = 2, b"\xa4type\xa7weights"
+HEADER_SIZE = _TAG_OFFSET + len(_ENCODED_TAG)
+
+
+class WeightIndex(msgspec.Struct, frozen=True, tag="weights"):
+    """Blob: a model. Its parts have disjoint features; a feature that none lists has the weight 0.
+
+    extra_weights holds (feature, weight), and overrides the parts.
+    """
+
+    feature_count: int
+    intercept: float
+    parts: tuple[Digest, ...]
+    objective: Objective
+    specification: FeatureSpecification
+    row_count: int
+    weight_sum: float
+    class_labels: tuple[float, float] | None
+    extra_weights: tuple[tuple[int, float], ...] = ()
+
+
+class _WeightPart(msgspec.Struct, frozen=True, tag="weights"):
+    """Blob: the uint32 differences of ascending features, and their float64 weights.
+
+    Plane k is a zstd frame with byte k of each little-endian element, or empty if all those are 0.
+    Quantized weights have short mantissas, so most of their planes are empty.
+    """
+
+    count: int
+    difference_planes: list[memoryview]
+    value_planes: list[memoryview]
+
+
+def is_weight_blob(header: Buffer) -> bool:
+    """Return whether a blob that starts with header is a WeightIndex or one of its parts."""
+    return header[_TAG_OFFSET:HEADER_SIZE] == _ENCODED_TAG
+
+
+def encode_weight_part(features: NDArray[np.integer[Any]], values: NDArray[np.float64]) -> bytes:
+    """Encode the values other than +0.0. features must ascend within [0, 2^32)."""
+    bits = np.ascontiguousarray(values, "<f8").view("<u8")
+    indices = np.flatnonzero(bits != 0)
+    differences = np.diff(features.astype("<u4").take(indices), prepend=np.zeros(1, "<u4"))
+    planes = _encode_planes(differences), _encode_planes(bits.take(indices))
+    return encode_record(_WeightPart(len(indices), *planes))
+
+
+def decode_weight_part(content: Buffer) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+    """Return the features and the values that encode_weight_part kept."""
+    part = decode_record(content, _WeightPart)
+    features = _decode_planes(part.difference_planes, part.count, "<u4").astype(np.int64)
+    return features.cumsum(out=features), _decode_planes(part.value_planes, part.count, "<f8")
+
+
+def _encode_planes(array: NDArray[Any]) -> list[memoryview]:
+    compressor = zstandard.ZstdCompressor(level=1)
+    union = int(np.bitwise_or.reduce(array)).to_bytes(array.itemsize, "little")
+    planes = array.view(np.uint8).reshape(-1, array.itemsize).T
+    return [
+        memoryview(compressor.compress(plane.copy().data) if bits else b"")
+        for bits, plane in zip(union, planes, strict=True)
+    ]
+
+
+def _decode_planes(planes: list[memoryview], count: int, dtype: str) -> NDArray[Any]:
+    elements = np.zeros((count, len(planes)), np.uint8)
+    for index, plane in enumerate(planes):
+        if plane:
+            elements[:, index] = np.frombuffer(zstandard.decompress(plane), np.uint8)
+    return elements.view(dtype).ravel()
