@@ -1,3 +1,4 @@
+import dataclasses
 from itertools import pairwise
 
 import numpy as np
@@ -9,7 +10,8 @@ from dualgap.data.blocks import HEADER, decode_block, encode_block, split_into_b
 from dualgap.data.generator import GeneratorSettings, generate_partition
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.matrices import create_rows
-from dualgap.data.rows import concatenate_rows, slice_rows
+from dualgap.data.row_digest import RowHasher
+from dualgap.data.rows import compute_margins, concatenate_rows, slice_rows
 from dualgap.errors import FormatVersionError, InvalidInputError
 from tests.data.comparison import assert_rows_equal
 
@@ -24,6 +26,23 @@ def create_random_rows(row_count):
 def test_block_round_trip_is_exact(row_count):
     rows = create_random_rows(row_count)
     assert_rows_equal(decode_block(memoryview(encode_block(rows))), rows)
+
+
+def test_base_margins_follow_their_rows():
+    rows = create_rows(np.eye(3), [1, 0, 1], [1, 0, 2], offsets=[0.5, 9, -2])
+    plain = dataclasses.replace(rows, base_margins=None)
+    assert rows.base_margins.tolist() == [0.5, -2]
+    assert_rows_equal(decode_block(encode_block(rows)), rows)
+    assert HEADER.unpack_from(encode_block(plain))[1] == 1
+    assert decode_block(encode_block(plain)).base_margins is None
+    mixed = concatenate_rows([plain, slice_rows(rows, 1, 2), plain])
+    assert compute_margins(mixed, np.zeros(3), 1).tolist() == [1, 1, -1, 1, 1]
+    hashers = RowHasher(), RowHasher()
+    for hasher, content in zip(hashers, (rows, plain), strict=True):
+        hasher.add_rows(content)
+    assert hashers[0].get_digest() != hashers[1].get_digest()
+    with pytest.raises(InvalidInputError, match="row index 1: offset NaN"):
+        create_rows(np.eye(2), [1, 0], offsets=[0, np.nan])
 
 
 def test_blocks_that_are_encoded_together_equal_separate_ones():

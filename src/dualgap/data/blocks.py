@@ -2,6 +2,7 @@
 
 A block is a header and one zstd frame. The frame holds 7 arrays: row lengths and index gaps of the
 binary part, the same of the valued part (all uint32), then values, labels and weights (float64).
+Version 2, which only rows with base margins use, appends those (float64).
 Each array is stored as byte planes, least significant first, so that zstd sees long constant runs
 and one byte distribution at a time. An index gap is index - previous index - 1, so any content
 decodes to ascending indices.
@@ -24,7 +25,7 @@ from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.kernels import compile_lazy_kernel
 
 SIGNATURE = b"DGBK"
-FORMAT_VERSION = 1
+PLAIN_VERSION, BASE_MARGIN_VERSION = 1, 2
 HEADER = struct.Struct("<4sIIII")  # Signature, version, and the row, binary and valued counts.
 MAX_BLOCK_NONZERO_COUNT = 8_000_000
 MAX_BLOCK_ROW_COUNT = 2**20
@@ -41,7 +42,7 @@ def encode_blocks(rows: Rows, boundaries: list[int]) -> list[bytes]:
     binary, valued = (
         offsets[boundaries].tolist() for offsets in (rows.binary_offsets, rows.valued_offsets)
     )
-    fields = (
+    fields: list[tuple[NDArray[Any], list[int]]] = [
         (np.diff(rows.binary_offsets).astype(np.uint32), boundaries),
         (_compute_gaps(rows.binary_offsets, rows.binary_indices), binary),
         (np.diff(rows.valued_offsets).astype(np.uint32), boundaries),
@@ -49,60 +50,58 @@ def encode_blocks(rows: Rows, boundaries: list[int]) -> list[bytes]:
         (rows.values, valued),
         (rows.labels, boundaries),
         (rows.weights, boundaries),
-    )
+    ]
+    version = PLAIN_VERSION
+    if rows.base_margins is not None:
+        version = BASE_MARGIN_VERSION
+        fields.append((rows.base_margins, boundaries))
     compressor = zstandard.ZstdCompressor(compression_params=COMPRESSION)
     blocks = []
     for planes in zip(*(_view_planes(*field) for field in fields), strict=True):
         counts = planes[0].shape[1], planes[1].shape[1], planes[3].shape[1]
-        content = np.empty(_count_plane_bytes(*counts), np.uint8)
+        content = np.empty(_count_plane_bytes(version, *counts), np.uint8)
         np.concatenate(planes, axis=None, out=content)
-        header = HEADER.pack(SIGNATURE, FORMAT_VERSION, *counts)
+        header = HEADER.pack(SIGNATURE, version, *counts)
         blocks.append(header + compressor.compress(content.data))
     return blocks
 
 
 def decode_block(buffer: bytes | memoryview) -> Rows:
-    """Return rows that are safe for kernels without bounds checks, or raise InvalidInputError."""
+    """Return rows that are safe for kernels without bounds checks, or raise InvalidInputError.
+
+    All work that grows with the block is in two calls, which release the GIL.
+    """
     if len(buffer) < HEADER.size or buffer[: len(SIGNATURE)] != SIGNATURE:
         raise InvalidInputError("block is corrupt: it has no header")
     _, version, row_count, binary_count, valued_count = HEADER.unpack_from(buffer)
-    if version != FORMAT_VERSION:
+    if version not in (PLAIN_VERSION, BASE_MARGIN_VERSION):
         raise FormatVersionError(
-            f"block has format version {version}; this release reads version {FORMAT_VERSION}"
+            f"block has format version {version}; this release reads up to {BASE_MARGIN_VERSION}"
         )
     frame = memoryview(buffer)[HEADER.size :]
-    byte_count = _count_plane_bytes(row_count, binary_count, valued_count)
+    byte_count = _count_plane_bytes(version, row_count, binary_count, valued_count)
     try:
         if zstandard.frame_content_size(frame) != byte_count:
             raise InvalidInputError("block is corrupt: its size contradicts its header")
         planes = np.frombuffer(zstandard.decompress(frame), np.uint8)
     except zstandard.ZstdError as error:
         raise InvalidInputError(f"block is corrupt: {error}") from error
-    rows = Rows(
-        np.empty(row_count + 1, np.int64),
-        np.empty(binary_count, np.int32),
-        np.empty(row_count + 1, np.int64),
-        np.empty(valued_count, np.int32),
-        np.empty(valued_count),
-        np.empty(row_count),
-        np.empty(row_count),
+    offsets = np.empty(row_count + 1, np.int64), np.empty(row_count + 1, np.int64)
+    indices = np.empty(binary_count, np.int32), np.empty(valued_count, np.int32)
+    values, labels, weights = np.empty(valued_count), np.empty(row_count), np.empty(row_count)
+    base_margins = np.empty(row_count if version == BASE_MARGIN_VERSION else 0)
+    if not _decode_planes(planes, offsets, indices, (values, labels, weights, base_margins)):
+        raise InvalidInputError("block is corrupt: an offset, index or number is out of range")
+    return Rows(
+        offsets[0],
+        indices[0],
+        offsets[1],
+        indices[1],
+        values,
+        labels,
+        weights,
+        base_margins if version == BASE_MARGIN_VERSION else None,
     )
-    position = 0
-    for offsets, indices in (
-        (rows.binary_offsets, rows.binary_indices),
-        (rows.valued_offsets, rows.valued_indices),
-    ):
-        lengths, gaps = np.empty(row_count, np.uint32), indices.view(np.uint32)
-        position = _read_planes(planes, _read_planes(planes, position, lengths), gaps)
-        if not _accumulate_part(lengths, offsets, gaps):
-            raise InvalidInputError("block is corrupt: an offset or an index is out of range")
-    for numbers in (rows.values, rows.labels, rows.weights):
-        position = _read_planes(planes, position, numbers.view(np.uint64))
-        if not np.isfinite(numbers).all():
-            raise InvalidInputError("block is corrupt: a number is not finite")
-    if rows.weights.min(initial=1) <= 0:
-        raise InvalidInputError("block is corrupt: a row weight is not positive")
-    return rows
 
 
 def split_into_blocks(batches: Iterable[Rows], rows_per_block: int) -> Iterator[Rows]:
@@ -134,13 +133,15 @@ def split_into_blocks(batches: Iterable[Rows], rows_per_block: int) -> Iterator[
         yield concatenate_rows(parts)
 
 
-def _count_plane_bytes(row_count: int, binary_count: int, valued_count: int) -> int:
+def _count_plane_bytes(version: int, row_count: int, binary_count: int, valued_count: int) -> int:
     if row_count > MAX_BLOCK_ROW_COUNT or binary_count + valued_count > MAX_BLOCK_NONZERO_COUNT:
         raise InvalidInputError(
             f"block has {row_count} rows and {binary_count + valued_count} nonzeros; the limits "
             f"are {MAX_BLOCK_ROW_COUNT} and {MAX_BLOCK_NONZERO_COUNT}"
         )
-    return 24 * row_count + 4 * binary_count + 12 * valued_count
+    return (
+        (24 if version == PLAIN_VERSION else 32) * row_count + 4 * binary_count + 12 * valued_count
+    )
 
 
 def _compute_gaps(offsets: NDArray[np.int64], indices: NDArray[np.int32]) -> NDArray[np.int32]:
@@ -159,37 +160,50 @@ def _view_planes(numbers: NDArray[Any], boundaries: list[int]) -> list[NDArray[n
 
 
 @compile_lazy_kernel
-def _read_planes(
-    planes: NDArray[np.uint8], position: int, numbers: NDArray[np.uint32 | np.uint64]
-) -> int:
-    """Fill numbers, four planes in each pass over them, and return the next position."""
-    count = len(numbers)
-    for shift in range(0, 8 * numbers.itemsize, 32):
-        group = planes[position : position + 4 * count].reshape(4, count)
-        for element in range(count):
-            word = np.uint32(0)
-            for byte in range(4):
-                word = np.uint32(word | group[byte, element] << 8 * byte)
-            numbers[element] = (numbers[element] | word << np.uint64(32)) if shift else word
-        position += 4 * count
-    return position
-
-
-@compile_lazy_kernel
-def _accumulate_part(
-    lengths: NDArray[np.uint32], offsets: NDArray[np.int64], indices: NDArray[np.uint32]
+def _decode_planes(
+    planes: NDArray[np.uint8],
+    part_offsets: tuple[NDArray[np.int64], ...],
+    part_indices: tuple[NDArray[np.int32], ...],
+    number_arrays: tuple[NDArray[np.float64], ...],
 ) -> bool:
-    """Fill offsets, and replace the gaps in indices. Return whether both are in range."""
-    offsets[0] = 0
-    for row in range(len(lengths)):
-        offsets[row + 1] = offsets[row] + lengths[row]
-    if offsets[-1] != len(indices):
-        return False
-    for row in range(len(lengths)):
-        index = -1
-        for entry in range(np.uint64(offsets[row]), np.uint64(offsets[row + 1])):
-            index += indices[entry] + 1
-            indices[entry] = index
-        if index >= MAX_FEATURE_COUNT:
+    """Fill the arrays in the order of storage. Return whether every element is in range."""
+
+    def read_word(group: NDArray[np.uint8], element: int) -> Any:
+        word = np.uint32(0)
+        for byte in range(4):
+            word = np.uint32(word | group[byte, element] << 8 * byte)
+        return word
+
+    for part in range(2):
+        offsets, indices = part_offsets[part], part_indices[part].view(np.uint32)
+        row_count = len(offsets) - 1
+        lengths, planes = planes[: 4 * row_count].reshape(4, row_count), planes[4 * row_count :]
+        offsets[0] = 0
+        for row in range(row_count):
+            offsets[row + 1] = offsets[row] + read_word(lengths, row)
+        count = len(indices)
+        if offsets[-1] != count:
             return False
-    return True
+        gaps, planes = planes[: 4 * count].reshape(4, count), planes[4 * count :]
+        for entry in range(count):  # A loop of its own is vectorized.
+            indices[entry] = read_word(gaps, entry)
+        for row in range(row_count):
+            index = -1
+            for position in range(np.uint64(offsets[row]), np.uint64(offsets[row + 1])):
+                index += indices[position] + 1
+                indices[position] = index
+            if index >= MAX_FEATURE_COUNT:
+                return False
+    is_valid = True
+    for numbers in number_arrays:
+        count, words = len(numbers), numbers.view(np.uint64)
+        halves, planes = planes[: 8 * count].reshape(2, 4, count), planes[8 * count :]
+        low, high = halves[0], halves[1]
+        for element in range(count):
+            upper = np.uint64(read_word(high, element))
+            words[element] = upper << np.uint64(32) | np.uint64(read_word(low, element))
+        for element in range(count):
+            is_valid &= abs(numbers[element]) < np.inf
+    for weight in number_arrays[2]:
+        is_valid &= weight > 0
+    return is_valid

@@ -12,7 +12,12 @@ from dualgap.data.rows import Rows
 from dualgap.errors import InvalidInputError, InvalidRowError
 
 
-def create_rows(matrix: Any, labels: ArrayLike, weights: ArrayLike | None = None) -> Rows:
+def create_rows(
+    matrix: Any,
+    labels: ArrayLike,
+    weights: ArrayLike | None = None,
+    offsets: ArrayLike | None = None,
+) -> Rows:
     """Convert a dense or sparse matrix, which is not modified. Zero-weight rows are dropped."""
     try:
         if np.iscomplexobj(matrix):
@@ -29,8 +34,11 @@ def create_rows(matrix: Any, labels: ArrayLike, weights: ArrayLike | None = None
         )
     label_array = _convert_vector("labels", labels, csr.shape[0])
     weight_array = None if weights is None else _convert_vector("weights", weights, csr.shape[0])
+    base_margins = None if offsets is None else _convert_vector("offsets", offsets, csr.shape[0])
     try:
-        return normalize_rows(csr.indptr, csr.indices, csr.data, label_array, weight_array)[0]
+        return normalize_rows(
+            csr.indptr, csr.indices, csr.data, label_array, weight_array, None, base_margins
+        )[0]
     except InvalidRowError as error:
         raise InvalidInputError(f"row index {error.row_index}: {error}") from None
 

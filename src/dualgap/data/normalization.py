@@ -15,6 +15,7 @@ from dualgap.errors import InvalidRowError
 from dualgap.kernels import compile_lazy_kernel
 
 MAX_RANK_SORT_LENGTH = 128
+NUMBER_RANGE = -MAX_MAGNITUDE, MAX_MAGNITUDE
 
 
 def normalize_rows(
@@ -24,6 +25,7 @@ def normalize_rows(
     labels: NDArray[Any],
     weights: NDArray[Any] | None = None,
     class_labels: tuple[float, float] | None = None,
+    base_margins: NDArray[Any] | None = None,
 ) -> tuple[Rows, int]:
     """Sort indices, sum duplicates, and drop zeros and zero-weight rows.
 
@@ -34,7 +36,9 @@ def normalize_rows(
     values = _view_as(values, np.float32 if values.dtype == np.float32 else np.float64)
     labels = np.asarray(labels, np.float64) + 0.0  # Copies, and replaces -0.0 by 0.0.
     weights = np.ones(len(labels)) if weights is None else np.array(weights, np.float64)
-    _validate_entries(offsets, values, labels, weights)
+    if base_margins is not None:
+        base_margins = np.asarray(base_margins, np.float64) + 0.0
+    _validate_entries(offsets, values, labels, weights, base_margins)
     if class_labels is not None:
         validate_labels(class_labels, labels, weights)
 
@@ -48,7 +52,9 @@ def normalize_rows(
         offsets = np.append(0, lengths[is_retained].cumsum())
         indices, values = indices[entries], values[entries]
         labels, weights = labels[is_retained], weights[is_retained]
-    return Rows(*_split_entries(offsets, indices, values), labels, weights), duplicate_count
+        base_margins = None if base_margins is None else base_margins[is_retained]
+    rows = Rows(*_split_entries(offsets, indices, values), labels, weights, base_margins)
+    return rows, duplicate_count
 
 
 def find_row(offsets: NDArray[Any], entry: int) -> int:
@@ -77,11 +83,13 @@ def _validate_entries(
     values: NDArray[np.floating],
     labels: NDArray[np.float64],
     weights: NDArray[np.float64],
+    base_margins: NDArray[np.float64] | None,
 ) -> None:
     for name, numbers, minimum, maximum in (
-        ("label", labels, -MAX_MAGNITUDE, MAX_MAGNITUDE),
+        ("label", labels, *NUMBER_RANGE),
         ("row weight", weights, 0, MAX_MAGNITUDE),
-        ("feature value", values, -MAX_MAGNITUDE, MAX_MAGNITUDE),
+        ("offset", labels[:0] if base_margins is None else base_margins, *NUMBER_RANGE),
+        ("feature value", values, *NUMBER_RANGE),
         ("entry count", np.diff(offsets), 0, MAX_ROW_NONZERO_COUNT),
     ):
         position = find_out_of_range(numbers, minimum, maximum)

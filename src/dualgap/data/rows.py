@@ -17,6 +17,8 @@ class Rows:
     Offsets have row_count + 1 elements and start at 0. Indices are 0-based and ascend within a
     row of each part, and a row has each index at most once across both parts. Values and labels
     are finite. Weights are finite and positive. Arrays are contiguous and may be read-only.
+
+    base_margins, which users call offsets, are finite terms of the margins. None means all 0.
     """
 
     binary_offsets: NDArray[np.int64]
@@ -26,6 +28,7 @@ class Rows:
     values: NDArray[np.float64]
     labels: NDArray[np.float64]
     weights: NDArray[np.float64]
+    base_margins: NDArray[np.float64] | None = None
 
     @property
     def row_count(self) -> int:
@@ -90,7 +93,7 @@ def collect_rows(
     valued_indices = np.empty(valued_capacity, np.int32)
     values = np.empty(valued_capacity)
     labels, weights = np.empty(row_count), np.empty(row_count)
-    stop = 0
+    base_margins, stop = None, 0
     for part in parts:
         start, stop = stop, stop + part.row_count
         binary_offsets[start : stop + 1] = part.binary_offsets + binary_offsets[start]
@@ -100,6 +103,9 @@ def collect_rows(
         values[valued_offsets[start] : valued_offsets[stop]] = part.values
         labels[start:stop] = part.labels
         weights[start:stop] = part.weights
+        if part.base_margins is not None:
+            base_margins = np.zeros(row_count) if base_margins is None else base_margins
+            base_margins[start:stop] = part.base_margins
     assert stop == row_count
     return Rows(
         binary_offsets,
@@ -109,6 +115,7 @@ def collect_rows(
         values[: valued_offsets[-1]],
         labels,
         weights,
+        base_margins,
     )
 
 
@@ -126,14 +133,15 @@ def slice_rows(rows: Rows, start: int, stop: int) -> Rows:
         rows.values[valued_offsets[0] : valued_offsets[-1]],
         rows.labels[start:stop],
         rows.weights[start:stop],
+        None if rows.base_margins is None else rows.base_margins[start:stop],
     )
 
 
 def compute_margins(
     rows: Rows, weights: NDArray[np.float64], intercept: float
 ) -> NDArray[np.float64]:
-    """Return x_i.weights + intercept for each row. An index >= len(weights) has weight 0."""
-    return _compute_margins(
+    """Return x_i.weights + intercept + base margin. An index >= len(weights) has weight 0."""
+    margins = _compute_margins(
         rows.binary_offsets,
         rows.binary_indices,
         rows.valued_offsets,
@@ -142,6 +150,7 @@ def compute_margins(
         weights,
         float(intercept),
     )
+    return margins if rows.base_margins is None else margins + rows.base_margins
 
 
 @compile_lazy_kernel
