@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 import sklearn.linear_model
 import sklearn.svm
+from sklearn.base import is_regressor
 from sklearn.exceptions import ConvergenceWarning
 from sklearn.utils.estimator_checks import parametrize_with_checks
 
@@ -15,6 +16,10 @@ EQUIVALENT_ESTIMATORS = [
     ),
     (
         LogisticRegression(C=0.1, l1_ratio=0.5),
+        sklearn.linear_model.LogisticRegression(C=0.1, l1_ratio=0.5, solver="saga", max_iter=10**5),
+    ),
+    (
+        LogisticRegression(alpha=10, l1_ratio=0.5),
         sklearn.linear_model.LogisticRegression(C=0.1, l1_ratio=0.5, solver="saga", max_iter=10**5),
     ),
     (LinearSVC(C=0.05), sklearn.svm.SVC(C=0.05, kernel="linear")),
@@ -33,13 +38,19 @@ def test_scikit_learn_conventions(estimator, check):
 
 @pytest.mark.parametrize(("estimator", "reference"), EQUIVALENT_ESTIMATORS)
 def test_parameters_mean_what_they_do_in_scikit_learn(estimator, reference):
-    matrix, labels = create_problem(is_regression=hasattr(estimator, "alpha"))
+    matrix, labels = create_problem(is_regression=is_regressor(estimator))
     weights = np.random.default_rng(0).uniform(0.5, 2, len(labels))
     estimator.set_params(tol=1e-7, max_iter=10_000).fit(matrix, labels, weights)
     reference.set_params(tol=1e-9).fit(matrix.toarray(), labels, sample_weight=weights)
     assert 0 <= estimator.dual_gap_ <= 1e-7
     np.testing.assert_allclose(estimator.coef_, reference.coef_, atol=0.01, strict=True)
     np.testing.assert_allclose(estimator.intercept_, reference.intercept_, atol=0.01)
+
+
+@pytest.mark.parametrize("parameters", [{"alpha": 2, "C": 2}, {"alpha": 0}, {"alpha": np.inf}])
+def test_an_ambiguous_or_invalid_alpha_is_refused(parameters):
+    with pytest.raises(ValueError, match="alpha"):
+        LogisticRegression(**parameters).fit(*create_problem())
 
 
 def test_small_targets_are_fitted_accurately():

@@ -153,6 +153,7 @@ class _BinaryClassifier(ClassifierMixin, _LinearModel):  # type: ignore[misc]
         self,
         *,
         C: float = 1.0,
+        alpha: float | None = None,
         l1_ratio: float = 0.0,
         class_weight: dict[Any, float] | str | None = None,
         fit_intercept: bool = True,
@@ -164,6 +165,7 @@ class _BinaryClassifier(ClassifierMixin, _LinearModel):  # type: ignore[misc]
     ) -> None:
         super().__init__(fit_intercept, tol, max_iter, cluster, workers, tls_directory)
         self.C = C
+        self.alpha = alpha
         self.l1_ratio = l1_ratio
         self.class_weight = class_weight
 
@@ -198,8 +200,12 @@ class _BinaryClassifier(ClassifierMixin, _LinearModel):  # type: ignore[misc]
         return indices.astype(np.float64), _validate_weights(weights * factors[indices], len(y))
 
     def _compute_penalties(self, weight_sum: float) -> tuple[float, float]:
-        check_scalar(self.C, "C", Real, min_val=0, max_val=math.inf, include_boundaries="neither")
-        return _split_penalty(1 / (self.C * weight_sum), self.l1_ratio)
+        if self.alpha is not None and self.C != 1:
+            raise InvalidInputError(f"alpha={self.alpha} means C=1/alpha; omit C={self.C}")
+        name, value = ("C", self.C) if self.alpha is None else ("alpha", self.alpha)
+        check_scalar(value, name, Real, min_val=0, max_val=math.inf, include_boundaries="neither")
+        alpha = 1 / self.C if self.alpha is None else self.alpha
+        return _split_penalty(alpha / weight_sum, self.l1_ratio)
 
     def _store_coefficients(self, weights: Floats, intercept: float) -> None:
         self.coef_ = weights[np.newaxis]
@@ -207,7 +213,10 @@ class _BinaryClassifier(ClassifierMixin, _LinearModel):  # type: ignore[misc]
 
 
 class LogisticRegression(_BinaryClassifier):
-    """Minimizes C * sum of logistic losses + l1_ratio * |w|_1 + (1 - l1_ratio) * |w|^2 / 2."""
+    """Minimizes C * sum of logistic losses + l1_ratio * |w|_1 + (1 - l1_ratio) * |w|^2 / 2.
+
+    alpha is 1 / C, as in scikit-learn 1.10. Give at most one of them.
+    """
 
     _loss = "logistic"
 
