@@ -146,7 +146,7 @@ def test_merged_histogram_is_bounded_and_accurate_at_any_scale(scale):
     ]
     sums = merge_metric_sums(msgspec.msgpack.decode(part, type=MetricSums) for part in parts)
     assert len(sums.bins) <= 4096
-    assert sums.histogram == compute_metric_sums(model, rows).histogram
+    np.testing.assert_allclose(sums.bins.tolist(), compute_metric_sums(model, rows).bins.tolist())
     auc = report_metrics(model.metadata, sums)["auc"]
     assert auc == pytest.approx(roc_auc_score(labels, scores), abs=5e-5)
 

@@ -1,11 +1,12 @@
 """Evaluates a model version on a stored dataset, divided among the workers."""
 
 import math
+from typing import Any
 
 from dualgap.client.connection import Connection
 from dualgap.client.worker_calls import create_operation_id, run_operation
 from dualgap.concurrency import gather_results
-from dualgap.data.metrics import merge_metric_sums, report_metrics
+from dualgap.data.metrics import merge_metric_sums, report_metrics, validate_calibration_bins
 from dualgap.data.specification import require_same_specification
 from dualgap.data.summary import merge_summaries
 from dualgap.errors import InvalidInputError, UnavailableError
@@ -22,14 +23,15 @@ MIN_SHARE_SIZE_PER_FEATURE = 20
 
 
 async def evaluate_version(
-    connection: Connection, version: Version, dataset_name: str
-) -> dict[str, float | int | None]:
+    connection: Connection, version: Version, dataset_name: str, calibration_bins: int | None = None
+) -> dict[str, Any]:
     workers = await retry_unavailable(lambda: _list_workers(connection), connection.retry_timeout)
     dataset = await connection.send_read(GetDataset(dataset_name))
     _, plan = await read_manifest(connection.blobs, version.manifest)
     require_same_specification(
         dataset.specification, plan.specification, f"dataset {dataset_name!r}", "the model"
     )
+    validate_calibration_bins(plan.problem.objective.loss, calibration_bins)
     class_labels = _find_class_labels(dataset, plan.problem)
     blocks = await read_blocks(connection.blobs, dataset.partitions)
     if not blocks:
@@ -47,7 +49,8 @@ async def evaluate_version(
         )
         for index, share in enumerate(batch_blocks(blocks, share_size))
     )
-    return report_metrics(results[0].metadata, merge_metric_sums(part.sums for part in results))
+    sums = merge_metric_sums(part.sums for part in results)
+    return report_metrics(results[0].metadata, sums, calibration_bins)
 
 
 async def _list_workers(connection: Connection) -> list[NodeStatus]:

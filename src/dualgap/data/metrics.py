@@ -1,7 +1,8 @@
 """Evaluation metrics as sums that can be computed on parts of a dataset and merged."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -10,14 +11,23 @@ from numpy.typing import NDArray
 from dualgap.data.labels import validate_labels
 from dualgap.data.model_file import Model, ModelMetadata, compute_sigmoid
 from dualgap.data.rows import Rows
+from dualgap.data.sampling import Floats, compute_positive_shares
 from dualgap.errors import InvalidInputError
 
 DEFAULT_BIN_COUNT = 4096
-BIN_TYPE = np.dtype([("key", "<i8"), ("negative_weight", "<f8"), ("positive_weight", "<f8")])
+MAX_CALIBRATION_BIN_COUNT = 100
+# The weights of a bin's negatives and positives, and the weighted sum of its probabilities.
+SUM_NAMES = ("negative_weight", "positive_weight", "predicted_weight")
+BIN_TYPE = np.dtype([("key", "<i8"), *((name, "<f8") for name in SUM_NAMES)])
+# The loss of a positive row, as a function of its margin.
+_CLASSIFIER_LOSSES: dict[str, Callable[[Floats], Floats]] = {
+    "logistic": lambda margins: np.logaddexp(0, -margins),
+    "hinge": lambda margins: np.maximum(0, 1 - margins),
+}
 
 
-class MetricSums(msgspec.Struct, frozen=True):
-    """Weighted sums over rows, and a sparse histogram of margins for the AUC.
+class MetricSums(msgspec.Struct, frozen=True, array_like=True):
+    """Weighted sums over rows, and a sparse histogram of margins for the AUC and calibration.
 
     histogram is an array of BIN_TYPE with ascending keys. A margin's key is its bit pattern, mapped
     to an integer of the same order, without the lowest key_shift bits. key_shift is the smallest
@@ -25,13 +35,12 @@ class MetricSums(msgspec.Struct, frozen=True):
     does not depend on how rows were split into parts, and is exact for few distinct margins.
     """
 
-    row_count: int
-    weight_sum: float
-    loss_sum: float
-    probability_sum: float
-    penalty: float
-    histogram: bytes
-    key_shift: int
+    row_count: int = 0
+    weight_sum: float = 0.0
+    loss_sum: float = 0.0
+    penalty: float = 0.0
+    histogram: bytes = b""
+    key_shift: int = 0
 
     @property
     def bins(self) -> NDArray[np.void]:
@@ -41,34 +50,35 @@ class MetricSums(msgspec.Struct, frozen=True):
 def compute_metric_sums(
     model: Model, rows: Rows, max_bin_count: int = DEFAULT_BIN_COUNT
 ) -> MetricSums:
-    loss = model.metadata.objective.loss
-    margins = model.compute_margins(rows)
-    histogram, key_shift, probability_sum = b"", 0, 0.0
-    if loss == "squared":
-        losses = np.square(margins - rows.labels) / 2
+    if class_labels := model.metadata.class_labels:
+        validate_labels(class_labels, rows.labels)
+    return sum_metrics(model, model.compute_margins(rows), rows.labels, rows.weights, max_bin_count)
+
+
+def sum_metrics(
+    model: Model,
+    margins: Floats,
+    labels: Floats,
+    weights: Floats,
+    max_bin_count: int = DEFAULT_BIN_COUNT,
+) -> MetricSums:
+    """A classifier's row counts as a positive and a negative row that share its weight."""
+    histogram, key_shift = b"", 0
+    if model.metadata.class_labels is None:
+        losses = weights * np.square(margins - labels) / 2
     else:
-        is_positive = find_positives(model.metadata, rows.labels)
-        signed_margins = np.where(is_positive, margins, -margins)
-        if loss == "logistic":
-            losses = np.logaddexp(0, -signed_margins)
-            probability_sum = float((rows.weights * compute_sigmoid(margins)).sum())
-        else:
-            losses = np.maximum(0, 1 - signed_margins)
+        shares = compute_positive_shares(model.metadata.class_labels, labels)
+        negatives, positives = weights * (1 - shares), weights * shares
+        compute_loss = _CLASSIFIER_LOSSES[model.metadata.objective.loss]
+        losses = positives * compute_loss(margins) + negatives * compute_loss(-margins)
         magnitudes = np.abs(margins).view(np.int64)
         histogram, key_shift = _build_histogram(
             np.where(margins < 0, -magnitudes, magnitudes),
-            rows.weights * ~is_positive,
-            rows.weights * is_positive,
+            [negatives, positives, weights * compute_sigmoid(margins)],
             max_bin_count,
         )
     return MetricSums(
-        row_count=rows.row_count,
-        weight_sum=float(rows.weights.sum()),
-        loss_sum=float((rows.weights * losses).sum()),
-        probability_sum=probability_sum,
-        penalty=model.penalty,
-        histogram=histogram,
-        key_shift=key_shift,
+        len(labels), float(weights.sum()), float(losses.sum()), model.penalty, histogram, key_shift
     )
 
 
@@ -76,26 +86,37 @@ def merge_metric_sums(
     parts: Iterable[MetricSums], max_bin_count: int = DEFAULT_BIN_COUNT
 ) -> MetricSums:
     """Merge sums that were computed with one model on disjoint rows."""
-    parts = list(parts) or [MetricSums(0, 0.0, 0.0, 0.0, 0.0, b"", 0)]
+    parts = list(parts) or [MetricSums()]
     key_shift = max(part.key_shift for part in parts)
     histogram, added_shift = _build_histogram(
         np.concatenate([part.bins["key"] >> (key_shift - part.key_shift) for part in parts]),
-        np.concatenate([part.bins["negative_weight"] for part in parts]),
-        np.concatenate([part.bins["positive_weight"] for part in parts]),
+        [np.concatenate([part.bins[name] for part in parts]) for name in SUM_NAMES],
         max_bin_count,
     )
     return MetricSums(
         row_count=sum(part.row_count for part in parts),
         weight_sum=math.fsum(part.weight_sum for part in parts),
         loss_sum=math.fsum(part.loss_sum for part in parts),
-        probability_sum=math.fsum(part.probability_sum for part in parts),
         penalty=max(part.penalty for part in parts),
         histogram=histogram,
         key_shift=key_shift + added_shift,
     )
 
 
-def report_metrics(metadata: ModelMetadata, sums: MetricSums) -> dict[str, float | int | None]:
+def validate_calibration_bins(loss: str, calibration_bins: int | None) -> None:
+    if calibration_bins is None:
+        return
+    if loss != "logistic":
+        raise InvalidInputError(f"--calibration-bins needs loss=logistic; the model has {loss}")
+    if not 1 <= calibration_bins <= MAX_CALIBRATION_BIN_COUNT:
+        raise InvalidInputError(
+            f"--calibration-bins {calibration_bins} is not in [1, {MAX_CALIBRATION_BIN_COUNT}]"
+        )
+
+
+def report_metrics(
+    metadata: ModelMetadata, sums: MetricSums, calibration_bins: int | None = None
+) -> dict[str, Any]:
     """Return the fields of `evaluate`. A metric that needs an absent class is None."""
     if sums.row_count == 0:
         raise InvalidInputError("the input has no rows with a positive weight")
@@ -104,28 +125,48 @@ def report_metrics(metadata: ModelMetadata, sums: MetricSums) -> dict[str, float
     if metadata.objective.loss == "squared":
         return {**common, "rmse": math.sqrt(2 * mean_loss)}
     negatives, positives = sums.bins["negative_weight"], sums.bins["positive_weight"]
-    positive_weight = float(positives.sum())
-    pair_weight = positive_weight * float(negatives.sum())
+    pair_weight = float(positives.sum() * negatives.sum())
     ordered_pair_weight = float((positives * (np.cumsum(negatives) - negatives / 2)).sum())
     auc = ordered_pair_weight / pair_weight if pair_weight else None
     if metadata.objective.loss == "hinge":
         return {**common, "hinge_loss": mean_loss, "auc": auc}
-    ratio = sums.probability_sum / positive_weight if positive_weight else None
-    return {**common, "log_loss": mean_loss, "auc": auc, "calibration_ratio": ratio}
+    ratio = report_calibration(sums.bins)["calibration_ratio"]
+    fields = {**common, "log_loss": mean_loss, "auc": auc, "calibration_ratio": ratio}
+    if calibration_bins is None:
+        return fields
+    parts = _split_histogram(sums.bins, calibration_bins)
+    return {**fields, "calibration_bins": list(map(report_calibration, parts))}
+
+
+def report_calibration(bins: NDArray[np.void]) -> dict[str, float | None]:
+    negative, observed, predicted = (float(bins[name].sum()) for name in SUM_NAMES)
+    return {
+        "mean_prediction": predicted / (negative + observed),
+        "predicted_positives": predicted,
+        "observed_positives": observed,
+        "calibration_ratio": predicted / observed if observed else None,
+    }
 
 
 def find_positives(metadata: ModelMetadata, labels: NDArray[np.float64]) -> NDArray[np.bool_]:
-    """Return a mask of the positive labels."""
     assert metadata.class_labels is not None
-    validate_labels(metadata.class_labels, labels)
     return np.asarray(labels == metadata.class_labels[1])
 
 
+def _split_histogram(bins: NDArray[np.void], part_count: int) -> list[NDArray[np.void]]:
+    """Return at most part_count ranges that predict about equally many positives.
+
+    Their ratios then have equal sampling noise. Ranges of equal weight would leave the lowest
+    ones almost without positives.
+    """
+    predicted = bins["predicted_weight"]
+    limits = predicted.sum() * np.arange(1, part_count) / part_count
+    starts = np.searchsorted(np.cumsum(predicted) - predicted / 2, limits)
+    return [part for part in np.split(bins, starts) if len(part)]
+
+
 def _build_histogram(
-    keys: NDArray[np.int64],
-    negative_weights: NDArray[np.float64],
-    positive_weights: NDArray[np.float64],
-    max_bin_count: int,
+    keys: NDArray[np.int64], columns: list[Floats], max_bin_count: int
 ) -> tuple[bytes, int]:
     """Return the encoded bins, and the number of bits that were removed from the keys."""
     if len(keys) == 0:
@@ -140,6 +181,6 @@ def _build_histogram(
     starts = np.append(0, np.flatnonzero(differences >> np.uint64(shift)) + 1)
     bins = np.empty(len(starts), BIN_TYPE)
     bins["key"] = keys[starts] >> shift
-    bins["negative_weight"] = np.add.reduceat(negative_weights[order], starts)
-    bins["positive_weight"] = np.add.reduceat(positive_weights[order], starts)
+    for name, column in zip(SUM_NAMES, columns, strict=True):
+        bins[name] = np.add.reduceat(column[order], starts)
     return bins.tobytes(), shift

@@ -4,6 +4,8 @@ import dataclasses
 from typing import TYPE_CHECKING
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.data.summary import RowSummary
 from dualgap.errors import InvalidInputError
@@ -12,6 +14,8 @@ if TYPE_CHECKING:
     from dualgap.data.rows import Rows
 
 MIN_SAMPLING_RATE = 1e-9
+ClassLabels = tuple[float, float]
+Floats = NDArray[np.float64]
 
 
 def validate_sampling_rate(negative_sampling_rate: float) -> None:
@@ -19,6 +23,61 @@ def validate_sampling_rate(negative_sampling_rate: float) -> None:
         raise InvalidInputError(
             f"--negative-sampling-rate {negative_sampling_rate} is not in [{MIN_SAMPLING_RATE}, 1]"
         )
+
+
+def compute_positive_shares(class_labels: ClassLabels, labels: Floats) -> Floats:
+    """Return the share of each row's weight that is positive: 0, 1, or a label that is a rate."""
+    if class_labels in ((0, 1), (-1, 1)):
+        return np.clip(labels, 0, 1)
+    return np.where(labels == class_labels[1], 1.0, 0.0)
+
+
+def correct_labels_and_weights(
+    labels: Floats, weights: Floats, class_labels: ClassLabels, negative_sampling_rate: float
+) -> tuple[Floats, Floats]:
+    """Divide the negative share of each weight by the rate. A label that is a rate falls."""
+    validate_sampling_rate(negative_sampling_rate)
+    shares = compute_positive_shares(class_labels, labels)
+    corrected = weights * shares + weights * (1 - shares) / negative_sampling_rate
+    is_rate = (shares > 0) & (shares < 1)
+    return np.where(is_rate, labels * (weights / corrected), labels), corrected
+
+
+def correct_rows(rows: "Rows", class_labels: ClassLabels, negative_sampling_rate: float) -> "Rows":
+    labels, weights = correct_labels_and_weights(
+        rows.labels, rows.weights, class_labels, negative_sampling_rate
+    )
+    return dataclasses.replace(rows, labels=labels, weights=weights)
+
+
+def correct_summary(
+    summary: RowSummary, class_labels: ClassLabels, negative_sampling_rate: float
+) -> RowSummary:
+    """Return the summary of correct_rows, up to rounding.
+
+    max_weight becomes an upper bound, and so does label_square_sum if labels are rates.
+    """
+    weight_by_label = dict(summary.label_weights)
+    negative = class_labels[0]
+    negative_weight = weight_by_label.get(negative, 0.0)
+    if not weight_by_label.keys() <= set(class_labels):  # The labels are rates.
+        negative_weight = summary.weight_sum - summary.label_sum
+    added_weight = negative_weight / negative_sampling_rate - negative_weight
+    entries = [(summary.min_label, 1.0), (summary.max_label, 1.0), *summary.label_weights]
+    labels, weights = np.array(entries).T
+    labels, weights = correct_labels_and_weights(
+        labels, weights, class_labels, negative_sampling_rate
+    )
+    return msgspec.structs.replace(
+        summary,
+        weight_sum=summary.weight_sum + added_weight,
+        max_weight=summary.max_weight / negative_sampling_rate,
+        label_sum=summary.label_sum + added_weight * negative,
+        label_square_sum=summary.label_square_sum + added_weight * negative**2,
+        min_label=float(labels[0]),
+        max_label=float(labels[1]),
+        label_weights=tuple(zip(labels[2:].tolist(), weights[2:].tolist(), strict=True)),
+    )
 
 
 def reweight_rows(rows: "Rows", negative_label: float, negative_sampling_rate: float) -> "Rows":
