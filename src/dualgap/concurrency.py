@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
 Parameters = ParamSpec("Parameters")
@@ -14,6 +15,8 @@ MIN_THREAD_ELEMENTS = 2**17
 Steps = Generator[int, None, Result]
 # At a few microseconds of Python code per item, a slice takes about 10 ms.
 SLICE_WORK = 4096
+# More threads than a server's bulk reads and writes may occupy. Each starts when first needed.
+_DISK_EXECUTOR = ThreadPoolExecutor(10, "dualgap-disk")
 
 
 async def run_blocking(
@@ -23,7 +26,20 @@ async def run_blocking(
 
     A lock that the caller holds therefore protects the function's data until the function ends.
     """
-    future = asyncio.get_running_loop().run_in_executor(None, lambda: function(*args, **kwargs))
+    return await _run_in_executor(None, lambda: function(*args, **kwargs))
+
+
+async def run_disk_operation(
+    function: Callable[Parameters, Result], *args: Parameters.args, **kwargs: Parameters.kwargs
+) -> Result:
+    """Like run_blocking, in separate threads, so that function never waits behind computation."""
+    return await _run_in_executor(_DISK_EXECUTOR, lambda: function(*args, **kwargs))
+
+
+async def _run_in_executor(
+    executor: ThreadPoolExecutor | None, function: Callable[[], Result]
+) -> Result:
+    future = asyncio.get_running_loop().run_in_executor(executor, function)
     try:
         return await asyncio.shield(future)
     except asyncio.CancelledError:

@@ -1,6 +1,7 @@
 import asyncio
 import random
 
+from dualgap.storage import block_cache
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import compute_digest
@@ -60,3 +61,29 @@ async def test_least_recently_used_blocks_are_evicted():
         await asyncio.sleep(WRITE_SECONDS)
     assert cluster.call_counts["ReadExtents"] == 13
     assert disk.get_used_byte_count() < 6 << 20
+
+
+@use_virtual_time
+async def test_cache_leaves_half_of_the_free_space():
+    client, disk = MemoryCluster(1, 1).create_client(), MemoryDisk()
+    disk.capacity = block_cache.MIN_FREE_SIZE + (9 << 20)
+    cache = BlockCache(disk, client)
+    for seed in range(10):
+        await cache.get_ranges((await put_blocks(client, 1, 1 << 20, seed))[1], 5.0)
+        await asyncio.sleep(WRITE_SECONDS)
+    assert 3 << 20 < disk.get_used_byte_count() < 4.5 * 2**20
+
+
+@use_virtual_time
+async def test_blocks_are_not_cached_while_the_disk_is_behind(monkeypatch):
+    monkeypatch.setattr(block_cache, "MAX_UNWRITTEN_SIZE", 1)
+    client, disk = MemoryCluster(1, 1).create_client(), MemoryDisk()
+    cache = BlockCache(disk, client)
+    blocks, ranges = await put_blocks(client, 20, 1 << 20)
+    contents = await asyncio.gather(*(cache.get_ranges([item], 5.0) for item in ranges))
+    assert contents == [[block] for block in blocks]
+    await asyncio.sleep(WRITE_SECONDS)
+    assert 0 < len(disk.files) < len(blocks)
+    await cache.get_ranges(ranges, 5.0)
+    await asyncio.sleep(WRITE_SECONDS)
+    assert disk.get_used_byte_count() > 20 << 20

@@ -20,6 +20,10 @@ class Echo(Request[bytes], frozen=True):
     content: memoryview
 
 
+class EchoList(Request[list[bytes | None]], frozen=True):
+    contents: list[bytes | None]
+
+
 class Fail(Request[None], frozen=True):
     error_name: str
 
@@ -38,12 +42,16 @@ class EchoService:
         self.finished = asyncio.Event()
         self.router = Router()
         self.router.add_handler(Echo, self.echo_content, Access.READER)
+        self.router.add_handler(EchoList, self.echo_list)
         self.router.add_handler(Fail, self.raise_error, Access.OPERATOR)
         self.router.add_handler(AwaitRelease, self.await_release)
 
     async def echo_content(self, request):
         self.echoed_sizes.append(len(request.content))
         return request.content
+
+    async def echo_list(self, request):
+        return request.contents
 
     async def raise_error(self, request):
         raise getattr(errors, request.error_name, KeyError)("expected message")

@@ -8,7 +8,7 @@ import uvloop
 
 from dualgap import errors
 from dualgap.errors import FormatVersionError, InvalidInputError, UnavailableError
-from dualgap.transport import frames, listener
+from dualgap.transport import frames, listener, tcp
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.frames import CHUNK_SIZE, HEADER, MAGIC, REQUEST, encode_header
 from dualgap.transport.listener import bind_socket
@@ -16,6 +16,7 @@ from tests.transport.echo_service import (
     TIMEOUT,
     AwaitRelease,
     Echo,
+    EchoList,
     Fail,
     open_network,
     open_service,
@@ -38,6 +39,34 @@ def test_concurrent_calls_of_all_sizes_get_their_own_replies(run_loop):
             assert sum(sizes) < network.sent_byte_count < 1.001 * sum(sizes)
 
     run_loop(run_calls())
+
+
+@pytest.mark.parametrize(
+    "sizes", [[], [0], [5, None], [CHUNK_SIZE - 10, 0, 1, 3 * CHUNK_SIZE, 0], [300] * 3000]
+)
+@run_on_uvloop
+async def test_list_of_byte_strings_is_reassembled_from_its_parts(sizes):
+    generator = random.Random(0)
+    contents = [None if size is None else generator.randbytes(size) for size in sizes]
+    async with open_service() as service, open_network() as network:
+        assert await network.call(service.address, EchoList(contents), TIMEOUT) == contents
+
+
+@run_on_uvloop
+async def test_pings_are_sent_only_while_a_call_is_pending(monkeypatch):
+    monkeypatch.setattr(tcp, "PING_INTERVAL_SECONDS", 0.01)
+    async with open_service() as service, open_network() as network:
+        call = asyncio.create_task(network.call(service.address, AwaitRelease(), TIMEOUT))
+        await service.started.wait()
+        expected_count = service.network.received_byte_count + 3 * HEADER.size
+        async with asyncio.timeout(TIMEOUT):
+            while service.network.received_byte_count < expected_count:
+                await asyncio.sleep(0.01)
+        service.released.set()
+        assert await call == b""
+        sent_byte_count = network.sent_byte_count
+        await asyncio.sleep(0.05)
+        assert network.sent_byte_count == sent_byte_count
 
 
 @pytest.mark.parametrize("error_name", ["DualgapError", "NotFoundError", "DiskFullError"])

@@ -1,12 +1,13 @@
 """Serves one server's blobs, and scrubs them in the background."""
 
 import asyncio
+import contextlib
 import errno
 import logging
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import run_disk_operation
 from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
@@ -20,8 +21,9 @@ from dualgap.storage.blob_messages import (
 )
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk
-from dualgap.storage.pack_store import PackStore, StampedBlob
+from dualgap.storage.pack_store import LARGE_WRITE_SIZE, PackStore, StampedBlob
 from dualgap.storage.range_stream import create_whole_range, stream_ranges
+from dualgap.storage.weights import HEADER_SIZE, is_weight_blob
 from dualgap.transport.calls import Access, AnyRequest, Network, Router
 
 logger = logging.getLogger(__name__)
@@ -32,6 +34,9 @@ COMPACTION_RESERVE_SIZE = 8 << 20
 SCRUB_BYTES_PER_SECOND = 4 << 20
 SCRUB_PASS_INTERVAL = 30.0
 REPLICATION_READ_TIMEOUT = 10.0
+# Large reads and large writes each occupy at most this many disk threads, so that neither kind
+# delays the other, or the small operations of a commit.
+MAX_BULK_OPERATION_COUNT = 4
 
 
 class BlobService:
@@ -55,9 +60,12 @@ class BlobService:
         self._admit_write = admit_write
         self._store = PackStore(disk, is_durable=True)
         self._index_loaded = asyncio.Event()
+        self._bulk_reads = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
+        self._bulk_writes = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
         self._add_handler(PutBlob, self._put_blob, Access.OPERATOR)
         self._add_handler(ReadExtents, self._read_extents, Access.OPERATOR)
-        self._add_handler(FindBlobs, self._find_blobs, Access.OPERATOR)
+        self._add_handler(ReadExtents, self._read_weight_extents, Access.READER)
+        self._add_handler(FindBlobs, self._find_blobs, Access.READER)
         self._add_handler(VerifyBlob, self._verify_blob, Access.OPERATOR)
         self._add_handler(ListBlobs, self._list_blobs, Access.NODE)
         self._add_handler(DeleteBlobs, self._delete_blobs, Access.NODE)
@@ -68,7 +76,7 @@ class BlobService:
         return self._disk.get_free_byte_count() > RECORD_RESERVE_SIZE
 
     async def run(self) -> None:
-        await run_blocking(self._store.load_index)
+        await run_disk_operation(self._store.load_index)
         self._index_loaded.set()
         while True:
             try:
@@ -110,7 +118,9 @@ class BlobService:
         self._require_space(len(request.content), reserve_size)
         if compute_digest(request.content) != request.digest:
             raise InvalidInputError(f"content does not match digest={request.digest!r}")
-        await self._store.write_blobs([StampedBlob(request.digest, request.stamp, request.content)])
+        blob = StampedBlob(request.digest, request.stamp, request.content)
+        async with _limit_if_large(self._bulk_writes, len(blob.content)):
+            await self._store.write_blobs([blob])
         return self._node_id
 
     async def _read_extents(self, request: ReadExtents) -> list[bytes | None]:
@@ -123,12 +133,25 @@ class BlobService:
             remaining_size -= length
             if remaining_size == 0:
                 break
-        contents = await self._store.read_extents(extents)
+        async with _limit_if_large(self._bulk_reads, MAX_REPLY_SIZE - remaining_size):
+            contents = await self._store.read_extents(extents)
         for index, (_, _, length) in enumerate(extents):
             if length and contents[index] is None:
                 # The reply is now below MAX_REPLY_SIZE, so a clipped extent would look complete.
                 return contents[: index + 1]
         return contents
+
+    async def _read_weight_extents(self, request: ReadExtents) -> list[bytes | None]:
+        """A reader's credential gives access to weights, and to no other blob."""
+        digests = list(dict.fromkeys(digest for digest, _, _ in request.extents))
+        headers = await self._store.read_extents([(digest, 0, HEADER_SIZE) for digest in digests])
+        if not all(header is None or is_weight_blob(header) for header in headers):
+            # The header may be corrupt, so the caller must try the other replicas.
+            raise UnavailableError("the credential has access=READER, which reads only weights")
+        # A blob that arrives after this check must remain absent from the reply.
+        absent = {digest for digest, header in zip(digests, headers, strict=True) if header is None}
+        extents = [("", 0, 0) if extent[0] in absent else extent for extent in request.extents]
+        return await self._read_extents(ReadExtents(extents))
 
     async def _find_blobs(self, request: FindBlobs) -> list[Digest]:
         return [digest for digest in request.digests if digest in self._store.entries]
@@ -171,3 +194,9 @@ class BlobService:
         for item in corrupt_ranges:
             await self._network.call(address, VerifyBlob(item.blob), REPLICATION_READ_TIMEOUT)
         return list(contents)
+
+
+def _limit_if_large(
+    semaphore: asyncio.Semaphore, byte_count: int
+) -> contextlib.AbstractAsyncContextManager[None]:
+    return semaphore if byte_count >= LARGE_WRITE_SIZE else contextlib.nullcontext()

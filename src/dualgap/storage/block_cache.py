@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Sequence
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import run_disk_operation
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.disk import Disk
@@ -17,12 +17,16 @@ logger = logging.getLogger(__name__)
 DEFAULT_CAPACITY = 8 << 30
 # Above the servers' reserve, so that a cache never makes a server on the same disk unwritable.
 MIN_FREE_SIZE = 512 << 20
+# The cache takes at most this share of the free space, because import files may need the rest.
+MAX_DISK_SHARE = 0.5
+MAX_UNWRITTEN_SIZE = 256 << 20
 
 
 class BlockCache:
     """Keeps up to capacity bytes of verified ranges, and evicts the least recently used.
 
-    Writes happen in the background and are never synced. A disk error only causes cache misses.
+    Writes happen in the background and are never synced. A disk error only causes cache misses,
+    and so does a disk that is slower than the network.
     """
 
     def __init__(self, disk: Disk, blobs: BlobClient, is_writable: bool = True) -> None:
@@ -35,6 +39,7 @@ class BlockCache:
         self._load_lock = asyncio.Lock()
         self._write_lock = asyncio.Lock()
         self._writes = TaskSet()
+        self._unwritten_size = 0
         self._request_count = 0
         self._last_request_indices: dict[Digest, int] = {}
 
@@ -56,7 +61,8 @@ class BlockCache:
             buffers = await self._blobs.get_ranges(missing, timeout)
             fetched = {item.digest: buffer for item, buffer in zip(missing, buffers, strict=True)}
             contents.update(fetched)
-            if self._is_writable:
+            if self._is_writable and self._unwritten_size < MAX_UNWRITTEN_SIZE:
+                self._unwritten_size += sum(item.length for item in missing)
                 self._writes.start_task(self._store_ranges(missing, fetched))
         return [contents[item.digest] for item in ranges]
 
@@ -64,7 +70,7 @@ class BlockCache:
         async with self._load_lock:
             if self._store is None:
                 store = PackStore(self._disk, is_durable=False)
-                await run_blocking(store.load_index)
+                await run_disk_operation(store.load_index)
                 self._store = store
             return self._store
 
@@ -86,11 +92,13 @@ class BlockCache:
                         self._last_request_indices[blob.digest] = self._request_count
         except OSError as error:
             logger.warning("cache_write_failed error=%s", error)
+        finally:
+            self._unwritten_size -= sum(item.length for item in ranges)
 
     async def _evict_ranges(self, store: PackStore, required_size: int) -> bool:
         """Evict until required_size more bytes fit, and return whether they do."""
-        disk_limit = store.live_byte_count + self._disk.get_free_byte_count() - MIN_FREE_SIZE
-        size_limit = min(self.capacity, disk_limit) - required_size
+        usable_size = store.live_byte_count + self._disk.get_free_byte_count() - MIN_FREE_SIZE
+        size_limit = min(self.capacity, MAX_DISK_SHARE * usable_size) - required_size
         if store.live_byte_count > size_limit:
             indices = self._last_request_indices
             for digest in sorted(store.entries, key=lambda digest: indices.get(digest, 0)):

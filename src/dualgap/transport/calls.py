@@ -76,17 +76,19 @@ def decode_message(
         raise InvalidInputError(f"malformed {name}: {error}") from error
 
 
+_Route = tuple[msgspec.msgpack.Decoder[Any], Callable[[Any], Awaitable[Any]]]
+
+
 class Router:
     """The serving side: maps the class name of a request to its handler.
 
+    Of several handlers for one request, the one with the highest access that the caller has runs.
     admit_caller receives the cluster tag of each request first, and raises to refuse the request.
     """
 
     def __init__(self) -> None:
         self.admit_caller: Callable[[str], Awaitable[None]] | None = None
-        self._routes: dict[
-            str, tuple[msgspec.msgpack.Decoder[Any], Callable[[Any], Awaitable[Any]], Access]
-        ] = {}
+        self._routes: dict[str, dict[Access, _Route]] = {}
 
     def add_handler(
         self,
@@ -95,15 +97,16 @@ class Router:
         access: Access = Access.NODE,
     ) -> None:
         decoder = msgspec.msgpack.Decoder(request_type)
-        self._routes[request_type.__name__] = (decoder, handler, access)
+        self._routes.setdefault(request_type.__name__, {})[access] = decoder, handler
 
     async def dispatch_request(self, name: str, body: bytes | memoryview, access: Access) -> Any:
         """Decode body as the request called name, and return its handler's result."""
         if name not in self._routes:
             raise UnknownRequestError(f"this node does not serve request {name!r}")
-        decoder, handler, required_access = self._routes[name]
-        if access < required_access:
+        routes = self._routes[name]
+        if access < min(routes):
             raise PermissionDeniedError(
-                f"{name} requires access={required_access.name}, the credential has {access.name}"
+                f"{name} requires access={min(routes).name}, the credential has {access.name}"
             )
+        decoder, handler = routes[max(level for level in routes if level <= access)]
         return await handler(decode_message(decoder, body, name))

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import socket
+from collections import deque
 from dataclasses import dataclass
 from typing import cast
 
@@ -19,11 +20,7 @@ from dualgap.transport.frames import (
 
 logger = logging.getLogger(__name__)
 
-# TCP doubles its retransmission interval, so a connection that outlived a long partition would stay
-# silent for as long again. The kernel closes it instead, and the next call opens a new one.
-ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5
 _TCP_OPTIONS = {
-    "TCP_USER_TIMEOUT": ACKNOWLEDGEMENT_TIMEOUT_SECONDS * 1000,
     # Keepalive only reclaims idle connections, of which one machine can have 250,000.
     "TCP_KEEPIDLE": 60,
     "TCP_KEEPINTVL": 5,
@@ -32,10 +29,14 @@ _TCP_OPTIONS = {
 }
 
 
-def configure_transport(transport: asyncio.BaseTransport) -> None:
+def configure_transport(transport: asyncio.BaseTransport, acknowledgement_timeout: int) -> None:
+    """The kernel drops the connection, without telling the peer, once sent bytes have remained
+    unacknowledged for acknowledgement_timeout seconds.
+    """
     connected_socket = transport.get_extra_info("socket")
     connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for name, value in _TCP_OPTIONS.items():
+    options = {**_TCP_OPTIONS, "TCP_USER_TIMEOUT": 1000 * acknowledgement_timeout}
+    for name, value in options.items():
         if hasattr(socket, name):
             connected_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
@@ -52,8 +53,22 @@ class Endpoint:
 @dataclass(slots=True)
 class _QueuedMessage:
     kind: int
-    body: bytes
+    parts: deque[bytes | memoryview]
+    size: int
     offset: int = 0
+
+    def pop_chunk(self) -> list[bytes | memoryview]:
+        """Remove the payload of the next frame from parts."""
+        chunk = []
+        stop = min(self.size, self.offset + CHUNK_SIZE)
+        while self.offset < stop:
+            part, length = self.parts.popleft(), stop - self.offset
+            if len(part) > length:
+                self.parts.appendleft(memoryview(part)[length:])
+                part = memoryview(part)[:length]
+            chunk.append(part)
+            self.offset += len(part)
+        return chunk
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -61,6 +76,8 @@ class Connection(asyncio.BufferedProtocol):
 
     A peer that stops reading therefore costs only the memory of calls that are still awaited.
     """
+
+    acknowledgement_timeout: int
 
     def __init__(self, endpoint: Endpoint, max_message_size: int = MAX_MESSAGE_SIZE) -> None:
         self.is_closed = False
@@ -85,7 +102,7 @@ class Connection(asyncio.BufferedProtocol):
         if self.is_closed or transport.is_closing():
             self._transport.abort()
             return
-        configure_transport(transport)
+        configure_transport(transport, self.acknowledgement_timeout)
         self.resume_writing()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -121,18 +138,19 @@ class Connection(asyncio.BufferedProtocol):
         self._is_writable = True
         self._flush_messages()
 
-    def _send_message(self, kind: int, call_id: int, body: bytes) -> None:
+    def _send_message(self, kind: int, call_id: int, *parts: bytes) -> None:
         if not self.is_closed:
-            queue = self._small_messages if len(body) <= CHUNK_SIZE else self._large_messages
-            queue[call_id] = _QueuedMessage(kind, body)
-            self._queued_byte_count += len(body)
+            size = sum(map(len, parts))
+            queue = self._small_messages if size <= CHUNK_SIZE else self._large_messages
+            queue[call_id] = _QueuedMessage(kind, deque(parts), size)
+            self._queued_byte_count += size
             self._flush_messages()
 
     def _discard_message(self, call_id: int) -> bool:
         """Return whether a message was still queued, in which case the peer never handles it."""
         message = self._small_messages.pop(call_id, None) or self._large_messages.pop(call_id, None)
         if message is not None:
-            self._queued_byte_count -= len(message.body)
+            self._queued_byte_count -= message.size
         return message is not None
 
     def _flush_messages(self) -> None:
@@ -141,14 +159,13 @@ class Connection(asyncio.BufferedProtocol):
                 return
             call_id = next(iter(queue))
             message = queue[call_id]
-            body, offset = message.body, message.offset
-            message.offset += CHUNK_SIZE
-            if message.offset >= len(body):
+            offset = message.offset
+            frame = encode_header(message.kind, call_id, message.size, offset), *message.pop_chunk()
+            if message.offset == message.size:
                 self._discard_message(call_id)
-            chunk = memoryview(body)[offset : message.offset]
-            self._endpoint.sent_byte_count += HEADER.size + len(chunk)
-            header = encode_header(message.kind, call_id, len(body), offset)
-            if len(chunk) < READ_BUFFER_SIZE:
-                self._transport.write(header + chunk)
+            frame_size = HEADER.size + message.offset - offset
+            self._endpoint.sent_byte_count += frame_size
+            if frame_size < READ_BUFFER_SIZE:
+                self._transport.write(b"".join(frame))
             else:
-                self._transport.writelines((header, chunk))
+                self._transport.writelines(frame)

@@ -13,7 +13,7 @@ from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.connection import Connection, Endpoint
 from dualgap.transport.frames import CANCEL, ERROR, MAGIC, MAX_MESSAGE_SIZE, REQUEST, FrameError
-from dualgap.transport.messages import encode_error, serve_request
+from dualgap.transport.messages import encode_error, serve_request_in_parts
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import get_peer_access
 
@@ -28,6 +28,9 @@ MAX_QUEUED_REPLY_BYTES = 1 << 30
 
 class _IncomingConnection(Connection):
     """Runs each request in its own task. Only the listener's shutdown cancels a handler."""
+
+    # The caller detects failures. This only releases the replies to a caller that has vanished.
+    acknowledgement_timeout = 60
 
     def __init__(self, endpoint: Endpoint, router: Router, access: Access, tasks: TaskSet) -> None:
         is_reader = access is Access.READER
@@ -64,11 +67,11 @@ class _IncomingConnection(Connection):
 
     async def _serve_call(self, call_id: int, body: bytes | memoryview) -> None:
         try:
-            kind, response = await serve_request(self._router, body, self._access)
+            kind, parts = await serve_request_in_parts(self._router, body, self._access)
         finally:
             is_awaited = self._is_awaited.pop(call_id)
         if is_awaited:
-            self._send_message(kind, call_id, response)
+            self._send_message(kind, call_id, *parts)
 
     def _reject_stream(self, error: InvalidInputError) -> None:
         self._send_message(ERROR, 0, encode_error(error))

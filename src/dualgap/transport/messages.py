@@ -1,6 +1,7 @@
 """The msgpack bodies of requests, replies and errors."""
 
 import logging
+import struct
 from typing import Any
 
 import msgspec
@@ -11,6 +12,9 @@ from dualgap.transport.frames import ERROR, MAX_MESSAGE_SIZE, REPLY
 
 logger = logging.getLogger(__name__)
 
+# The msgpack headers "array 32" and "bin 32".
+_ARRAY_TYPE, _BINARY_TYPE = 0xDD, 0xC6
+_LENGTH_HEADER = struct.Struct(">BI")
 _ENCODER = msgspec.msgpack.Encoder()
 _REQUEST_DECODER = msgspec.msgpack.Decoder(tuple[str, str, msgspec.Raw])
 _ERROR_DECODER = msgspec.msgpack.Decoder(tuple[list[str], str])
@@ -31,6 +35,16 @@ def _encode_body(value: object, name: str) -> bytes:
             f"a message of {name} has {len(body)} bytes, the limit is {MAX_MESSAGE_SIZE}"
         )
     return body
+
+
+def _encode_reply(reply: object, name: str) -> list[bytes]:
+    """Return the parts of the body. The members of a list of byte strings are not copied."""
+    if not (isinstance(reply, list) and all(type(item) is bytes for item in reply)):
+        return [_encode_body(reply, name)]
+    parts = [_LENGTH_HEADER.pack(_ARRAY_TYPE, len(reply))]
+    for item in reply:
+        parts += _LENGTH_HEADER.pack(_BINARY_TYPE, len(item)), item
+    return parts
 
 
 def encode_error(error: DualgapError) -> bytes:
@@ -54,18 +68,25 @@ async def serve_request(
     router: Router, body: bytes | memoryview, access: Access
 ) -> tuple[int, bytes]:
     """Run the handler of an encoded request, and return the kind and body of the response."""
+    kind, parts = await serve_request_in_parts(router, body, access)
+    return kind, b"".join(parts)
+
+
+async def serve_request_in_parts(
+    router: Router, body: bytes | memoryview, access: Access
+) -> tuple[int, list[bytes]]:
     name = "request"
     try:
         name, cluster_tag, request_body = decode_message(_REQUEST_DECODER, body, name)
         if router.admit_caller is not None:
             await router.admit_caller(cluster_tag)
         reply = await router.dispatch_request(name, memoryview(request_body), access)
-        return REPLY, _encode_body(reply, name)
+        return REPLY, _encode_reply(reply, name)
     except DualgapError as error:
-        return ERROR, encode_error(error)
+        return ERROR, [encode_error(error)]
     except Exception as error:
         logger.exception("handler_failed request=%s", name)
-        return ERROR, encode_error(InternalError(f"the handler of {name} failed: {error!r}"))
+        return ERROR, [encode_error(InternalError(f"the handler of {name} failed: {error!r}"))]
 
 
 def decode_response(request: Request[Any], kind: int, body: bytes | memoryview) -> Any:

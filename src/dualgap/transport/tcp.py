@@ -14,23 +14,27 @@ from dualgap.errors import (
 from dualgap.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Reply, Request, Router
-from dualgap.transport.connection import (
-    ACKNOWLEDGEMENT_TIMEOUT_SECONDS,
-    Connection,
-    Endpoint,
-    configure_transport,
-)
+from dualgap.transport.connection import Connection, Endpoint, configure_transport
 from dualgap.transport.frames import CANCEL, ERROR, REPLY, REQUEST, FrameError
 from dualgap.transport.messages import decode_response, encode_error, encode_request, serve_request
 from dualgap.transport.tls import TlsContext
 
+PING_INTERVAL_SECONDS = 1.0
 # The kind and body of a response, or None after a timeout. An exception stored in the future would
 # form a reference cycle that keeps the request in memory until the next garbage collection.
 _Response = tuple[int, bytes | memoryview] | None
 
 
 class _OutgoingConnection(Connection):
-    """Calls made while the connection is being established wait in its queue."""
+    """Calls made while the connection is being established wait in its queue.
+
+    While calls are pending it sends pings, which the peer's kernel acknowledges even if the peer is
+    busy. The calls therefore fail within seconds if the peer is unreachable or has lost its end.
+    """
+
+    # TCP doubles its retransmission interval, so a connection that outlived a long partition would
+    # stay silent for as long again. It fails instead, and the next call opens a new one.
+    acknowledgement_timeout = 5
 
     def __init__(self, endpoint: Endpoint, address: str, tls: TlsContext | None) -> None:
         super().__init__(endpoint)
@@ -39,16 +43,17 @@ class _OutgoingConnection(Connection):
         self._call_ids = itertools.count(1)
         self._responses: dict[int, asyncio.Future[_Response]] = {}
         self._has_response = False
+        self._is_ping_scheduled = False
         self.connect_task = self._loop.create_task(self._connect(*parse_address(address), tls))
 
     async def _connect(self, host: str, port: int, tls: TlsContext | None) -> None:
         try:
-            async with asyncio.timeout(ACKNOWLEDGEMENT_TIMEOUT_SECONDS):
+            async with asyncio.timeout(self.acknowledgement_timeout):
                 protocol = asyncio.Protocol() if tls else self
                 transport, _ = await self._loop.create_connection(lambda: protocol, host, port)
             if tls:
                 # The handshake is outside the timeout: a server may have 1,000 of them queued.
-                configure_transport(transport)
+                configure_transport(transport, self.acknowledgement_timeout)
                 tls_transport = await self._loop.start_tls(transport, self, tls.client)
                 if tls_transport is None:
                     raise ConnectionResetError
@@ -57,9 +62,15 @@ class _OutgoingConnection(Connection):
             cause = str(error) or type(error).__name__
             self.fail_calls(UnavailableError(f"cannot connect to {self._address}: {cause}"))
 
-    def announce_protocol(self) -> None:
-        """Send a frame without effect, because a listener closes a connection that stays silent."""
-        self._send_message(CANCEL, next(self._call_ids), b"")
+    def send_ping(self) -> None:
+        """Send a frame without effect: the cancellation of a call that was never made."""
+        self._send_message(CANCEL, 0)
+
+    def _ping_while_pending(self) -> None:
+        self._is_ping_scheduled = bool(self._responses)
+        if self._responses:
+            self.send_ping()
+            self._loop.call_later(PING_INTERVAL_SECONDS, self._ping_while_pending)
 
     async def exchange_messages(
         self, request: Request[Reply], cluster_tag: str, timeout: float
@@ -68,6 +79,9 @@ class _OutgoingConnection(Connection):
         self._send_message(REQUEST, call_id, encode_request(request, cluster_tag))
         response: asyncio.Future[_Response] = self._loop.create_future()
         self._responses[call_id] = response
+        if not self._is_ping_scheduled:
+            self._is_ping_scheduled = True
+            self._loop.call_later(PING_INTERVAL_SECONDS, self._ping_while_pending)
         timer = self._loop.call_later(timeout, _expire_response, response)
         try:
             return await response
@@ -75,7 +89,7 @@ class _OutgoingConnection(Connection):
             timer.cancel()
             is_unanswered = self._responses.pop(call_id, None) is not None
             if is_unanswered and not self._discard_message(call_id):
-                self._send_message(CANCEL, call_id, b"")
+                self._send_message(CANCEL, call_id)
 
     def _handle_message(self, kind: int, call_id: int, body: bytes | memoryview) -> None:
         if kind != REPLY and kind != ERROR:
@@ -139,7 +153,7 @@ class TcpNetwork(Endpoint):
         """Connect ahead of the first call. Return after success, failure or timeout."""
         if address not in self._local_routers:
             connection = self._get_connection(address)
-            connection.announce_protocol()
+            connection.send_ping()  # A listener closes a connection that stays silent.
             await asyncio.wait([connection.connect_task], timeout=timeout)
 
     def _get_connection(self, address: str) -> _OutgoingConnection:
