@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from dualgap import Client, LocalCluster, ReadOptions, create_job_options
+from dualgap.cli.main import main
 from dualgap.client import imports, local_sources
 from dualgap.client.connection import Connection
 from dualgap.cluster.ports import PortReservations
@@ -178,26 +179,78 @@ def test_workers_read_only_their_import_directory(
     assert unique_name not in shared_client.list_datasets()
 
 
-def test_workers_import_their_own_files(tmp_path):
-    """Equal names with different content are distinct partitions, and copies count once."""
-    reservations = PortReservations()
+@pytest.fixture
+def worker_files(tmp_path):
+    """Yield a cluster, its client, and the processes of the workers disk-0 and disk-1.
+
+    Each of those has its own logs/local and a copy of logs/copied.
+    """
+    reservations, processes = PortReservations(), []
     with LocalCluster.start(tmp_path / "cluster", 1) as cluster, ExitStack() as stack:
         for index in range(2):
             directory = tmp_path / f"disk-{index}"
-            write_libsvm(directory / "logs" / "local", *create_problem(100, seed=index))
+            write_libsvm(directory / "logs" / "local", *create_problem(100 + index, seed=index))
             write_libsvm(directory / "logs" / "copied", *create_problem(50))
             options = {
+                "--node-id": directory.name,
                 "--data-directory": tmp_path / f"worker-{index}",
                 "--import-directory": directory,
                 "--listen": f"127.0.0.1:{reservations.reserve_unused_port()}",
                 "--metadata-endpoints": format_sqlite_endpoint(cluster.directory),
             }
             command = [*DUALGAP_COMMAND, "worker", *chain(*options.items())]
-            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+            processes.append(stack.enter_context(subprocess.Popen(command)))
+            stack.callback(processes[-1].kill)
         client = stack.enter_context(Client(cluster.urls, retry_timeout=60))
         wait_until(lambda: [node.role for node in client.get_status().nodes].count("worker") == 3)
         client.import_files("logs", "logs", on_workers=True)
-        assert count_rows(client, "logs") == [50, 100, 100]
+        yield cluster, client, processes
+
+
+def test_equal_names_on_workers_are_distinct_partitions_unless_they_are_copies(worker_files):
+    cluster, client, _ = worker_files
+    assert sorted(count_rows(client, "logs")) == [50, 100, 101]
+    for name, expected_counts in ("disk-0:logs/local", [50, 101]), ("logs/local", [50]):
+        client.import_files("logs", "logs", on_workers=True)
+        assert main(f"dataset delete logs --partition {name} --cluster {cluster.url}".split()) == 0
+        assert count_rows(client, "logs") == expected_counts
+
+
+def test_replacement_keeps_the_partitions_of_an_absent_worker(worker_files, tmp_path):
+    _, client, processes = worker_files
+    processes[1].kill()
+    client.drain_node("disk-1")
+    wait_until(lambda: not all(node.is_live for node in client.get_status().nodes))
+    write_libsvm(tmp_path / "disk-0" / "logs" / "local", *create_problem(70))
+    result = client.import_files("logs", "logs", on_workers=True, replace=True)
+    assert [part.summary.row_count for part in result.deleted] == [100]
+    assert count_rows(client, "logs") == [50, 101, 70]
+
+
+def test_replacement_without_rows_is_refused(shared_client, tmp_path, unique_name):
+    shared_client.import_files(unique_name, write_partitions(tmp_path, 1))
+    (tmp_path / "empty.libsvm").touch()
+    with pytest.raises(InvalidInputError, match="no rows"):
+        shared_client.import_files(unique_name, tmp_path / "empty.libsvm", replace=True)
+    assert count_rows(shared_client, unique_name) == [200]
+
+
+def test_replacement_imports_a_file_that_a_concurrent_one_deleted(
+    shared_client, tmp_path, unique_name, monkeypatch
+):
+    paths = write_partitions(tmp_path, 2)
+    shared_client.import_files(unique_name, paths)
+    send_write = Connection.send_write
+
+    async def send_after_other_replacement(connection, request):
+        monkeypatch.undo()
+        await asyncio.to_thread(shared_client.import_files, unique_name, paths[1], replace=True)
+        return await send_write(connection, request)
+
+    monkeypatch.setattr(Connection, "send_write", send_after_other_replacement)
+    assert shared_client.import_files(unique_name, paths[0], replace=True).added
+    partitions = shared_client.get_dataset(unique_name).partitions
+    assert [partition.name for partition in partitions] == [str(paths[0])]
 
 
 def test_nested_lists_and_single_identity_are_accepted(shared_client, unique_name):

@@ -126,6 +126,12 @@ def test_a_page_from_another_site_cannot_submit(url, headers, expected_status):
     send_request("POST", f"{url}/v1/jobs", VALID_FIELDS, headers).parse_json(expected_status)
 
 
+@pytest.mark.parametrize("encoding", ["gzip", "deflate"])
+def test_a_body_that_cannot_be_decompressed_is_refused(url, encoding):
+    response = send_request("POST", f"{url}/v1/jobs", VALID_FIELDS, {"Content-Encoding": encoding})
+    assert response.status == 400
+
+
 def test_a_repeated_submission_attaches_to_the_job(cluster, url, unique_name):
     fields = {"model": unique_name, "l2": "10/n"}
     bodies = [

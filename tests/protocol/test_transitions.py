@@ -1,4 +1,6 @@
 from fractions import Fraction
+from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -175,3 +177,17 @@ def test_only_recent_responses_are_retained():
 def test_invalid_name_is_refused(name):
     with pytest.raises(InvalidInputError):
         validate_name("model", name)
+
+
+@pytest.mark.parametrize("round_count", [1, 500, 501, 4000, 100_000])
+def test_history_keeps_the_newest_rounds_and_a_bounded_sample_of_the_others(round_count):
+    rounds = ()
+    for start in range(0, round_count, 1000):
+        stop = min(start + 1000, round_count)
+        added = (SimpleNamespace(round=index + 1) for index in range(start, stop))
+        rounds = transitions.sample_rounds((*rounds, *added), stop)
+    numbers = [record.round for record in rounds]
+    assert len(numbers) <= 1000
+    assert numbers[0] == 1
+    assert numbers[-500:] == list(range(1, round_count + 1))[-500:]
+    assert all(second - first <= 1 + round_count / 250 for first, second in pairwise(numbers))

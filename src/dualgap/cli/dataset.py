@@ -16,7 +16,14 @@ ACTIONS = {
     "delete": "delete a dataset or some of its partitions; jobs and versions keep their rows",
 }
 DATASET_COLUMNS = ("name", "partition_count", "row_count", "nonzero_count", "feature_count")
-PARTITION_COLUMNS = ("name", "row_count", "nonzero_count", "negative_sampling_rate", "identity")
+PARTITION_COLUMNS = (
+    "name",
+    "row_count",
+    "nonzero_count",
+    "negative_sampling_rate",
+    "identity",
+    "workers",
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,7 +35,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--partition",
         action="append",
         metavar="NAME",
-        help="delete only the partition with this name, file name or identity; repeatable",
+        help="a partition's name (on all workers), WORKER:NAME, file name or identity; repeatable",
     )
     selection.add_argument(
         "--keep-last",
@@ -71,6 +78,7 @@ def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
             "nonzero_count": partition.summary.nonzero_count,
             "weight_sum": partition.summary.weight_sum,
             "negative_sampling_rate": partition.negative_sampling_rate,
+            "workers": partition.workers,
         }
         for partition in dataset.partitions
     ]
@@ -90,7 +98,13 @@ def _delete_dataset(client: Client, arguments: argparse.Namespace) -> None:
             raise InvalidInputError(f"--keep-last {arguments.keep_last} must be at least 1")
         identities = [partition.identity for partition in partitions[: -arguments.keep_last]]
     elif arguments.partition is not None:
-        identities = sorted({_find_identity(partitions, name) for name in arguments.partition})
+        identities = sorted(
+            {
+                identity
+                for name in arguments.partition
+                for identity in _find_identities(partitions, name)
+            }
+        )
     client.delete_dataset(arguments.name, identities)
     deleted_count = len(partitions if identities is None else identities)
     fields = {
@@ -101,17 +115,20 @@ def _delete_dataset(client: Client, arguments: argparse.Namespace) -> None:
     print_record(fields, arguments.json)
 
 
-def _find_identity(partitions: Sequence[Partition], name: str) -> str:
-    identities = [
-        partition.identity
-        for partition in partitions
-        if name in (partition.identity, partition.name, PurePath(partition.name).name)
-    ]
-    if not identities:
+def _find_identities(partitions: Sequence[Partition], name: str) -> list[str]:
+    """Several partitions may match only if they have one path, on different workers."""
+    matches = [
+        part
+        for part in partitions
+        if name
+        in (part.identity, part.name, *(f"{node}:{part.name}" for node in part.workers or ()))
+    ] or [part for part in partitions if name == PurePath(part.name).name]
+    if not matches:
         raise NotFoundError(f"--partition {name!r} matches no partition")
-    if len(identities) > 1:
+    paths, origins = {part.name for part in matches}, {part.workers for part in matches}
+    if len(paths) > 1 or len(origins) < len(matches):
         raise InvalidInputError(
-            f"--partition {name!r} matches {len(identities)} partitions; "
+            f"--partition {name!r} matches {len(matches)} partitions; "
             "pass an identity from `dualgap dataset show`"
         )
-    return identities[0]
+    return [part.identity for part in matches]

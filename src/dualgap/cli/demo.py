@@ -11,6 +11,7 @@ from dualgap.cli.progress import display_progress, print_message
 from dualgap.cli.train import describe_result
 from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
+from dualgap.client.temporary_cluster import TemporaryClient
 from dualgap.cluster.local import LocalCluster
 from dualgap.data.generator import GeneratorSettings, generate_partition
 from dualgap.data.parallel import count_cores
@@ -43,7 +44,10 @@ def run_command(arguments: argparse.Namespace) -> int:
     )
     with ThreadPoolExecutor(count_cores()) as executor:
         partitions = executor.map(partial(generate_partition, settings), range(PARTITION_COUNT))
-        with LocalCluster.start(None, arguments.workers) as cluster, Client(cluster.urls) as client:
+        with (
+            LocalCluster.start(None, arguments.workers) as cluster,
+            TemporaryClient(cluster) as client,
+        ):
             named = {f"hour-{index:02}": rows for index, rows in enumerate(partitions)}
             start_time = time.monotonic()
             client.import_rows(DATASET, named, feature_count)

@@ -8,6 +8,7 @@ from dualgap.cli.client_options import add_client_arguments, create_client
 from dualgap.cli.dataset import describe_dataset
 from dualgap.cli.input_options import add_input_arguments
 from dualgap.cli.output import print_record
+from dualgap.cli.progress import print_message
 from dualgap.cli.read_options import get_read_options
 from dualgap.client.parser_pool import fork_server
 
@@ -16,7 +17,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("files", nargs="+", type=Path, metavar="FILE", help="a partition, or a directory of them")
     add("--dataset", required=True, metavar="NAME", help="created if it does not exist")
-    add("--replace", action="store_true", help="then delete the dataset's other partitions")
+    add("--replace", action="store_true", help="delete the dataset's other partitions too")
     add(
         "--on-workers",
         action="store_true",
@@ -49,11 +50,16 @@ def run_command(arguments: argparse.Namespace) -> int:
         )
         import_seconds = time.monotonic() - start_time
         fields = describe_dataset(arguments.dataset, client.get_dataset(arguments.dataset))
+    if arguments.replace and (kept_count := len(result.others) - len(result.deleted)):
+        print_message(
+            f"kept {kept_count} partitions whose workers are absent, because they could not be "
+            "imported again; `dualgap dataset delete --partition` deletes them"
+        )
     fields |= {
         "added_partition_count": len(result.added),
         "added_row_count": sum(partition.summary.row_count for partition in result.added),
         "skipped_partition_count": len(result.skipped),
-        "deleted_partition_count": len(result.others) if arguments.replace else 0,
+        "deleted_partition_count": len(result.deleted),
         "import_seconds": import_seconds,
     }
     print_record(fields, arguments.json)

@@ -39,6 +39,8 @@ def format_field(name: str, value: Any) -> str:
     """Format value for people. The field's name determines its unit."""
     if value is None:
         return "-"
+    if isinstance(value, tuple):
+        return ",".join(format_field(name, item) for item in value) or "-"
     if isinstance(value, bool):
         return "yes" if value else "no"
     if "bytes" in name:

@@ -18,7 +18,7 @@ from dualgap.cli.read_options import get_read_options
 from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.parser_pool import fork_server
-from dualgap.client.temporary_cluster import choose_worker_count
+from dualgap.client.temporary_cluster import TemporaryClient, choose_worker_count
 from dualgap.client.temporary_job import start_temporary_job
 from dualgap.data.objective import LOSSES
 from dualgap.data.sampling import validate_sampling_rate
@@ -186,7 +186,7 @@ def _submit_job(
     cluster = start_temporary_job(
         worker_count, arguments.threads, options, files, read_options, sampling_rate, retry_timeout
     )
-    with cluster, Client(cluster.urls, retry_timeout=retry_timeout) as client:
+    with cluster, TemporaryClient(cluster, retry_timeout) as client:
         yield client
 
 

@@ -4,7 +4,7 @@ Methods import the modules that need Numba when they are called, so that a progr
 status or versions starts quickly.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from os import PathLike
 from pathlib import Path
@@ -15,6 +15,7 @@ import numpy as np
 from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
 from dualgap.client.imports import (
     ImportResult,
+    PartitionFilter,
     Source,
     delete_if_present,
     import_sources,
@@ -95,18 +96,20 @@ class Client:
         """Add each file that dataset does not contain as a partition, all in one commit.
 
         expected_partitions, the dataset's final size, only affects the size of blocks. With
-        on_workers, files are paths in the workers' import directories. With replace, a second
-        commit deletes the dataset's other partitions.
+        on_workers, files are paths in the workers' import directories. With replace, the same
+        commit deletes the dataset's other partitions, except those of absent workers.
         """
-        with self._open_files(files, read_options, on_workers) as sources:
-            result = self._loop.run_coroutine(
+        with self._open_files(files, read_options, on_workers) as (sources, is_replaceable):
+            return self._run_coroutine(
                 import_sources(
-                    self._connection, dataset, sources, negative_sampling_rate, expected_partitions
+                    self._connection,
+                    dataset,
+                    sources,
+                    negative_sampling_rate,
+                    expected_partitions,
+                    is_replaceable if replace else None,
                 )
             )
-        if replace and result.others:
-            self.delete_dataset(dataset, [partition.identity for partition in result.others])
-        return result
 
     def import_matrix(
         self,
@@ -130,9 +133,7 @@ class Client:
         from dualgap.client.memory_sources import open_rows
 
         sources = open_rows(self._connection.blobs, partitions, feature_count)
-        return self._loop.run_coroutine(
-            import_sources(self._connection, dataset, sources, 1.0, None)
-        )
+        return self._run_coroutine(import_sources(self._connection, dataset, sources, 1.0, None))
 
     def list_datasets(self) -> dict[str, Dataset]:
         return self._send_read(api.ListDatasets())
@@ -145,7 +146,7 @@ class Client:
         self.get_dataset(dataset)
         identities = [identities] if isinstance(identities, str) else identities
         request = api.DeleteDataset(dataset, None if identities is None else tuple(identities))
-        self._loop.run_coroutine(delete_if_present(self._connection, request))
+        self._run_coroutine(delete_if_present(self._connection, request))
 
     def submit_job(
         self,
@@ -158,8 +159,8 @@ class Client:
         """Queue a job on options.datasets and files, or return the job with the same options."""
         if not files:
             return self._send_write(api.SubmitJob(options))
-        with self._open_files(files, read_options, on_workers=False) as sources:
-            return self._loop.run_coroutine(
+        with self._open_files(files, read_options, on_workers=False) as (sources, _):
+            return self._run_coroutine(
                 submit_with_sources(self._connection, options, sources, negative_sampling_rate)
             )
 
@@ -169,7 +170,7 @@ class Client:
         after_round = 0
         while True:
             request = api.GetJob(job_id, after_round, JOB_POLL_SECONDS)
-            status = self._loop.run_coroutine(
+            status = self._run_coroutine(
                 self._connection.send_read(request, JOB_POLL_SECONDS, retry_timeout)
             )
             if on_progress is not None:
@@ -238,42 +239,52 @@ class Client:
         """Recompute a version and its gap in this process, from stored rows and duals."""
         from dualgap.client.audits import audit_version
 
-        return self._loop.run_coroutine(audit_version(self._connection, model, str(version)))
+        return self._run_coroutine(audit_version(self._connection, model, str(version)))
 
     def evaluate_version(
-        self, model: str, dataset: str, version: int | str = "certified"
+        self,
+        model: str,
+        dataset: str,
+        version: int | str = "certified",
+        calibration_bins: int | None = None,
     ) -> dict[str, Any]:
         """Return the version's number and its metrics on dataset, which workers compute."""
         from dualgap.client.evaluation import evaluate_version
 
         resolved = self.get_version(model, version)
-        metrics = self._loop.run_coroutine(evaluate_version(self._connection, resolved, dataset))
+        metrics = self._run_coroutine(
+            evaluate_version(self._connection, resolved, dataset, calibration_bins)
+        )
         return {"version": resolved.version, **metrics}
 
+    def _run_coroutine(self, coroutine: Coroutine[Any, Any, Reply]) -> Reply:
+        return self._loop.run_coroutine(coroutine)
+
     def _send_read(self, request: Request[Reply]) -> Reply:
-        return self._loop.run_coroutine(self._connection.send_read(request))
+        return self._run_coroutine(self._connection.send_read(request))
 
     def _send_write(self, request: Request[Reply]) -> Reply:
-        return self._loop.run_coroutine(self._connection.send_write(request))
+        return self._run_coroutine(self._connection.send_write(request))
 
     def _download_version(self, model: str, version: int | str) -> tuple[Version, bytes]:
         from dualgap.client.downloads import download_version
 
-        return self._loop.run_coroutine(download_version(self._connection, model, str(version)))
+        return self._run_coroutine(download_version(self._connection, model, str(version)))
 
     @contextmanager
     def _open_files(
         self, files: AnyPath | Sequence[AnyPath], options: ReadOptions, on_workers: bool
-    ) -> Iterator[list[Source]]:
+    ) -> Iterator[tuple[list[Source], PartitionFilter]]:
+        """Yield the sources, and a test for the stored partitions that they may replace."""
         paths = [Path(files)] if isinstance(files, str | PathLike) else list(map(Path, files))
         if on_workers:
             from dualgap.client.worker_sources import open_worker_files
 
-            yield self._loop.run_coroutine(open_worker_files(self._connection, paths, options))
+            yield self._run_coroutine(open_worker_files(self._connection, paths, options))
             return
         local_files = LocalFiles(options)
         try:
-            self._loop.run_coroutine(local_files.describe_files(paths))
-            yield local_files.create_sources(self._connection.blobs)
+            self._run_coroutine(local_files.describe_files(paths))
+            yield local_files.create_sources(self._connection.blobs), lambda partition: True
         finally:
             self._loop.run_coroutine(local_files.close())

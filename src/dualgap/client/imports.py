@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -38,8 +39,10 @@ from dualgap.storage.digests import compute_digest
 # Renewals also refresh the server set, so they are far more frequent than the lease requires.
 RENEWAL_SECONDS = IMPORT_LEASE_SECONDS / 30
 MAX_LEASE_COUNT = 3
+MAX_CONFLICT_COUNT = 3
 CLOSE_TIMEOUT = 1.0
 TEMPORARY_DATASET_PREFIX = "train-input"
+PartitionFilter = Callable[[Partition], bool]
 
 
 @dataclass(frozen=True)
@@ -52,11 +55,15 @@ class Source:
 
 @dataclass(frozen=True)
 class ImportResult:
-    """Of the partitions already in the dataset, skipped are among the sources and others not."""
+    """Of the partitions already in the dataset, skipped are among the sources and others not.
+
+    deleted are those of others that a replacement removed.
+    """
 
     added: tuple[Partition, ...]
     skipped: tuple[Partition, ...]
     others: tuple[Partition, ...]
+    deleted: tuple[Partition, ...] = ()
 
 
 async def import_sources(
@@ -65,7 +72,9 @@ async def import_sources(
     sources: Sequence[Source],
     negative_sampling_rate: float,
     expected_partitions: int | None,
+    is_replaceable: PartitionFilter | None = None,
 ) -> ImportResult:
+    """The commit also deletes the stored partitions that are replaceable and not among sources."""
     validate_name("dataset", dataset)
     validate_count("expected_partitions", expected_partitions)
     validate_sampling_rate(negative_sampling_rate)
@@ -88,17 +97,28 @@ async def import_sources(
         known = [part for part in stored.partitions if part.identity in identities]
         written = number_copies(await gather_results(writes), known)
         added = remove_duplicates([*stored.partitions, *written])[len(stored.partitions) :]
-        if added:
-            await connection.send_write(
-                AddPartitions(dataset, stored.specification, added, lease.stamp)
-            )
         identities.update(*map(list_identities, written))
         skipped: list[Partition] = []
         others: list[Partition] = []
         for part in stored.partitions:
             (others if identities.isdisjoint(list_identities(part)) else skipped).append(part)
-        return ImportResult(added, tuple(skipped), tuple(others))
+        request = AddPartitions(dataset, stored.specification, added, lease.stamp)
+        deleted: tuple[Partition, ...] = ()
+        if is_replaceable is not None:
+            if not any(part.summary.row_count for part in (*added, *skipped)):
+                raise InvalidInputError(
+                    f"the files have no rows, so they cannot replace dataset {dataset!r}"
+                )
+            deleted = tuple(filter(is_replaceable, others))
+            kept = (*skipped, *filterfalse(is_replaceable, others))
+            request = replace(request, kept_identities=tuple(part.identity for part in kept))
+        if added or is_replaceable is not None:
+            await connection.send_write(request)
+        return ImportResult(added, tuple(skipped), tuple(others), deleted)
 
+    for _ in range(MAX_CONFLICT_COUNT):
+        with suppress(NotFoundError):  # A concurrent change has deleted a skipped partition.
+            return await _run_with_lease(connection, write_and_commit)
     return await _run_with_lease(connection, write_and_commit)
 
 

@@ -4,18 +4,51 @@ import atexit
 import math
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import contextmanager
+from typing import Any, TypeVar
 
-from dualgap.cluster.local import LocalCluster
+from dualgap.client.client import Client
+from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT
+from dualgap.cluster.local import LocalCluster, LocalNode
+from dualgap.concurrency import await_with_check
 from dualgap.data.parallel import count_cores
+from dualgap.errors import UnavailableError
 
+Result = TypeVar("Result")
+NODE_POLL_SECONDS = 0.5
 # A pass over less input is shorter than the messages of a round, and each worker adds rounds.
 MIN_BYTES_PER_WORKER = 16 * 2**20
 
 
 def choose_worker_count(input_byte_count: int) -> int:
     return max(1, min(count_cores(), math.ceil(input_byte_count / MIN_BYTES_PER_WORKER)))
+
+
+async def await_with_nodes(
+    coroutine: Coroutine[Any, Any, Result], nodes: Sequence[LocalNode]
+) -> Result:
+    """Raise as soon as a temporary cluster cannot continue, because nothing restarts its nodes."""
+
+    def require_nodes() -> None:
+        has_worker = any(node.is_running for node in nodes if node.role == "worker")
+        for node in nodes:
+            if not (has_worker if node.role == "worker" else node.is_running):
+                raise UnavailableError(
+                    f"{node.node_id} (pid {node.pid}) of the temporary cluster has exited; "
+                    "it may have been killed for lack of memory"
+                )
+
+    return await await_with_check(coroutine, require_nodes, NODE_POLL_SECONDS)
+
+
+class TemporaryClient(Client):
+    def __init__(self, cluster: LocalCluster, retry_timeout: float = DEFAULT_RETRY_TIMEOUT) -> None:
+        super().__init__(cluster.urls, retry_timeout=retry_timeout)
+        self._nodes = cluster.nodes
+
+    def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        return super()._run_coroutine(await_with_nodes(coroutine, self._nodes))
 
 
 class SharedCluster:

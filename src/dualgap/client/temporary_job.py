@@ -9,6 +9,7 @@ from dualgap.client.connection import Connection
 from dualgap.client.imports import submit_with_sources
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
+from dualgap.client.temporary_cluster import await_with_nodes
 from dualgap.cluster.local import LocalCluster
 from dualgap.data.specification import ReadOptions
 from dualgap.protocol.import_planning import plan_partitions
@@ -60,7 +61,8 @@ def start_temporary_job(
         )
         try:
             assert loop is not None
-            loop.run_coroutine(submit_job(Connection(cluster.urls, None, retry_timeout)))
+            submission = submit_job(Connection(cluster.urls, None, retry_timeout))
+            loop.run_coroutine(await_with_nodes(submission, cluster.nodes))
         except BaseException:
             cluster.stop()
             raise

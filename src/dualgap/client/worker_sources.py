@@ -5,8 +5,10 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from dualgap.client.connection import Connection
-from dualgap.client.imports import Source
+from dualgap.client.imports import PartitionFilter, Source
 from dualgap.client.worker_calls import create_operation_id, run_operation
 from dualgap.concurrency import gather_results
 from dualgap.data.specification import ReadOptions
@@ -20,15 +22,21 @@ from dualgap.protocol.worker_operations import (
     ListWorkerFiles,
 )
 
+# A file that more workers have is on a shared file system, and depends on none of them.
+MAX_RECORDED_WORKERS = 8
+
 
 async def open_worker_files(
     connection: Connection, paths: Sequence[Path], options: ReadOptions
-) -> list[Source]:
-    """Return the files under paths on all workers, ordered by name.
+) -> tuple[list[Source], PartitionFilter]:
+    """Return the files under paths on all workers, ordered by name, and a test for the stored
+    partitions whose files would have been found.
 
     Files with equal name and content on several workers are copies, and count once.
     """
-    holders = await _find_holders(connection, tuple(map(str, paths)))
+    known = [node for node in (await connection.get_status()).nodes if node.role == "worker"]
+    listed = {node.node_id: node for node in known if node.is_live or not node.is_draining}
+    holders = await _find_holders(connection, list(listed.values()), tuple(map(str, paths)))
     # A worker reads one file at a time, with all its cores.
     locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
     file_counts = Counter[str]()
@@ -42,26 +50,30 @@ async def open_worker_files(
         async def write_partition(plan: PartitionPlan) -> Partition:
             async with lock:
                 request = ImportWorkerFile(create_operation_id(), file, options, plan)
-                return await run_operation(connection, workers, request)
+                partition: Partition = await run_operation(connection, workers, request)
+            node_ids = sorted(worker.node_id for worker in workers)
+            return replace(
+                partition, workers=tuple(node_ids) if len(node_ids) <= MAX_RECORDED_WORKERS else ()
+            )
 
         async with lock:
             request = DescribeWorkerFile(create_operation_id(), file, options)
             return Source(await run_operation(connection, workers, request), write_partition)
 
+    def is_replaceable(partition: Partition) -> bool:
+        if partition.workers is None:
+            return len(listed) == len(known)
+        return not partition.workers or any(node_id in listed for node_id in partition.workers)
+
     sources = await gather_results(open_file(*item) for item in holders.items())
     unique = {(item.description.name, item.description.content_digest): item for item in sources}
-    return [unique[key] for key in sorted(unique)]
+    return [unique[key] for key in sorted(unique)], is_replaceable
 
 
 async def _find_holders(
-    connection: Connection, paths: tuple[str, ...]
+    connection: Connection, workers: list[NodeStatus], paths: tuple[str, ...]
 ) -> dict[SourceFile, list[NodeStatus]]:
     """Every worker must answer, because a missing one could hold files that no other has."""
-    workers = [
-        node
-        for node in (await connection.get_status()).nodes
-        if node.role == "worker" and (node.is_live or not node.is_draining)
-    ]
     if not workers:
         raise UnavailableError("the cluster has no worker")
     request = ListWorkerFiles(create_operation_id(), paths)

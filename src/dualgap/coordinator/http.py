@@ -72,7 +72,10 @@ class HttpApi:
 
     async def submit_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.OPERATOR)
-        options = parse_job_options(await request.read())
+        try:
+            options = parse_job_options(await request.read())
+        except web.RequestPayloadError as error:
+            raise InvalidInputError(f"the request body cannot be decoded: {error}") from error
         await self._coordinator.call_leader(api.SubmitJob(options))
         return await self._describe_job(options.job_id)
 

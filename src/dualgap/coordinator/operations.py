@@ -97,8 +97,14 @@ class Operations:
             dataset = await self._reader.read_dataset(root, request.dataset)
         owner = f"dataset {request.dataset!r}"
         require_same_specification(request.specification, dataset.specification, "import", owner)
-        partitions = remove_duplicates(dataset.partitions + request.partitions)
-        if len(partitions) > len(dataset.partitions):
+        kept = dataset.partitions
+        if request.kept_identities is not None:
+            identities = set(request.kept_identities)
+            kept = tuple(partition for partition in kept if partition.identity in identities)
+            if len(kept) < len(identities):
+                raise NotFoundError(f"partitions of {owner} were deleted during the import")
+        partitions = remove_duplicates(kept + request.partitions)
+        if partitions != dataset.partitions:
             dataset = replace(dataset, partitions=partitions)
             await self._store_dataset(request, dataset, request.stamp)
         else:
@@ -205,7 +211,7 @@ class Operations:
     async def _archive_rounds(self, job: Job) -> None:
         # The last round of an active job stays in the root, because it still receives its gap.
         last_round = job.round_count - job.is_active
-        rounds = (await self._reader.read_rounds(job))[:last_round]
+        rounds = transitions.sample_rounds(await self._reader.read_rounds(job), last_round)
         with self._writer.hold_stamp() as stamp:
             digest = await self._put_record(RoundHistory(rounds), stamp)
             await self._writer.commit_change(

@@ -31,18 +31,21 @@ from dualgap.tasks import TaskCache
 
 Record = TypeVar("Record", bound=msgspec.Struct)
 READ_TIMEOUT = 2.0
-CACHED_RECORD_COUNT = 64
+# Each change supersedes a whole record, so a larger cache would hold only obsolete copies.
+CACHED_RECORD_COUNTS: dict[type, int] = {Root: 4, JobArchive: 2, RoundHistory: 4, Dataset: 32}
 
 
 class StateReader:
     def __init__(self, register: RootRegister, blobs: BlobClient) -> None:
         self._register = register
         self._blobs = blobs
-        self._records = TaskCache[Digest, Any](CACHED_RECORD_COUNT)
+        self._records = {
+            kind: TaskCache[Digest, Any](count) for kind, count in CACHED_RECORD_COUNTS.items()
+        }
 
     async def read_record(self, digest: Digest, record_type: type[Record]) -> Record:
         try:
-            record: Record = await self._records.get_result(
+            record: Record = await self._records[record_type].get_result(
                 digest, lambda: self._blobs.get_record(digest, record_type, READ_TIMEOUT)
             )
         except NotFoundError as error:

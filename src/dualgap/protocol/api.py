@@ -109,12 +109,17 @@ class CloseImport(Request[None], frozen=True):
 
 
 class AddPartitions(Change[None], frozen=True):
-    """Atomically add the partitions whose identity is new. Their blobs were put with stamp."""
+    """Atomically add the partitions whose identity is new. Their blobs were put with stamp.
+
+    With kept_identities, the dataset's other partitions are deleted in the same commit. If one of
+    those to keep is no longer there, the request fails with NotFoundError.
+    """
 
     dataset: str
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
     stamp: int
+    kept_identities: tuple[str, ...] | None = None
 
 
 class ListDatasets(Request[dict[str, Dataset]], frozen=True):

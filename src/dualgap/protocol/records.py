@@ -33,6 +33,8 @@ class Partition(msgspec.Struct, frozen=True):
 
     feature_count is the declared column count, at least summary.feature_count. rows_identity hashes
     the parsed rows, so it is equal for a recompressed copy. It is empty if there are no rows.
+    workers had the file on their disks. It is empty if many had it, and None if it is not known to
+    have come from a worker.
     """
 
     identity: str
@@ -42,6 +44,7 @@ class Partition(msgspec.Struct, frozen=True):
     feature_count: int
     negative_sampling_rate: float = 1.0
     rows_identity: str = ""
+    workers: tuple[str, ...] | None = None
 
 
 class Dataset(msgspec.Struct, frozen=True):
@@ -97,6 +100,7 @@ class Version(msgspec.Struct, frozen=True):
     dual_manifest: Digest | None = None
     certified: bool = False
     weights: Digest | None = None
+    pinned: bool = False
 
 
 class RoundRecord(msgspec.Struct, frozen=True):
@@ -119,15 +123,28 @@ class RoundRecord(msgspec.Struct, frozen=True):
 
 
 class RoundHistory(msgspec.Struct, frozen=True):
-    """Blob: the rounds that have been moved out of the root."""
+    """Blob: a bounded sample of the rounds that have been moved out of the root."""
 
     rounds: tuple[RoundRecord, ...]
+
+
+class Candidate(msgspec.Struct, frozen=True):
+    """The penalties of one model of a job with a validation dataset, and its results."""
+
+    l1: str | float | None
+    l2: str | float | None
+    holdout_loss: float | None = None
+    gap: float | None = None
+    rounds: int | None = None
 
 
 class Job(msgspec.Struct, frozen=True):
     """head is the last committed manifest. The rounds in history precede recent_rounds.
 
     options.gap is never None. has_default_gap is true if it was submitted as None.
+
+    A job with candidates trains them in turn, and publishes only best_version, at its end. Until
+    then it holds its datasets. is_validating means that head is a certified candidate.
     """
 
     options: JobOptions
@@ -144,6 +161,14 @@ class Job(msgspec.Struct, frozen=True):
     history: Digest | None = None
     recent_rounds: tuple[RoundRecord, ...] = ()
     has_default_gap: bool = False
+    candidates: tuple[Candidate, ...] = ()
+    datasets: dict[str, Digest] = {}
+    best_version: Version | None = None
+    is_validating: bool = False
+
+    def list_held_versions(self) -> list[Version]:
+        versions = (self.evaluated_version, self.best_version) if self.is_active else ()
+        return list(filter(None, versions))
 
     @property
     def target_gap(self) -> float:

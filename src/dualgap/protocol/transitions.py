@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections.abc import Iterable
 
 from msgspec.structs import asdict, replace
 
@@ -27,6 +28,7 @@ from dualgap.storage.digests import Digest
 
 RETAINED_RECENT_VERSIONS = 3
 RETAINED_CERTIFIED_VERSIONS = 5
+SAMPLED_ROUND_COUNT = 500
 # About 400 responses without a result. Every round rewrites them with the root.
 RETAINED_RESPONSE_BYTES = 7000
 
@@ -136,6 +138,17 @@ def finish_job(
         return root
     return replace_job(
         root, replace(job, state=state, reason=reason, elapsed_seconds=elapsed_seconds)
+    )
+
+
+def sample_rounds(rounds: Iterable[RoundRecord], last_round: int) -> tuple[RoundRecord, ...]:
+    """Keep the SAMPLED_ROUND_COUNT rounds up to last_round, and as many evenly spaced ones."""
+    stride = 1 << (max(0, last_round - 1) // SAMPLED_ROUND_COUNT).bit_length()
+    return tuple(
+        record
+        for record in rounds
+        if record.round <= last_round
+        and (record.round > last_round - SAMPLED_ROUND_COUNT or (record.round - 1) % stride == 0)
     )
 
 
