@@ -3,8 +3,10 @@ import random
 
 from dualgap.storage import block_cache
 from dualgap.storage.blob_client import BlobRange
+from dualgap.storage.blob_messages import DeleteBlobs
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import compute_digest
+from dualgap.tasks import TaskSet
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 
 # In virtual time, by which the background writes have ended.
@@ -29,7 +31,7 @@ async def test_cache_survives_a_restart_and_refetches_only_corrupt_blocks():
     cache = BlockCache(disk, client)
     assert await cache.get_ranges(ranges, 5.0) == blocks
     await asyncio.sleep(WRITE_SECONDS)
-    assert (len(disk.files), disk.sync_count) == (1, 0)
+    assert (len(disk.files), disk.sync_count) == (500, 0)
     disk.corrupt_bytes(blocks[7])
     cluster.reply_sizes.clear()
     assert await BlockCache(disk, client).get_ranges(ranges, 5.0) == blocks
@@ -86,4 +88,23 @@ async def test_blocks_are_not_cached_while_the_disk_is_behind(monkeypatch):
     assert 0 < len(disk.files) < len(blocks)
     await cache.get_ranges(ranges, 5.0)
     await asyncio.sleep(WRITE_SECONDS)
-    assert disk.get_used_byte_count() > 20 << 20
+    assert disk.get_used_byte_count() == 20 << 20
+
+
+@use_virtual_time
+async def test_deleted_segments_expire_also_after_a_restart_but_not_during_an_outage():
+    cluster, disk = MemoryCluster(1, 1), MemoryDisk()
+    client, released = cluster.create_client(), []
+    cache = BlockCache(disk, client)
+    kept, deleted = [(await put_blocks(client, 3, 100, seed))[1] for seed in range(2)]
+    await cache.get_ranges(kept + deleted, 5.0)
+    await client.network.call("s0", DeleteBlobs([deleted[0].blob], 2), 5.0)
+    cluster.paused.add("s0")
+    with TaskSet() as tasks:
+        tasks.start_task(BlockCache(disk, client).run_expiry(released.append))
+        await asyncio.sleep(5 * block_cache.EXPIRY_SECONDS)
+        assert len(disk.files) == 6
+        cluster.paused.clear()
+        await asyncio.sleep(5 * block_cache.EXPIRY_SECONDS)
+    assert released == [{deleted[0].blob}]
+    assert sorted(disk.files) == sorted(f"{item.blob}.{item.digest}" for item in kept)

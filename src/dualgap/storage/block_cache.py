@@ -1,15 +1,16 @@
-"""A worker's disk cache of row blocks."""
+"""A worker's disk cache of row blocks, with one file per block."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from dualgap.concurrency import run_disk_operation
+from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient, BlobRange
-from dualgap.storage.digests import Buffer, Digest
+from dualgap.storage.blob_messages import FindBlobs
+from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk
-from dualgap.storage.hedged_read import split_into_batches
-from dualgap.storage.pack_store import PackStore, StampedBlob
 from dualgap.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -20,6 +21,7 @@ MIN_FREE_SIZE = 512 << 20
 # The cache takes at most this share of the free space, because import files may need the rest.
 MAX_DISK_SHARE = 0.5
 MAX_UNWRITTEN_SIZE = 256 << 20
+EXPIRY_SECONDS = 10.0
 
 
 class BlockCache:
@@ -35,13 +37,11 @@ class BlockCache:
         self._is_writable = is_writable
         self._disk = disk
         self._blobs = blobs
-        self._store: PackStore | None = None
-        self._load_lock = asyncio.Lock()
         self._write_lock = asyncio.Lock()
         self._writes = TaskSet()
         self._unwritten_size = 0
         self._request_count = 0
-        self._last_request_indices: dict[Digest, int] = {}
+        self._last_request_indices: dict[str, int] = {}
 
     def reserve_capacity(self, byte_count: int) -> None:
         """Set capacity to the largest byte_count of all calls so far."""
@@ -49,62 +49,86 @@ class BlockCache:
 
     async def get_ranges(self, ranges: Sequence[BlobRange], timeout: float) -> list[Buffer]:
         self._request_count += 1
-        contents: dict[Digest, Buffer] = {}
-        try:
-            store = await self._load_store()
-            for blob in await store.read_blobs(item.digest for item in ranges):
-                contents[blob.digest] = blob.content
-                self._last_request_indices[blob.digest] = self._request_count
-        except OSError as error:
-            logger.warning("cache_read_failed error=%s", error)
-        if missing := [item for item in ranges if item.digest not in contents]:
-            buffers = await self._blobs.get_ranges(missing, timeout)
-            fetched = {item.digest: buffer for item, buffer in zip(missing, buffers, strict=True)}
+        names = {f"{item.blob}.{item.digest}": item for item in ranges}
+        self._last_request_indices.update(dict.fromkeys(names, self._request_count))
+        contents = await run_disk_operation(self._read_files, names)
+        if missing := {name: item for name, item in names.items() if name not in contents}:
+            buffers = await self._blobs.get_ranges(list(missing.values()), timeout)
+            fetched = dict(zip(missing, buffers, strict=True))
             contents.update(fetched)
             if self._is_writable and self._unwritten_size < MAX_UNWRITTEN_SIZE:
-                self._unwritten_size += sum(item.length for item in missing)
-                self._writes.start_task(self._store_ranges(missing, fetched))
-        return [contents[item.digest] for item in ranges]
+                self._unwritten_size += sum(map(len, buffers))
+                self._writes.start_task(self._store_files(fetched))
+        return [contents[f"{item.blob}.{item.digest}"] for item in ranges]
 
-    async def _load_store(self) -> PackStore:
-        async with self._load_lock:
-            if self._store is None:
-                store = PackStore(self._disk, is_durable=False)
-                await run_disk_operation(store.load_index)
-                self._store = store
-            return self._store
+    async def run_expiry(self, release_segments: Callable[[set[Digest]], None]) -> None:
+        """Delete the blocks whose segments garbage collection has deleted from the servers.
 
-    async def _store_ranges(self, ranges: list[BlobRange], contents: dict[Digest, Buffer]) -> None:
-        """Write ranges, and pop each from contents to release its memory."""
+        release_segments receives those segments, so that the caller can free their rows too.
+        """
+        while True:
+            await asyncio.sleep(EXPIRY_SECONDS)
+            with contextlib.suppress(UnavailableError, OSError):
+                names = [
+                    *await run_disk_operation(self._disk.list_files),
+                    *self._last_request_indices,
+                ]
+                if segments := await self._find_deleted_segments(set(map(_get_segment, names))):
+                    release_segments(segments)
+                    names = [name for name in names if _get_segment(name) in segments]
+                    for name in names:
+                        self._last_request_indices.pop(name, None)
+                    async with self._write_lock:
+                        await run_disk_operation(self._delete_files, names)
+
+    async def _find_deleted_segments(self, segments: set[Digest]) -> set[Digest]:
+        server_set = self._blobs.server_set
+        addresses = [server.address for server in server_set.servers if server.is_live]
+        if not addresses or len(server_set.servers) - len(addresses) >= server_set.replica_count:
+            raise UnavailableError("all replicas of a segment may be on absent servers")
+        for address in addresses:
+            if segments:
+                request = FindBlobs(sorted(segments))
+                segments -= set(await self._blobs.network.call(address, request, EXPIRY_SECONDS))
+        return segments
+
+    async def _store_files(self, contents: dict[str, Buffer]) -> None:
         try:
             async with self._write_lock:
-                store = await self._load_store()
-                for batch in split_into_batches(ranges):
-                    if not await self._evict_ranges(store, sum(item.length for item in batch)):
-                        return
-                    blobs = [
-                        StampedBlob(item.digest, 0, contents.pop(item.digest))
-                        for item in batch
-                        if item.digest in contents
-                    ]
-                    await store.write_blobs(blobs)
-                    for blob in blobs:
-                        self._last_request_indices[blob.digest] = self._request_count
+                await run_disk_operation(self._write_files, contents)
         except OSError as error:
             logger.warning("cache_write_failed error=%s", error)
         finally:
-            self._unwritten_size -= sum(item.length for item in ranges)
+            self._unwritten_size -= sum(map(len, contents.values()))
 
-    async def _evict_ranges(self, store: PackStore, required_size: int) -> bool:
-        """Evict until required_size more bytes fit, and return whether they do."""
-        usable_size = store.live_byte_count + self._disk.get_free_byte_count() - MIN_FREE_SIZE
-        size_limit = min(self.capacity, MAX_DISK_SHARE * usable_size) - required_size
-        if store.live_byte_count > size_limit:
-            indices = self._last_request_indices
-            for digest in sorted(store.entries, key=lambda digest: indices.get(digest, 0)):
-                if store.live_byte_count <= size_limit:
-                    break
-                store.remove_blob(digest)
-                indices.pop(digest, None)
-            await store.reclaim_space()
-        return size_limit >= 0
+    def _read_files(self, ranges: dict[str, BlobRange]) -> dict[str, Buffer]:
+        contents: dict[str, Buffer] = {}
+        for name, item in ranges.items():
+            with contextlib.suppress(OSError):
+                content = self._disk.read_file(name, 0, item.length)
+                if compute_digest(content) == item.digest:
+                    contents[name] = content
+        return contents
+
+    def _write_files(self, contents: dict[str, Buffer]) -> None:
+        sizes = self._disk.list_files()
+        used_size = sum(sizes.values())
+        usable_size = used_size + self._disk.get_free_byte_count() - MIN_FREE_SIZE
+        size_limit = min(self.capacity, MAX_DISK_SHARE * usable_size)
+        size_limit -= sum(map(len, contents.values()))
+        for name in sorted(sizes, key=lambda name: self._last_request_indices.get(name, 0)):
+            if used_size > size_limit:
+                self._disk.delete_file(name)
+                used_size -= sizes[name]
+        if size_limit >= 0:
+            for name, content in contents.items():
+                self._disk.write_file(name, 0, [content])
+
+    def _delete_files(self, names: Iterable[str]) -> None:
+        for name in names:
+            self._disk.delete_file(name)
+
+
+def _get_segment(file_name: str) -> Digest:
+    """The pack files of release 0.1.0 name no existing segment, so they are deleted."""
+    return file_name.partition(".")[0]
