@@ -37,6 +37,18 @@ def test_partitions_have_the_requested_statistics(partition_key):
     assert first - last, "each partition has a constant feature that others lack"
 
 
+def test_criteo_schema_has_correlated_counters_and_many_rare_features():
+    settings = GeneratorSettings(100_000, 500_000, 1, schema="criteo")
+    rows = generate_partition(settings, 0)
+    assert rows.nonzero_count / rows.row_count == pytest.approx(39, abs=0.01)
+    assert len(rows.values) / rows.row_count == pytest.approx(8, abs=0.5)
+    assert rows.labels.mean() == pytest.approx(0.03, abs=0.004)
+    assert len(np.unique(rows.binary_indices)) > 1.7 * rows.row_count
+    counters = scipy.sparse.csr_array((rows.values, rows.valued_indices, rows.valued_offsets))
+    assert np.corrcoef(counters[:, :13].toarray().T).min() > 0.2
+    assert count_partition_features(settings, 5) == settings.feature_count
+
+
 def test_rows_depend_on_the_seed_but_not_on_the_batch_size(monkeypatch):
     expected = generate_partition(SETTINGS, 2)
     monkeypatch.setattr(generator, "BATCH_ROW_COUNT", 37)

@@ -13,6 +13,7 @@ from typing import get_args
 from dualgap.data.generator import (
     MAX_PARTITION_COUNT,
     PARTITION_KEYS,
+    SCHEMAS,
     GeneratorSettings,
     count_partition_features,
     count_partition_rows,
@@ -53,6 +54,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--index-base", type=int, choices=(0, 1), default=0, help="first feature index (default: 0)"
     )
     parser.add_argument(
+        "--schema",
+        choices=SCHEMAS,
+        default=DEFAULTS.schema,
+        help="ads: 40 fields in hierarchies; criteo: 13 correlated counters and 26 fields with "
+        "many rare values (default: %(default)s)",
+    )
+    parser.add_argument(
         "--partition-key",
         choices=PARTITION_KEYS,
         default=DEFAULTS.partition_key,
@@ -67,7 +75,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=_parse_partition_indices,
         metavar="INDICES",
         help="write only these partitions, such as 7 or 0-3,8; indices from K on continue the "
-        "timeline and add new features",
+        "timeline, and in the ads schema add new features",
     )
 
 
@@ -84,6 +92,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         is_regression=arguments.regression,
         signal=arguments.signal,
         drift=arguments.drift,
+        schema=arguments.schema,
     )
     if arguments.threads < 1:
         raise InvalidInputError(f"--threads {arguments.threads} is not positive")

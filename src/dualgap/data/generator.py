@@ -1,9 +1,14 @@
 """Synthetic click logs: Zipf fields with hierarchies and crosses, drift, and size skew.
 
-A row has 40 fields. Column 0 is constant, column 1 is the optional counter, columns 2-5 are
-real-valued and far from centered, columns 6-29 are the hour and 30-36 the day of the week. All
-other fields are hashed into the remaining columns, and collisions within a row are summed. The 4
-fields of a group derive from one key, so they are strongly correlated.
+In the "ads" schema a row has 40 fields. Column 0 is constant, column 1 is the optional counter,
+columns 2-5 are real-valued and far from centered, columns 6-29 are the hour and 30-36 the day of
+the week. All other fields are hashed into the remaining columns, and collisions within a row are
+summed. The 4 fields of a group derive from one key, so they are strongly correlated.
+
+In the "criteo" schema a row has 39 fields. Columns 0-12 are log(1 + count) of correlated counters,
+and columns 13-25 indicate the counters that are 0, on average 5. The 26 categorical fields form
+pairs. The small ones have consecutive ranges of columns, as from a dictionary. The large ones, some
+with more keys than there are columns, are hashed.
 
 Every random number is a hash of (seed, partition, row, draw), and every true weight a hash of
 (seed, column). Any range of rows can therefore be generated alone, with no model-sized table.
@@ -27,6 +32,8 @@ from dualgap.kernels import compile_kernel
 
 PartitionKey = Literal["hour", "region", "advertiser"]
 PARTITION_KEYS: tuple[PartitionKey, ...] = get_args(PartitionKey)
+Schema = Literal["ads", "criteo"]
+SCHEMAS: tuple[Schema, ...] = get_args(Schema)
 
 FIELD_COUNT = 40
 FIELDS_PER_GROUP = 4
@@ -35,6 +42,10 @@ ADVERTISER_GROUPS = (4, 6)
 FIRST_HOUR_COLUMN = 6
 FIRST_DAY_COLUMN = 30
 FIRST_HASHED_COLUMN = 37
+# The mean logarithm of each counter in the "criteo" schema, which has as many pairs of fields.
+COUNTER_LOG_MEANS = (-1.5, -1.0, -0.6, -0.3, -0.1, 0.1, 0.4, 0.7, 1.0, 1.5, 2.5, 4.0, 7.0)
+COUNTER_COUNT = len(COUNTER_LOG_MEANS)
+PERMUTATION_PRIME = 2**31 - 1
 NEW_FEATURE_RATE = 0.05
 MAX_PARTITION_COUNT = 10**6
 BATCH_ROW_COUNT = 8192
@@ -67,6 +78,7 @@ class GeneratorSettings(msgspec.Struct, frozen=True):
     is_regression: bool = False
     signal: float = 1.2
     drift: float = 0.3
+    schema: Schema = "ads"
 
     def __post_init__(self) -> None:
         for name, minimum, maximum in (
@@ -83,10 +95,11 @@ class GeneratorSettings(msgspec.Struct, frozen=True):
                 raise InvalidInputError(
                     f"{name}={getattr(self, name)} is not in [{minimum}, {maximum}]"
                 )
-        if self.partition_key not in PARTITION_KEYS:
-            raise InvalidInputError(
-                f"partition_key={self.partition_key!r} is not one of {PARTITION_KEYS}"
-            )
+        for name, choices in (("partition_key", PARTITION_KEYS), ("schema", SCHEMAS)):
+            if getattr(self, name) not in choices:
+                raise InvalidInputError(f"{name}={getattr(self, name)!r} is not one of {choices}")
+        if self.schema == "criteo" and (self.has_counter_column or self.partition_key != "hour"):
+            raise InvalidInputError("the counter column and partition keys need schema='ads'")
 
 
 def count_partition_rows(settings: GeneratorSettings, partition_index: int) -> int:
@@ -94,7 +107,9 @@ def count_partition_rows(settings: GeneratorSettings, partition_index: int) -> i
 
 
 def count_partition_features(settings: GeneratorSettings, partition_index: int) -> int:
-    """Return the column count. Each partition past partition_count appends new columns."""
+    """Return the column count. An "ads" partition past partition_count appends new columns."""
+    if settings.schema == "criteo":
+        return settings.feature_count
     later_partition_count = max(0, partition_index + 1 - settings.partition_count)
     increment = max(1, settings.feature_count // (4 * settings.partition_count))
     return min(settings.feature_count + later_partition_count * increment, MAX_FEATURE_COUNT)
@@ -103,7 +118,7 @@ def count_partition_features(settings: GeneratorSettings, partition_index: int) 
 def generate_partition(settings: GeneratorSettings, partition_index: int) -> Rows:
     """Return one partition. Indices from partition_count on continue the timeline."""
     row_count = count_partition_rows(settings, partition_index)
-    max_valued_count = 5 + (FIELD_COUNT - 5) // 2  # Real-valued fields, and collisions of pairs.
+    max_valued_count = 2 * COUNTER_COUNT  # Real-valued fields, and collisions of pairs.
     return collect_rows(
         generate_batches(settings, partition_index),
         row_count,
@@ -128,7 +143,7 @@ def generate_batches(
         )
         targets = margins * scale + shift + noise
         labels = targets.astype(np.float32) if settings.is_regression else targets > 0
-        offsets = np.arange(len(labels) + 1) * FIELD_COUNT
+        offsets = np.arange(len(labels) + 1) * indices.shape[1]
         return normalize_rows(offsets, indices.ravel(), values.ravel(), labels)[0]
 
     starts = range(0, row_count, BATCH_ROW_COUNT)
@@ -176,6 +191,17 @@ def _sample_rows(
     new_feature_count: int,
 ) -> tuple[NDArray[np.int32], NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
     """Return the columns and values of each row's fields, its raw margin and its label noise."""
+    if settings.schema == "criteo":
+        cardinalities = 8 * settings.feature_count * 0.22 ** np.arange(COUNTER_COUNT)
+        return _sample_criteo_fields(
+            settings.seed,
+            partitions,
+            row_indices,
+            cardinalities.clip(4, 2**31 - 1).astype(np.int64),
+            settings.feature_count,
+            float(settings.drift),
+            settings.is_regression,
+        )
     cardinalities = np.maximum(4, np.rint(settings.feature_count * 0.4 ** np.arange(GROUP_COUNT)))
     return _sample_fields(
         settings.seed,
@@ -229,11 +255,35 @@ def _hash_column(field: int, key: int, feature_count: int) -> int:
 
 
 @compile_kernel()
-def _get_true_weight(weight_state: int, column: int) -> float:
-    """Return 0 for 70% of columns, else a sum of 4 uniform numbers with mean 0 and variance 1."""
-    bits = _hash_pair(weight_state, column)
+def _sum_uniform_numbers(bits: int) -> float:
+    """Return a nearly normal number with mean 0 and variance 1, from the low 48 bits."""
     total = (bits & 4095) + (bits >> 12 & 4095) + (bits >> 24 & 4095) + (bits >> 36 & 4095)
-    return (total - 8190) * (bits >> 48 < 9830) * (math.sqrt(3) / 4096)
+    return (total - 8190) * (math.sqrt(3) / 4096)
+
+
+@compile_kernel()
+def _get_true_weight(weight_state: int, column: int) -> float:
+    """Return 0 for 70% of columns."""
+    bits = _hash_pair(weight_state, column)
+    return _sum_uniform_numbers(bits) * (bits >> 48 < 9830)
+
+
+@compile_kernel()
+def _draw_key(
+    state: int, group: int, log_cardinality: float, cardinality: int, shift_bits: int
+) -> int:
+    """Return a key that is Zipf with exponent 1, rotated by a shift that shift_bits selects."""
+    key = int(math.exp(log_cardinality * _draw_uniform(state, group)))
+    key += (shift_bits >> 31) * cardinality >> 32
+    return key - cardinality * (key >= cardinality)
+
+
+@compile_kernel()
+def _draw_noise(state: int, draw: int, is_regression: bool) -> float:
+    """With logistic noise, margin + noise > 0 has probability sigmoid(margin)."""
+    if is_regression:
+        return _draw_normal(state, draw)
+    return math.log(1 / _draw_uniform(state, draw) - 1)
 
 
 @compile_kernel()
@@ -266,11 +316,11 @@ def _sample_fields(
         coarse_context = partition // 24
 
         for group in range(GROUP_COUNT):
-            # Zipf with exponent 1.
-            key = int(math.exp(log_cardinalities[group] * _draw_uniform(state, group)))
-            shift = (_hash_pair(drift_state, group) >> 31) * cardinalities[group] >> 32
-            key += shift * (_draw_uniform(state, GROUP_COUNT + group) < drift)
-            key -= cardinalities[group] * (key >= cardinalities[group])
+            is_drifting = _draw_uniform(state, GROUP_COUNT + group) < drift
+            shift_bits = _hash_pair(drift_state, group) * is_drifting
+            key = _draw_key(
+                state, group, log_cardinalities[group], cardinalities[group], shift_bits
+            )
             owner = (partition + 1) << 32 if is_by_advertiser and group in ADVERTISER_GROUPS else 0
             field = group * FIELDS_PER_GROUP
             for level in range(1, FIELDS_PER_GROUP):
@@ -311,8 +361,55 @@ def _sample_fields(
                 values[row, field] = 1
                 margin += _get_true_weight(weight_state, int(indices[row, field]))
         margins[row] = margin
-        if is_regression:
-            noise[row] = _draw_normal(state, draw + 8)
-        else:  # Logistic noise: margin + noise > 0 has probability sigmoid(margin).
-            noise[row] = math.log(1 / _draw_uniform(state, draw + 8) - 1)
+        noise[row] = _draw_noise(state, draw + 8, is_regression)
+    return indices, values, margins, noise
+
+
+@compile_kernel()
+def _sample_criteo_fields(
+    seed: int,
+    partitions: NDArray[np.int64],
+    row_indices: NDArray[np.int64],
+    cardinalities: NDArray[np.int64],
+    feature_count: int,
+    drift: float,
+    is_regression: bool,
+) -> tuple[NDArray[np.int32], NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
+    row_count = len(row_indices)
+    indices = np.empty((row_count, 3 * COUNTER_COUNT), np.int32)
+    values = np.ones((row_count, 3 * COUNTER_COUNT))
+    margins, noise = np.zeros(row_count), np.empty(row_count)
+    log_cardinalities = np.log(cardinalities)
+    weight_state = _hash_pair(seed, WEIGHT_SALT)
+    for row in range(row_count):
+        partition = partitions[row]
+        state = _hash_pair(_hash_pair(_hash_pair(seed, ROW_SALT), partition), row_indices[row])
+        drift_state = _hash_pair(_hash_pair(seed, DRIFT_SALT), partition // 8)
+        first_column = FIRST_HASHED_COLUMN
+        for pair in range(COUNTER_COUNT - 1, -1, -1):
+            is_drifting = _draw_uniform(state, COUNTER_COUNT + pair) < drift
+            shift_bits = _hash_pair(drift_state, pair) * is_drifting
+            key = _draw_key(state, pair, log_cardinalities[pair], cardinalities[pair], shift_bits)
+            key_count = cardinalities[pair]
+            for field in (COUNTER_COUNT + 2 * pair, COUNTER_COUNT + 2 * pair + 1):
+                if first_column + key_count < feature_count // 4:
+                    column = first_column + key * PERMUTATION_PRIME % key_count
+                    first_column += key_count
+                else:
+                    column = _hash_column(field, key, feature_count)
+                indices[row, field] = column
+                margins[row] += _get_true_weight(weight_state, column)
+                key, key_count = key // 3, key_count // 3 + 1
+
+        # All counters follow the activity of the first field's key, and a daily cycle.
+        activity = _sum_uniform_numbers(_hash_pair(seed, int(indices[row, COUNTER_COUNT])))
+        activity += drift * math.sin(2 * math.pi * partition / 24)
+        for counter in range(COUNTER_COUNT):
+            deviation = _sum_uniform_numbers(_hash_pair(state, 2 * COUNTER_COUNT + counter))
+            count = math.floor(math.exp(COUNTER_LOG_MEANS[counter] + 1.2 * activity + deviation))
+            indices[row, counter] = counter if count else COUNTER_COUNT + counter
+            if count:
+                values[row, counter] = math.ceil(math.log(1 + count) * 256) / 256
+                margins[row] += (0.6 if counter % 3 else -0.6) * values[row, counter]
+        noise[row] = _draw_noise(state, 3 * COUNTER_COUNT, is_regression)
     return indices, values, margins, noise
