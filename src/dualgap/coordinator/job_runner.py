@@ -146,7 +146,9 @@ class JobRunner:
     def _is_certified(self, bounds: Bounds | None) -> bool:
         if bounds is None:
             return False
-        return transitions.compute_gap(bounds, self.job.evaluated_version) <= self.job.options.gap
+        return (
+            transitions.compute_gap(bounds, self.job.evaluated_version) <= self._problem.target_gap
+        )
 
     async def _evaluate_base(
         self, attempt: Attempt, parameters: StepParameters, stamp: int
@@ -296,7 +298,7 @@ class JobRunner:
             job=options.job_id,
             round=manifest.round,
             manifest=head,
-            target_gap=options.gap,
+            target_gap=self._problem.target_gap,
             round_deadline_seconds=attempt.deadline_seconds,
             included_workers=len(attempt.included),
             committed_at=self._term.context.get_wall_time(),
@@ -312,7 +314,7 @@ class JobRunner:
             root = transitions.record_evaluation(root, job_id, head, bounds, self._commit_seconds)
             root = transitions.record_sent_bytes(root, job_id, head, byte_count)
             if is_certified:
-                reason = f"the gap is at most {options.gap:g}"
+                reason = f"the gap is at most {self._problem.target_gap:g}"
                 return transitions.finish_job(root, job_id, "certified", reason, seconds)
             reason = f"reached max_rounds={options.max_rounds}"
             return transitions.finish_job(root, job_id, "failed", reason, seconds)

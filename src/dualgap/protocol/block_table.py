@@ -3,6 +3,7 @@
 from array import array
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import cast
 
 import msgspec
@@ -26,6 +27,7 @@ class BlockTable:
     row_counts: NDArray[np.int64]
     nonzero_counts: NDArray[np.int64]
     byte_counts: NDArray[np.int64]
+    partition_indices: NDArray[np.int64]
 
     def __len__(self) -> int:
         return len(self.keys)
@@ -40,7 +42,7 @@ class BlockTable:
         self, groups: Iterable[DualGroup], previous: "BlockTable"
     ) -> tuple[DualGroup, ...]:
         """Renumber the groups of a job on previous. New blocks form a group without duals."""
-        block_ids = self._find_blocks(previous)
+        block_ids = self.find_blocks(previous.keys)
         is_new = np.ones(len(self), bool)
         inherited = []
         for group in groups:
@@ -51,20 +53,23 @@ class BlockTable:
         inherited.append(DualGroup("", (), tuple(np.flatnonzero(is_new).tolist())))
         return tuple(group for group in inherited if group.block_ids)
 
-    def _find_blocks(self, other: "BlockTable") -> NDArray[np.int64]:
-        """Return this table's id, or ABSENT_BLOCK, for each block of other."""
-        if other is self:
-            return np.arange(len(self))
-        block_ids = np.full(len(other), ABSENT_BLOCK)
-        _, own_ids, other_ids = np.intersect1d(self.keys, other.keys, return_indices=True)
-        block_ids[other_ids] = own_ids
-        return block_ids
+    def find_blocks(self, keys: NDArray[np.uint64]) -> NDArray[np.int64]:
+        """Return the id of the block with each key, or ABSENT_BLOCK."""
+        order, sorted_keys = self._key_index
+        indices = np.searchsorted(sorted_keys, keys) % len(self)
+        return np.where(sorted_keys[indices] == keys, order[indices], ABSENT_BLOCK)
+
+    @cached_property
+    def _key_index(self) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
+        order = np.argsort(self.keys)
+        return order, self.keys[order]
 
 
 def create_block_table(partition_blocks: Iterable[Sequence[Block]]) -> Steps[BlockTable]:
     encoder, content, offsets = msgspec.msgpack.Encoder(), bytearray(), array("q", [0])
     keys, row_counts, nonzero_counts, byte_counts = (array(code, list[int]()) for code in "Qqqq")
-    for blocks in partition_blocks:
+    partition_indices = array("q", list[int]())
+    for index, blocks in enumerate(partition_blocks):
         for block in blocks:
             encoder.encode_into(block, content, -1)
             offsets.append(len(content))
@@ -72,6 +77,7 @@ def create_block_table(partition_blocks: Iterable[Sequence[Block]]) -> Steps[Blo
         row_counts.extend([block.reference.row_count for block in blocks])
         nonzero_counts.extend([block.reference.nonzero_count for block in blocks])
         byte_counts.extend([block.reference.location.length for block in blocks])
+        partition_indices.extend([index] * len(blocks))
         yield len(blocks)
-    columns = offsets, keys, row_counts, nonzero_counts, byte_counts
+    columns = offsets, keys, row_counts, nonzero_counts, byte_counts, partition_indices
     return BlockTable(bytes(content), *map(np.array, columns))

@@ -17,6 +17,23 @@ from dualgap.storage.digests import Digest
 from dualgap.transport.calls import Request
 
 
+class LoadReport(msgspec.Struct, frozen=True):
+    """The stored size of the blocks that a load did not find in memory, and its duration."""
+
+    byte_count: int
+    seconds: float
+
+
+class PreloadBlocks(Request[LoadReport], frozen=True):
+    """Leader to worker: keep rows of a running import in memory, if they fit, for a later job.
+
+    The blocks belong to no job yet, so only their keys identify them.
+    """
+
+    blocks: tuple[Block, ...]
+    dense_features: tuple[int, ...]
+
+
 class LoadBlocks(Request[float], frozen=True):
     """Leader to worker: load rows and committed duals in the background, for later attempts.
 

@@ -1,0 +1,72 @@
+"""Sends workers their blocks of each imported partition, so that a job finds them in memory."""
+
+import asyncio
+import logging
+
+import numpy as np
+
+from dualgap.coordinator.term import Term
+from dualgap.errors import DualgapError
+from dualgap.node.committed_state import read_partition_blocks
+from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.protocol.manifest import Block
+from dualgap.protocol.messages import PreloadBlocks
+from dualgap.protocol.records import Partition
+from dualgap.scheduling.history import WorkerHistory
+from dualgap.scheduling.stripes import GOLDEN_RATIO, cut_stripes, interleave_indices
+from dualgap.tasks import TaskSet
+
+logger = logging.getLogger(__name__)
+PRELOAD_TIMEOUT = 300.0
+
+
+class Preloader:
+    """Preloading only saves time: a job loads whatever a failure has left out."""
+
+    def __init__(self, term: Term, history: WorkerHistory) -> None:
+        self._term = term
+        self._history = history
+        self._partition_count = 0
+        self._queues: dict[NodeIdentity, list[Block]] = {}
+        self._tasks = TaskSet()
+
+    async def preload_partition(self, partition: Partition) -> None:
+        """Queue a stripe of the partition for each worker. It need not be committed yet."""
+        (blocks,) = await read_partition_blocks(self._term.blobs, [partition])
+        workers = self._term.membership.list_available_nodes("worker")
+        if not workers:
+            return
+        shares = self._history.throughput.compute_shares(sorted(workers))
+        self._partition_count += 1
+        positions = (np.arange(len(blocks)) + self._partition_count * GOLDEN_RATIO % 1) / len(
+            blocks
+        )
+        indices = np.empty(len(blocks), np.int64)
+        indices[interleave_indices(len(blocks))] = cut_stripes(
+            positions, np.array([*shares.values()])
+        )
+        keys = np.array([block.key for block in blocks], np.uint64)
+        worker_ids = list(shares)
+        for index in np.unique(indices).tolist():
+            worker, block_ids = workers[worker_ids[index]], np.flatnonzero(indices == index)
+            self._history.record_blocks(worker, keys[block_ids])
+            if worker not in self._queues:
+                self._tasks.start_task(self._send_queue(worker))
+            self._queues.setdefault(worker, []).extend(blocks[item] for item in block_ids.tolist())
+
+    async def _send_queue(self, worker: NodeIdentity) -> None:
+        membership, throughput = self._term.membership, self._history.throughput
+        try:
+            while blocks := self._queues[worker]:
+                self._queues[worker] = []
+                request = PreloadBlocks(tuple(blocks), ())
+                report = await self._term.context.network.call(
+                    worker.address, request, PRELOAD_TIMEOUT
+                )
+                throughput.record_load(worker.node_id, report.byte_count, report.seconds)
+                # This limits the leader's calls per second like its heartbeats.
+                await asyncio.sleep(membership.get_heartbeat_seconds())
+        except DualgapError as error:
+            logger.warning("preload_failed worker=%s error=%r", worker.node_id, str(error))
+        finally:
+            del self._queues[worker]

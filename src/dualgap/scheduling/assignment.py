@@ -1,0 +1,174 @@
+"""Decides which worker loads and owns each block of a job."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from dualgap.protocol.block_table import BlockTable
+from dualgap.scheduling.stripes import (
+    Floats,
+    Integers,
+    compute_positions,
+    cut_stripes,
+    interleave_indices,
+    sum_preceding,
+)
+
+Flags = NDArray[np.bool_]
+NO_WORKER = 0
+# The fixed work of a row's coordinate step, in units of the work for one nonzero.
+ROW_COST = 10
+# Blocks move when a worker's cost differs from its quota by this fraction and one block.
+BALANCE_TOLERANCE = 0.05
+# A worker loads its share in several batches, so that others can take the batches of a slow one.
+BATCHES_PER_SHARE = 8
+MIN_BATCH_BYTES, MAX_BATCH_BYTES = 2**21, 2**28
+
+
+class BlockAssignment:
+    """Each block has a target worker, which becomes its owner once it has loaded the block.
+
+    Until then the previous owner, if any, uses it. cached_blocks pairs a worker with blocks that
+    it probably has in memory. A share is a worker's relative throughput.
+    """
+
+    def __init__(self, table: BlockTable, cached_blocks: Iterable[tuple[str, ArrayLike]]) -> None:
+        self._table = table
+        self._costs = table.nonzero_counts + ROW_COST * table.row_counts
+        self._order = interleave_indices(len(table))
+        self._is_active = np.ones(len(table), bool)
+        self._worker_indices = {"": NO_WORKER}
+        # Each holds a worker index for each block. A holder has the block but does not own it.
+        self._owners, self._targets, self._loaders, self._holders = np.zeros((4, len(table)), int)
+        for worker_id, block_ids in cached_blocks:
+            self._holders[np.asarray(block_ids, int)] = self._get_index(worker_id)
+
+    @cached_property
+    def owned_blocks(self) -> dict[str, tuple[int, ...]]:
+        """The ascending block ids of each worker that owns a block."""
+        ends = np.cumsum(np.bincount(self._owners, minlength=len(self._worker_indices)))
+        parts = np.split(np.argsort(self._owners, kind="stable"), ends[:-1])
+        pairs = zip(self._worker_indices, parts, strict=True)
+        return {key: tuple(part.tolist()) for key, part in pairs if key and len(part)}
+
+    def get_costs(self) -> dict[str, float]:
+        """Return the work of a pass over each worker's own blocks."""
+        costs = np.bincount(self._owners, self._costs, len(self._worker_indices))
+        return dict(zip(self._worker_indices, costs.tolist(), strict=True))
+
+    def count_unowned_blocks(self) -> int:
+        return int(np.count_nonzero(self._find_unowned()))
+
+    def has_arrived(self, block_ids: ArrayLike) -> bool:
+        """Tell whether the blocks are owned by their targets."""
+        return bool((self._owners == self._targets)[np.asarray(block_ids, int)].all())
+
+    def list_loaders(self, of_unowned_blocks: bool = False) -> list[str]:
+        """Return the workers that have blocks to load."""
+        is_selected = self._find_unowned() if of_unowned_blocks else self._targets != self._owners
+        counts = np.bincount(self._targets[is_selected], minlength=len(self._worker_indices))
+        return [key for key, index in self._worker_indices.items() if key and counts[index]]
+
+    def start_load(self, worker_id: str) -> list[int]:
+        """Return the worker's next batch: cached blocks, else unowned ones, else moving ones."""
+        index = self._get_index(worker_id)
+        ids = np.flatnonzero(self._targets == index)
+        share_bytes = self._table.byte_counts[ids].sum()
+        ids = ids[self._owners[ids] != index]
+        if (is_unowned := self._owners[ids] == NO_WORKER).any():
+            ids = ids[is_unowned]
+        if is_unowned.any() and (is_cached := self._holders[ids] == index).any():
+            ids = ids[is_cached]
+        else:
+            ids = ids[interleave_indices(len(ids))]
+            sizes = self._table.byte_counts[ids]
+            limit = np.clip(share_bytes / BATCHES_PER_SHARE, MIN_BATCH_BYTES, MAX_BATCH_BYTES)
+            ids = np.sort(ids[np.cumsum(sizes) - sizes < limit])
+        self._loaders[ids] = index
+        return list(ids.tolist())
+
+    def confirm_load(self, worker_id: str, block_ids: Sequence[int]) -> None:
+        index, ids = self._get_index(worker_id), np.asarray(block_ids, int)
+        self._loaders[ids] = NO_WORKER
+        self._targets[ids[(self._owners[ids] == NO_WORKER) & self._is_active[ids]]] = index
+        self._set_owners(ids[self._targets[ids] == index], index)
+
+    def remove_worker(self, worker_id: str) -> None:
+        index = self._get_index(worker_id)
+        self._set_owners(np.flatnonzero(self._owners == index), NO_WORKER)
+        self._loaders[self._loaders == index] = NO_WORKER
+        np.copyto(self._targets, self._owners, where=self._targets == index)
+
+    def drop_blocks(self, block_ids: ArrayLike) -> None:
+        """Remove blocks from the job. Later attempts omit them."""
+        ids = np.asarray(block_ids, int)
+        self._is_active[ids], self._targets[ids] = False, NO_WORKER
+        self._set_owners(ids, NO_WORKER)
+
+    def update_targets(self, shares: Mapping[str, float]) -> None:
+        """Give every block an owner as soon as possible, and only then balance the workers."""
+        weights, is_unowned = self._get_weights(shares), self._find_unowned()
+        if not is_unowned.any():
+            return self._balance_targets(self._is_active, weights)
+        is_waiting = is_unowned & (self._loaders == NO_WORKER)
+        is_cached = is_waiting & (weights[self._holders] > 0)
+        self._targets[is_cached] = self._holders[is_cached]
+        self._balance_targets(is_waiting & ~is_cached, weights)
+
+    def spread_blocks(self, block_ids: ArrayLike, shares: Mapping[str, float]) -> None:
+        """Divide the blocks among the workers of shares, whatever else those own."""
+        is_selected = np.zeros_like(self._is_active)
+        is_selected[np.asarray(block_ids, int)] = True
+        self._targets[is_selected] = NO_WORKER
+        self._balance_targets(is_selected, self._get_weights(shares))
+
+    def _balance_targets(self, is_selected: Flags, weights: Floats) -> None:
+        """Make each worker's cost among the selected blocks proportional to its weight."""
+        ids = self._order[is_selected[self._order]]
+        if not len(ids):
+            return
+        targets, owners, costs = self._targets[ids], self._owners[ids], self._costs[ids]
+        fractions = weights / weights.sum()
+        quotas = fractions * costs.sum()
+        deficits = quotas - np.bincount(targets, costs, len(weights))
+        margins = BALANCE_TOLERANCE * fractions * self._costs.sum() + costs.max() * (weights > 0)
+        if (np.abs(deficits) <= margins).all():
+            return
+        # A worker above its quota releases the blocks that are cheapest to move, and then those of
+        # the partitions of which it has the largest fraction.
+        partitions = self._table.partition_indices[ids]
+        holders = np.where((owners != targets) & (owners != NO_WORKER), owners, self._holders[ids])
+        is_cheap = (owners != targets) | (deficits > margins)[holders]
+        order = np.argsort(compute_positions(partitions, targets) + is_cheap)
+        new_targets = np.zeros_like(targets)
+        for candidates in (targets, holders):
+            indices = order[new_targets[order] == NO_WORKER]
+            workers, sizes = candidates[indices], costs[indices]
+            fits = sum_preceding(workers, sizes) + sizes / 2 < quotas[workers]
+            new_targets[indices[fits]] = workers[fits]
+            quotas -= np.bincount(workers[fits], sizes[fits], len(quotas))
+        if len(indices := np.flatnonzero(new_targets == NO_WORKER)):
+            indices = indices[np.argsort(compute_positions(partitions[indices]))]
+            sizes = costs[indices]
+            midpoints = (np.cumsum(sizes) - sizes / 2) / sizes.sum()
+            new_targets[indices] = cut_stripes(midpoints, quotas.clip(0))
+        self._targets[ids] = new_targets
+
+    def _set_owners(self, block_ids: Integers, index: int) -> None:
+        self._holders[block_ids], self._owners[block_ids] = self._owners[block_ids], index
+        self.__dict__.pop("owned_blocks", None)
+
+    def _find_unowned(self) -> Flags:
+        is_unowned: Flags = self._is_active & (self._owners == NO_WORKER)
+        return is_unowned
+
+    def _get_weights(self, shares: Mapping[str, float]) -> Floats:
+        indices = [self._get_index(worker_id) for worker_id in sorted(shares)]
+        weights = np.zeros(len(self._worker_indices))
+        weights[indices] = [shares[worker_id] for worker_id in sorted(shares)]
+        return weights
+
+    def _get_index(self, worker_id: str) -> int:
+        return self._worker_indices.setdefault(worker_id, len(self._worker_indices))

@@ -1,0 +1,79 @@
+"""Estimates each worker's throughput relative to the median, which sets its share of the rows."""
+
+import math
+import statistics
+from collections import Counter, deque
+from collections.abc import Collection, Mapping
+
+# Time differences below this are scheduling noise.
+NOISE_SECONDS = 0.05
+# The estimate is the best of this many attempts, so a short slowdown moves no block.
+SAMPLE_COUNT = 3
+# About a third of an attempt does not shrink with the rows, so shares differ more than times do.
+SHARE_EXPONENT = 1.5
+# A smaller change of an estimate would cost more in moved blocks than it gains.
+MIN_CHANGE_FACTOR = 1.15
+# A slower worker would delay a round even with few rows, and gets none. A faster one needs memory.
+MIN_SHARE, MAX_SHARE = 0.25, 1.5
+SLOW_SHARE = 0.5
+# A worker that takes no part in this many attempts is measured again.
+MAX_IDLE_ATTEMPTS = 20
+
+
+class Throughput:
+    """A worker's loads provide its estimate until it has taken part in an attempt."""
+
+    def __init__(self) -> None:
+        self._speeds: dict[str, float] = {}
+        self._samples: dict[str, deque[float]] = {}
+        self._loads: dict[str, tuple[int, float]] = {}
+        self._idle_counts = Counter[str]()
+
+    def compute_shares(self, worker_ids: Collection[str]) -> dict[str, float]:
+        """Return a share for each worker. At least half of them are positive."""
+        seconds_per_byte = self.estimate_load_seconds(1)
+        for worker_id in self._loads.keys() - self._samples.keys():
+            byte_count, seconds = self._loads[worker_id]
+            self._set_speed(worker_id, _compare_times(byte_count * seconds_per_byte, seconds))
+        speeds = {worker_id: self._speeds.get(worker_id, 1.0) for worker_id in worker_ids}
+        median = statistics.median_high(speeds.values() or [1.0])
+        shares = {key: speed / median if median else 1.0 for key, speed in speeds.items()}
+        return {key: min(MAX_SHARE, share) * (share >= MIN_SHARE) for key, share in shares.items()}
+
+    def estimate_load_seconds(self, byte_count: float) -> float:
+        """Return the time in which the median worker fetches byte_count bytes; 0 if unknown."""
+        rates = [seconds / count for count, seconds in self._loads.values()]
+        return byte_count * statistics.median_low(rates or [0.0])
+
+    def record_load(self, worker_id: str, byte_count: int, seconds: float) -> None:
+        if byte_count:
+            total_count, total_seconds = self._loads.get(worker_id, (0, 0.0))
+            self._loads[worker_id] = total_count + byte_count, total_seconds + seconds
+
+    def record_attempt(self, seconds: Mapping[str, float]) -> None:
+        """seconds has each worker's time for an attempt on an equal share; inf without a report."""
+        median = statistics.median_low(seconds.values())
+        if median == math.inf:
+            return
+        for worker_id, worker_seconds in seconds.items():
+            samples = self._samples.setdefault(worker_id, deque(maxlen=SAMPLE_COUNT))
+            samples.append(_compare_times(median, worker_seconds) ** SHARE_EXPONENT)
+            self._set_speed(worker_id, max(samples))
+            del self._idle_counts[worker_id]
+        for worker_id in self._speeds.keys() - seconds.keys():
+            self._idle_counts[worker_id] += 1
+            if self._idle_counts[worker_id] >= MAX_IDLE_ATTEMPTS:
+                self.forget_worker(worker_id)
+
+    def forget_worker(self, worker_id: str) -> None:
+        for estimates in (self._speeds, self._samples, self._loads, self._idle_counts):
+            estimates.pop(worker_id, None)
+
+    def _set_speed(self, worker_id: str, speed: float) -> None:
+        previous = self._speeds.get(worker_id, 1.0)
+        if max(speed, previous) > MIN_CHANGE_FACTOR * min(speed, previous):
+            self._speeds[worker_id] = speed
+
+
+def _compare_times(typical_seconds: float, seconds: float) -> float:
+    return (typical_seconds + NOISE_SECONDS) / (seconds + NOISE_SECONDS)
