@@ -80,3 +80,16 @@ def test_absent_nodes_expire_and_can_return(simulation, changes_leader):
         assert count_registrations() == len(cluster.machines)
 
     simulation.run_scenario(stop_nodes)
+
+
+def test_new_leader_lists_an_absent_worker_without_files():
+    simulation = Simulation(Scenario(0, activities=()))
+
+    async def stop_worker_and_leader():
+        await asyncio.sleep(3.0)
+        simulation.cluster.machines["worker-1"].begin_outage(loses_power=False)
+        restart_leader(simulation.cluster)
+        await asyncio.sleep(5.0)
+        assert await list_absent_nodes(simulation) == ["worker-1"]
+
+    simulation.run_scenario(stop_worker_and_leader)

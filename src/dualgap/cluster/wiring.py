@@ -27,15 +27,16 @@ from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import load_tls
 from dualgap.worker.node import Worker
 
-# Threads in addition to one per core, so that calls that wait for a disk do not delay computation.
-IO_THREAD_COUNTS = {"coordinator": 2, "server": 6, "worker": 2}
+# Threads beyond one per core, so that a long computation does not block every short one.
+SPARE_THREAD_COUNTS = {"coordinator": 2, "server": 0, "worker": 2}
 
 
 async def serve_role(
     settings: NodeSettings, node_id: str, report_ready: Callable[[], None]
 ) -> None:
     """Run the node until it is cancelled. report_ready is called once it accepts connections."""
-    thread_count = max(settings.core_count, settings.thread_count) + IO_THREAD_COUNTS[settings.role]
+    core_count = max(settings.core_count, settings.thread_count)
+    thread_count = max(2, core_count + SPARE_THREAD_COUNTS[settings.role])
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(thread_count))
     tls = load_tls(settings.tls_directory) if settings.tls_directory else None
     async with AsyncExitStack() as stack:

@@ -20,6 +20,7 @@ from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registe
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply, LeaderRedirect, NodeLoad
 from dualgap.storage.lease import LeaderLease
+from dualgap.storage.placement import GetServerSet, ServerSet
 from dualgap.storage.root_register import RootRegister
 from dualgap.transport.calls import Access, Request, Router, get_reply_decoder
 
@@ -56,6 +57,7 @@ class Coordinator:
         router.add_handler(Heartbeat, self._handle_heartbeat)
         router.add_handler(ForwardedRequest, self._handle_forwarded_request)
         router.add_handler(api.GetClusterTag, lambda _: self.get_cluster_tag(), Access.READER)
+        router.add_handler(GetServerSet, self._get_server_set, Access.READER)
         router.add_handler(api.GetVersion, reader.get_version, Access.READER)
         router.add_handler(api.ListVersions, reader.list_versions, Access.READER)
         router.add_handler(api.GetDataset, reader.get_dataset, Access.READER)
@@ -101,6 +103,9 @@ class Coordinator:
         call = self.context.network.call(address, forwarded, FORWARD_TIMEOUT)
         body = await await_with_check(call, require_same_leader, TICK_SECONDS)
         return cast(Reply, get_reply_decoder(type(request)).decode(body))
+
+    async def _get_server_set(self, request: GetServerSet) -> ServerSet:
+        return self.blobs.server_set
 
     async def _declare_server_lost(self, request: api.DeclareServerLost) -> None:
         await self._register.declare_holder_lost(request.node_id)

@@ -2,6 +2,8 @@
 
 import logging
 
+import msgspec
+
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.membership import Member, Membership
@@ -31,6 +33,7 @@ class NodeRegistry:
 
     async def expire_nodes(self, are_blobs_reachable: bool) -> None:
         """An absent server is kept unless are_blobs_reachable, as it may have the only copy."""
+        await self._register_workers()
         membership = self._membership
         for node_id, member in self.list_known_nodes().items():
             role, is_drained = member.identity.role, node_id in membership.drained_nodes
@@ -42,3 +45,12 @@ class NodeRegistry:
                 await self._metadata.delete_value(get_registration_key(role, node_id))
                 del self._registered[node_id]
                 logger.info("node_expired node=%s", node_id)
+
+    async def _register_workers(self) -> None:
+        """Let later leaders list the absent ones. Workers would all call the store at once."""
+        for member in self._membership.list_members("worker"):
+            node, known = member.identity, self._registered.get(member.identity.node_id)
+            if known is None or known.identity.address != node.address:
+                key = get_registration_key(node.role, node.node_id)
+                await self._metadata.put_value(key, msgspec.msgpack.encode(node))
+                self._registered[node.node_id] = Member(node, 0.0)

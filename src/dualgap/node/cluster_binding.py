@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import run_disk_operation
 from dualgap.errors import ConflictError, ForeignClusterError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.storage.blob_owner import (
@@ -71,7 +71,7 @@ class ClusterBinding:
         """Learn the store id, after which the node admits callers. Raises like verify_store."""
         store_id = await self._context.metadata.read_store_id()
         if self._disks is not None:
-            await run_blocking(self._load_cluster_id, self._disks, store_id)
+            await run_disk_operation(self._load_cluster_id, self._disks, store_id)
         await self.verify_store()
         self._store_id = store_id
         self._update_tag()
@@ -173,8 +173,8 @@ class ClusterBinding:
         if self._disks is not None and self._is_save_pending:
             record = _ClusterRecord(self.cluster_id, self._store_id)
             try:
-                await run_blocking(write_record_file, self._disks.marks, CLUSTER_FILE, record)
-                await run_blocking(write_owner_file, self._disks.blobs, self.cluster_id)
+                await run_disk_operation(write_record_file, self._disks.marks, CLUSTER_FILE, record)
+                await run_disk_operation(write_owner_file, self._disks.blobs, self.cluster_id)
                 self._is_id_durable, self._is_save_pending = True, False
             except OSError as error:
                 logger.warning("cluster_id_not_saved error=%s", error)

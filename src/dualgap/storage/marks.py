@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import run_disk_operation
 from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.disk import Disk
@@ -79,7 +79,7 @@ class MarkService:
         router.add_handler(SkipHolder, self._skip_holder)
 
     async def run(self) -> None:
-        self._mark = await run_blocking(self._file.load_mark)
+        self._mark = await run_disk_operation(self._file.load_mark)
         self._loaded.set()
         await self._requested.wait()
         while not self._caught_up.is_set():
@@ -127,7 +127,7 @@ class MarkService:
         newest = select_newest(records)
         if newest.revision > self._mark.revision:
             try:
-                await run_blocking(self._file.save_mark, newest)
+                await run_disk_operation(self._file.save_mark, newest)
             except OSError as error:
                 raise UnavailableError(f"{self._node_id} cannot store its mark: {error}") from error
             self._mark = newest

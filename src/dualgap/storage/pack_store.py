@@ -11,7 +11,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import run_disk_operation
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk
 from dualgap.storage.pack_format import (
@@ -94,7 +94,7 @@ class PackStore:
         entries = [self.entries.get(digest) for digest, _, _ in extents]
         if not any(entries):
             return [None] * len(extents)
-        contents = await run_blocking(
+        contents = await run_disk_operation(
             lambda: [
                 None if entry is None else self._read_entry(entry, offset, length)
                 for entry, (_, offset, length) in zip(entries, extents, strict=True)
@@ -112,7 +112,7 @@ class PackStore:
         entries = {digest: self.entries[digest] for digest in digests if digest in self.entries}
         if not entries:
             return []
-        contents = await run_blocking(
+        contents = await run_disk_operation(
             lambda: [self._read_verified(digest, entry) for digest, entry in entries.items()]
         )
         blobs, unread = [], []
@@ -159,7 +159,7 @@ class PackStore:
         if (pack := self._packs.get(name)) is None:
             return 0
         size, live_size, digests = pack.size, pack.live_size, list(pack.live_digests)
-        scanned = await run_blocking(lambda: dict(scan_pack(self._disk, name, size)))
+        scanned = await run_disk_operation(lambda: dict(scan_pack(self._disk, name, size)))
         if max((entry.offset + entry.length for entry in scanned.values()), default=0) < size:
             pack.is_damaged = True
             digests = list(pack.live_digests)
@@ -198,7 +198,7 @@ class PackStore:
             written.append((digest, PackEntry(name, end_offset + HEADER_SIZE, len(content), stamp)))
             end_offset += HEADER_SIZE + len(content)
         try:
-            await run_blocking(self._write_parts, name, pack.size, parts)
+            await run_disk_operation(self._write_parts, name, pack.size, parts)
         finally:
             # Registered only now, so that reclaim_space cannot delete a file during its write.
             pack.size = end_offset
@@ -218,7 +218,7 @@ class PackStore:
         pack = self._packs.get(name)
         if pack is not None and not pack.live_digests and name != self._shared_name:
             del self._packs[name]
-            await run_blocking(self._disk.delete_file, name)
+            await run_disk_operation(self._disk.delete_file, name)
 
     def _insert_entry(self, digest: Digest, entry: PackEntry) -> None:
         if digest in self.entries:

@@ -6,6 +6,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from dualgap.storage.digests import Digest
+from dualgap.transport.calls import Request
 
 
 class ServerInfo(msgspec.Struct, frozen=True):
@@ -28,6 +29,10 @@ class ServerSet(msgspec.Struct, frozen=True):
     @property
     def majority_count(self) -> int:
         return self.replica_count // 2 + 1
+
+
+class GetServerSet(Request[ServerSet], frozen=True):
+    """Return the servers that a coordinator knows. Needs no leader."""
 
 
 def rank_servers(servers: Iterable[ServerInfo], digest: Digest) -> list[ServerInfo]:
