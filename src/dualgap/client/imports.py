@@ -17,6 +17,7 @@ from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
 from dualgap.protocol.api import (
     IMPORT_LEASE_SECONDS,
     AddPartitions,
+    AnnouncePartition,
     CloseImport,
     DeleteDataset,
     GetDataset,
@@ -40,7 +41,7 @@ from dualgap.storage.digests import compute_digest
 RENEWAL_SECONDS = IMPORT_LEASE_SECONDS / 30
 MAX_LEASE_COUNT = 3
 MAX_CONFLICT_COUNT = 3
-CLOSE_TIMEOUT = 1.0
+HINT_TIMEOUT = 1.0
 TEMPORARY_DATASET_PREFIX = "train-input"
 PartitionFilter = Callable[[Partition], bool]
 
@@ -82,6 +83,11 @@ async def import_sources(
         raise InvalidInputError("there are no files to import")
     descriptions = [source.description for source in sources]
 
+    async def write_partition(source: Source, plan: PartitionPlan) -> Partition:
+        partition = await source.write_partition(plan)
+        await _send_hint(connection, AnnouncePartition(partition))
+        return partition
+
     async def write_and_commit(lease: ImportLease) -> ImportResult:
         stored = await _get_compatible_dataset(connection, dataset, descriptions)
         plans = plan_partitions(
@@ -92,7 +98,7 @@ async def import_sources(
             lease.worker_count,
             lease.stamp,
         )
-        writes = (sources[index].write_partition(plan) for index, plan in plans.items())
+        writes = (write_partition(sources[index], plan) for index, plan in plans.items())
         identities = set(compute_identities(descriptions, negative_sampling_rate))
         known = [part for part in stored.partitions if part.identity in identities]
         written = number_copies(await gather_results(writes), known)
@@ -165,6 +171,11 @@ async def delete_if_present(connection: Connection, request: DeleteDataset) -> N
         await connection.send_write(request)
 
 
+async def _send_hint(connection: Connection, request: AnnouncePartition | CloseImport) -> None:
+    with suppress(UnavailableError):
+        await connection.network.call(connection.address, request, HINT_TIMEOUT)
+
+
 async def _get_compatible_dataset(
     connection: Connection, name: str, sources: Sequence[SourceDescription]
 ) -> Dataset:
@@ -208,7 +219,5 @@ async def _run_with_lease(
             work.cancel()
             renewal.cancel()
             await asyncio.gather(work, renewal, return_exceptions=True)
-            with suppress(UnavailableError):  # The lease then expires by itself.
-                request = CloseImport(lease_id)
-                await connection.network.call(connection.address, request, CLOSE_TIMEOUT)
+            await _send_hint(connection, CloseImport(lease_id))  # Otherwise the lease expires.
     raise UnavailableError(f"the import's lease expired {MAX_LEASE_COUNT} times")

@@ -10,6 +10,7 @@ from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.coordinator.garbage_collector import GarbageCollector
 from dualgap.coordinator.job_queue import JobQueue
 from dualgap.coordinator.operations import Operations
+from dualgap.coordinator.preloader import Preloader
 from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.errors import UnavailableError
 from dualgap.node.duplicate_nodes import require_stopped_process
@@ -23,6 +24,7 @@ LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     api.GetStatus: Access.READER,
     api.GetJob: Access.READER,
     api.OpenImport: Access.OPERATOR,
+    api.AnnouncePartition: Access.OPERATOR,
     api.CloseImport: Access.OPERATOR,
     api.AddPartitions: Access.OPERATOR,
     api.DeleteDataset: Access.OPERATOR,
@@ -43,6 +45,7 @@ class Leader:
         self._membership = term.membership
         self._jobs = JobQueue(term)
         self._collector = GarbageCollector(term)
+        self._preloader = Preloader(term, term.worker_history)
         self._operations = operations = Operations(term)
         self._server_set = term.blobs.server_set
         self._server_set_id = term.create_id()
@@ -94,6 +97,8 @@ class Leader:
                 stamp = writer.renew_import_lease(request.lease_id, request.stamp)
                 worker_count = len(self._membership.list_available_nodes("worker"))
                 return api.ImportLease(stamp, self._server_set, worker_count)
+            case api.AnnouncePartition():
+                return await self._preloader.preload_partition(request.partition)
             case api.CloseImport():
                 return writer.release_import_lease(request.lease_id)
         handler = self._exclusive_handlers[type(request)]

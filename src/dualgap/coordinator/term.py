@@ -15,6 +15,7 @@ from dualgap.protocol.heartbeats import MIN_HEARTBEAT_SECONDS, NodeIdentity
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.membership import Membership
 from dualgap.protocol.records import Job, JobState, Partition
+from dualgap.scheduling.history import WorkerHistory
 from dualgap.storage.blob_client import BlobClient
 from dualgap.tasks import TaskCache
 
@@ -39,6 +40,7 @@ class Term:
         self.reader = reader
         self.writer = writer
         self.membership = Membership()
+        self.worker_history = WorkerHistory()
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
         self.inherited_job_ids = {job.options.job_id for job in writer.root.jobs}

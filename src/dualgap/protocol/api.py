@@ -104,6 +104,12 @@ class OpenImport(Request[ImportLease], frozen=True):
     stamp: int | None = None
 
 
+class AnnouncePartition(Request[None], frozen=True):
+    """Let workers load a partition that an import has stored, before it is committed."""
+
+    partition: Partition
+
+
 class CloseImport(Request[None], frozen=True):
     lease_id: str
 
