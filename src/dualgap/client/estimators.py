@@ -14,7 +14,7 @@ from dualgap.client.client import AnyPath, Client
 from dualgap.client.estimator_data import Floats, create_canonical_rows
 from dualgap.client.estimator_jobs import train_on_rows
 from dualgap.client.jobs import get_certified_version
-from dualgap.client.temporary_cluster import SharedCluster, choose_worker_count
+from dualgap.client.temporary_cluster import SharedCluster, TemporaryClient, choose_worker_count
 from dualgap.data.model_file import compute_sigmoid
 from dualgap.data.objective import Loss
 from dualgap.errors import InvalidInputError, NotCertifiedError
@@ -121,7 +121,7 @@ class _LinearModel(BaseEstimator, ABC):  # type: ignore[misc]
         check_scalar(worker_count, "workers", Integral, min_val=1)
         with (
             _shared_cluster.acquire_cluster(int(worker_count)) as cluster,
-            Client(cluster.urls) as client,
+            TemporaryClient(cluster) as client,
         ):
             yield client
 
