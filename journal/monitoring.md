@@ -58,3 +58,17 @@ Medians of 3 alternating runs of 3 s on an idle cluster:
   against a pass of 17 to 49 ms.
 - `POST /v1/jobs` did not handle deeply nested JSON (`RecursionError`) or integers beyond 64 bits, which msgpack cannot
   encode. Both were found by reading, and are now 400.
+
+## The health line
+
+The page had only a banner for a missing leader or quorum. With its only server dead, an idle cluster has both, because the
+coordinator has cached the root, so the page stayed green.
+
+- The coordinator computes the causes from the snapshot that the metrics use. The page adds only "does not answer".
+- The job used to come from `GET /v1/jobs/{id}`, which needs a leader and could hold a poll for 10 s. It is now part of the
+  one state request and is read from the committed state.
+- A stall is measured from the last commit of any job, so a job that resumes after a higher priority does not look stalled.
+- Slow workers are marked, but do not degrade the health: the main job always has some.
+- Replacing changed table rows lost focus, selections and clicks. Nodes are now patched in place and matched by key, and
+  jobs are ordered by submission, because moving a node also loses its focus.
+- The first screenshots of an outage began with a blob digest and repeated it. Causes are now ordered from nodes to effects.

@@ -72,27 +72,32 @@ class CommittedState:
 
 @dataclass(frozen=True)
 class Snapshot:
-    """status is None without a leader, and state is None without a quorum."""
+    """status is None without a leader, and state is None without a quorum. The errors say why."""
 
     status: api.ClusterStatus | None
     state: CommittedState | None
     wall_time: float
+    status_error: str = ""
+    state_error: str = ""
 
 
 async def read_snapshot(coordinator: Coordinator) -> Snapshot:
     """Return within SNAPSHOT_TIMEOUT, whichever other nodes have failed."""
-    status, state = await asyncio.gather(
-        _read_if_available(coordinator.call_leader(api.GetStatus())),
-        _read_if_available(_read_committed_state(coordinator.reader)),
+    (status, status_error), (state, state_error) = await asyncio.gather(
+        read_if_available(coordinator.call_leader(api.GetStatus())),
+        read_if_available(_read_committed_state(coordinator.reader)),
     )
-    return Snapshot(status, state, coordinator.context.get_wall_time())
+    return Snapshot(status, state, coordinator.context.get_wall_time(), status_error, state_error)
 
 
-async def _read_if_available(read: Awaitable[Result]) -> Result | None:
+async def read_if_available(read: Awaitable[Result]) -> tuple[Result | None, str]:
+    """Return the result, or None and the cause."""
     try:
-        return await asyncio.wait_for(read, SNAPSHOT_TIMEOUT)
-    except (UnavailableError, TimeoutError):
-        return None
+        return await asyncio.wait_for(read, SNAPSHOT_TIMEOUT), ""
+    except UnavailableError as error:
+        return None, str(error)
+    except TimeoutError:
+        return None, f"no answer within {SNAPSHOT_TIMEOUT:g} s"
 
 
 async def _read_committed_state(reader: StateReader) -> CommittedState:
@@ -224,7 +229,7 @@ class SnapshotGauges(Collector):
         for state in get_args(JobState):
             self._add_sample("job_state", job.state == state, model=model, state=state)
         self._add_sample("job_gap", version.gap if version else None, model=model)
-        self._add_sample("job_target_gap", job.options.gap, model=model)
+        self._add_sample("job_target_gap", job.target_gap, model=model)
         self._add_sample("job_rounds", job.round_count, model=model)
         self._add_sample("job_elapsed_seconds", job.elapsed_seconds, model=model)
         self._add_sample("job_sent_bytes", job.sent_byte_count, model=model)

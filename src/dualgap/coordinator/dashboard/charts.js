@@ -7,6 +7,7 @@ const MIN_CHART_WIDTH = 200;
 const MAX_MARKER_COUNT = 100;
 const MIN_BAR_COUNT = 20;
 const MAX_BAR_COUNT = 120;
+const pointerPositions = new Map();
 
 function getPlotArea(id) {
   const { width, height } = document.getElementById(id).getBoundingClientRect();
@@ -46,9 +47,36 @@ function createPlaceholder(area, text) {
   return createLabel((area.left + area.right) / 2, area.bottom / 2, "middle", text);
 }
 
-function describeVersion({ round, version }) {
+/** Mark and describe the record nearest to the pointer, or describe the last one without a pointer. */
+function renderChart(name, area, children, positions, describeRecord) {
+  const chart = document.getElementById(`${name}-chart`);
+  const renderDetail = () => {
+    const pointerX = pointerPositions.get(name);
+    const distances = positions.map((x) => Math.abs(x - pointerX));
+    const index = pointerX === undefined
+      ? positions.length - 1
+      : distances.indexOf(distances.reduce((left, right) => Math.min(left, right), Infinity));
+    const x = positions[index];
+    const cursor = pointerX === undefined || index < 0 ? [] : [{ x1: x, x2: x, y1: area.top, y2: area.bottom }];
+    updateChildren(`${name}-cursor`, cursor.map((attributes) => createSvgElement("line", attributes)));
+    updateChildren(`${name}-detail`, index < 0 ? [] : [describeRecord(index)]);
+  };
+  chart.onpointermove = chart.onpointerdown = (event) => {
+    pointerPositions.set(name, event.clientX - chart.getBoundingClientRect().left);
+    renderDetail();
+  };
+  chart.onpointerleave = (event) => {
+    if (event.pointerType !== "touch") pointerPositions.delete(name); // A tap leaves at once.
+    renderDetail();
+  };
+  updateChildren(`${name}-plot`, children);
+  renderDetail();
+}
+
+function describeVersion({ round, version, elapsed_seconds: seconds }) {
   const bounds = `primal ${version.primal.toPrecision(7)}, dual ${version.dual.toPrecision(7)}`;
-  return `Round ${round}, version ${version.version}: gap ${formatGap(version.gap)}\n${bounds}`;
+  const number = version.version ? `, version ${version.version}` : ""; // 0 is an unpublished candidate.
+  return `Round ${round} at ${formatSeconds(seconds)}${number}: gap ${formatGap(version.gap)}\n${bounds}`;
 }
 
 function describeRound(record, leaderPhases) {
@@ -58,6 +86,7 @@ function describeRound(record, leaderPhases) {
   return [
     `Round ${record.round}: ${formatSeconds(sumPhases(record, leaderPhases))}, ` +
       `${record.included_workers} workers included, deadline ${formatSeconds(record.deadline_seconds)}`,
+    `Leader: ${formatEntries(phases.filter(([name]) => leaderPhases.includes(name)))}`,
     `Median worker: ${formatEntries(phases.filter(([name]) => !leaderPhases.includes(name)))}`,
     `Slowest: ${formatEntries(record.slowest_workers)}`,
   ].join("\n");
@@ -70,9 +99,8 @@ function sumPhases(record, phases) {
 export function renderGapChart(rounds, targetGap) {
   const area = getPlotArea("gap-chart");
   const records = rounds.filter((record) => record.version?.gap != null);
-  updateChildren("gap-detail", records.slice(-1).map(describeVersion));
   if (!records.length) {
-    updateChildren("gap-chart", [createPlaceholder(area, "No version has been evaluated")]);
+    renderChart("gap", area, [createPlaceholder(area, "No version has been evaluated")], []);
     return;
   }
   // A gap of 0 has no logarithm, and is drawn one decade below the target.
@@ -89,12 +117,10 @@ export function renderGapChart(rounds, targetGap) {
     scaleX(record.elapsed_seconds),
     scaleY(exponents[index]),
   ]);
-  const markers = (points.length > MAX_MARKER_COUNT ? [] : points).map(([cx, cy], index) => {
-    const title = createSvgElement("title", {}, describeVersion(records[index]));
-    return createSvgElement("circle", { cx, cy, r: 2.5 }, title);
-  });
+  const markers = (points.length > MAX_MARKER_COUNT ? [] : points).map(([cx, cy]) =>
+    createSvgElement("circle", { cx, cy, r: 2.5 }));
   const targetY = scaleY(targetExponent);
-  updateChildren("gap-chart", [
+  renderChart("gap", area, [
     ...exponentTicks.flatMap((tick) => createGridLine(area, scaleY(tick), `1e${tick}`)),
     ...timeTicks.map((tick) =>
       createLabel(scaleX(tick), area.bottom + 17, "middle", formatSeconds(tick)),
@@ -103,7 +129,7 @@ export function renderGapChart(rounds, targetGap) {
     createLabel(area.left + 6, targetY - 6, "start", `target ${formatGap(targetGap)}`, "target"),
     createSvgElement("polyline", { points: points.join(" "), class: "curve" }),
     ...markers,
-  ]);
+  ], points.map(([x]) => x), (index) => describeVersion(records[index]));
 }
 
 export function renderPhaseChart(rounds, phases) {
@@ -111,9 +137,8 @@ export function renderPhaseChart(rounds, phases) {
   const records = rounds.slice(-MAX_BAR_COUNT);
   const legendItems = phases.map((phase, index) => createLegendItem(`phase-${index}`, phase));
   updateChildren("phase-legend", legendItems);
-  updateChildren("round-detail", records.slice(-1).map((record) => describeRound(record, phases)));
   if (!records.length) {
-    updateChildren("phase-chart", [createPlaceholder(area, "No round has been committed")]);
+    renderChart("phase", area, [createPlaceholder(area, "No round has been committed")], []);
     return;
   }
   const barCount = Math.max(MIN_BAR_COUNT, records.length);
@@ -124,22 +149,20 @@ export function renderPhaseChart(rounds, phases) {
   const width = (0.8 * (area.right - area.left)) / barCount;
   const createBar = (record) => {
     const x = scaleX(record.round) - width / 2;
-    const description = describeRound(record, phases);
     const segments = phases.map((phase, index) => {
       const seconds = sumPhases(record, [phase]);
       const y = scaleY(sumPhases(record, phases.slice(0, index + 1)));
       const height = area.bottom - scaleY(seconds);
-      const title = createSvgElement("title", {}, `${phase} ${formatSeconds(seconds)}\n${description}`);
-      return createSvgElement("rect", { x, y, width, height, class: `phase-${index}` }, title);
+      return createSvgElement("rect", { x, y, width, height, class: `phase-${index}` });
     });
     return createSvgElement("g", { class: "round" }, ...segments);
   };
   const roundStep = chooseTickStep(barCount);
-  updateChildren("phase-chart", [
+  renderChart("phase", area, [
     ...timeTicks.flatMap((tick) => createGridLine(area, scaleY(tick), formatSeconds(tick))),
     ...records.map(createBar),
     ...records
       .filter(({ round }) => round === 1 || round % roundStep === 0)
       .map(({ round }) => createLabel(scaleX(round), area.bottom + 17, "middle", round)),
-  ]);
+  ], records.map(({ round }) => scaleX(round)), (index) => describeRound(records[index], phases));
 }

@@ -15,16 +15,39 @@ export function createSvgElement(tag, attributes, ...children) {
   return populateElement(element, attributes, children);
 }
 
-/** Replace only the children that differ, which preserves focus, selection and tooltips. */
+/** Change the children of an element in place, which preserves clicks, focus and selection. */
 export function updateChildren(id, children) {
-  const parent = document.getElementById(id);
-  const previousNodes = [...parent.childNodes];
-  children.forEach((child, index) => {
-    const node = child instanceof Node ? child : document.createTextNode(child);
-    if (index >= previousNodes.length) parent.append(node);
-    else if (!previousNodes[index].isEqualNode(node)) previousNodes[index].replaceWith(node);
-  });
-  for (const node of previousNodes.slice(children.length)) node.remove();
+  patchChildren(document.getElementById(id), [...createElement("div", {}, ...children).childNodes]);
+}
+
+/** A node is matched by its attribute data-key, or else by its index among its siblings. */
+function mapNodesByKey(nodes) {
+  return new Map(nodes.map((node, index) => [`${node.nodeName} ${node.dataset?.key ?? index}`, node]));
+}
+
+function patchChildren(parent, children) {
+  const previousNodes = mapNodesByKey([...parent.childNodes]);
+  const nodes = mapNodesByKey(children);
+  for (const [key, node] of previousNodes) if (!nodes.has(key)) node.remove();
+  let nextSibling = parent.firstChild;
+  for (const [key, node] of nodes) {
+    const previous = previousNodes.get(key);
+    if (previous && !previous.isEqualNode(node)) patchNode(previous, node);
+    if (previous === nextSibling) nextSibling = nextSibling.nextSibling;
+    else parent.insertBefore(previous ?? node, nextSibling);
+  }
+}
+
+function patchNode(target, source) {
+  if (target instanceof Text) {
+    target.data = source.data;
+    return;
+  }
+  for (const name of target.getAttributeNames()) {
+    if (!source.hasAttribute(name)) target.removeAttribute(name);
+  }
+  for (const { name, value } of source.attributes) target.setAttribute(name, value);
+  patchChildren(target, [...source.childNodes]);
 }
 
 export function createLegendItem(className, label) {

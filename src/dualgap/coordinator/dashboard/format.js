@@ -2,6 +2,7 @@
 
 export const MISSING_VALUE = "–";
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
+const TIMESTAMP_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "short", timeStyle: "medium" });
 
 function roundDigits(value) {
   return Number(value.toPrecision(3));
@@ -25,7 +26,7 @@ export function formatAge(seconds) {
 }
 
 export function formatTimestamp(unixSeconds) {
-  return new Date(unixSeconds * 1000).toLocaleString();
+  return TIMESTAMP_FORMAT.format(unixSeconds * 1000);
 }
 
 export function formatBytes(byteCount) {

@@ -1,95 +1,98 @@
 // Polls the coordinator for what has changed, and renders it.
 
 import { renderGapChart, renderPhaseChart } from "./charts.js";
-import { updateChildren } from "./elements.js";
-import { renderCluster, renderJob, renderJobs, renderModels, renderWorkers } from "./panels.js";
+import {
+  renderCluster, renderHealth, renderJob, renderJobs, renderModels, renderStaleness, renderWorkers,
+} from "./panels.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 10000;
-const SECTION_RENDERERS = { cluster: renderCluster, workers: renderWorkers, jobs: renderJobs };
+const REQUEST_TIMEOUT_MS = 8000;
 
 const digests = {};
-const sections = { phases: [], jobs: [], models: [] };
-let selection = createSelection(null);
+const sections = { phases: [], active_jobs: [], finished_jobs: [], models: [] };
+// The last results of reads that need a quorum. time is the coordinator's, in Unix seconds.
+let committed = { time: null, job: null, rounds: [], stalledJobId: null };
+let leaderTime = null;
+// The coordinator's clock minus the browser's, which dates the page while no response arrives.
+let clockOffset = 0;
+let pendingRefresh = Promise.resolve();
 
-function createSelection(jobId) {
-  return { jobId, job: null, rounds: [], message: jobId ? "Loading" : "No job to show" };
+function getPinnedJobId() {
+  return new URLSearchParams(location.hash.slice(1)).get("job") ?? "";
 }
 
-async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
-  return body;
-}
-
-function renderAvailability(hasLeader, hasQuorum, warning) {
-  document.body.classList.toggle("no-leader", !hasLeader);
-  document.body.classList.toggle("no-quorum", !hasQuorum);
-  document.getElementById("warning").hidden = hasLeader && hasQuorum;
-  updateChildren("warning", [`${warning} The page shows the last known state.`]);
-}
-
-function renderSelection() {
-  renderJob(selection.job, selection.message);
-  renderGapChart(selection.rounds, selection.job?.options.gap);
-  renderPhaseChart(selection.rounds, sections.phases);
-}
-
-async function refreshSections() {
-  let state;
+/** Return the coordinator's state, or one that says why it did not answer. */
+async function fetchState(pinnedId) {
+  const query = new URLSearchParams({
+    ...digests,
+    job: pinnedId,
+    known_job: committed.job?.id ?? "",
+    // The last known round is fetched again, because the next commit adds its gap and commit time.
+    after_round: (committed.rounds.at(-1)?.round ?? 1) - 1,
+  });
   try {
-    state = await fetchJson(`dashboard/state?${new URLSearchParams(digests)}`);
+    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+    const response = await fetch(`dashboard/state?${query}`, { signal });
+    const body = await response.json();
+    if (!response.ok) throw new Error(body.error);
+    clockOffset = body.time - Date.now() / 1000;
+    return body;
   } catch (error) {
-    renderAvailability(false, false, `This coordinator is unavailable (${error.message}).`);
-    return;
+    const causes = [`This coordinator does not answer: ${error.message}`];
+    const time = Date.now() / 1000 + clockOffset;
+    return { time, has_leader: false, has_quorum: false, health: { level: "outage", causes }, sections: {} };
   }
+}
+
+function storeState({ time, job, health, ...state }) {
   for (const [name, { digest, content }] of Object.entries(state.sections)) {
     digests[name] = digest;
     sections[name] = content;
-    SECTION_RENDERERS[name]?.(content);
   }
-  renderModels(sections.models, state.time); // Ages change although the section does not.
-  const warning = state.has_quorum ? "The cluster has no leader." : "The cluster has no quorum.";
-  renderAvailability(state.has_leader, state.has_quorum, warning);
+  if (state.has_leader) leaderTime = time;
+  if (!state.has_quorum) return;
+  const newRounds = job?.round_history ?? [];
+  const knownRounds = job?.id === committed.job?.id ? committed.rounds : [];
+  const firstNewRound = newRounds[0]?.round ?? Infinity;
+  const rounds = knownRounds.filter(({ round }) => round < firstNewRound).concat(newRounds);
+  committed = { time, job, rounds, stalledJobId: health.stalled_job };
 }
 
-async function fetchNewRounds(target) {
-  // The last known round is fetched again, because the next commit adds its gap and commit time.
-  const afterRound = (target.rounds.at(-1)?.round ?? 1) - 1;
-  const finalRounds = target.rounds.slice(0, -1);
-  try {
-    const path = `v1/jobs/${encodeURIComponent(target.jobId)}?after_round=${afterRound}`;
-    target.job = await fetchJson(path);
-    target.rounds = finalRounds.concat(target.job.round_history);
-  } catch (error) {
-    target.message = error.message;
-  }
+function renderCharts() {
+  renderGapChart(committed.rounds, committed.job?.options.gap);
+  renderPhaseChart(committed.rounds, sections.phases);
 }
 
-async function refreshSelection() {
-  const pinnedId = new URLSearchParams(location.hash.slice(1)).get("job");
-  document.getElementById("follow-link").hidden = !pinnedId;
-  const jobId = pinnedId || (sections.jobs[0]?.id ?? null);
-  if (jobId !== selection.jobId) selection = createSelection(jobId);
-  const hasEnded = selection.job && !["queued", "running"].includes(selection.job.state);
-  if (jobId && !hasEnded) await fetchNewRounds(selection);
-  renderSelection();
+async function refreshPage() {
+  const pinnedId = getPinnedJobId();
+  const state = await fetchState(pinnedId);
+  storeState(state);
+  renderHealth(state.health, state.time);
+  renderStaleness("needs-leader", leaderTime, state.time, state.has_leader);
+  renderStaleness("needs-quorum", committed.time, state.time, state.has_quorum);
+  if (state.sections.cluster) renderCluster(sections.cluster);
+  if (state.sections.workers) renderWorkers(sections.workers);
+  if (committed.time === null) return;
+  renderJob(committed, pinnedId, sections.models);
+  renderJobs([...sections.active_jobs, ...sections.finished_jobs], committed);
+  renderModels(sections.models, state.time);
+  renderCharts();
+}
+
+/** Refreshes run one at a time, so that no response replaces a newer one. */
+function queueRefresh() {
+  pendingRefresh = pendingRefresh.then(refreshPage).catch(reportError);
+  return pendingRefresh;
 }
 
 async function pollCoordinator() {
-  try {
-    if (document.hidden) return;
-    await refreshSections();
-    await refreshSelection();
-  } finally {
-    setTimeout(pollCoordinator, POLL_INTERVAL_MS);
-  }
+  if (!document.hidden) await queueRefresh();
+  setTimeout(pollCoordinator, POLL_INTERVAL_MS);
 }
 
-addEventListener("resize", renderSelection);
+addEventListener("resize", () => committed.time && renderCharts());
 addEventListener("hashchange", () => {
   scrollTo(0, 0);
-  refreshSelection();
+  queueRefresh();
 });
 pollCoordinator();

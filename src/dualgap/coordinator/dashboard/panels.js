@@ -1,64 +1,112 @@
-// The job summary, the worker grid and the tables.
+// The health line, the job summary, the worker grid and the tables.
 
 import { createElement, createLegendItem, updateChildren } from "./elements.js";
 import {
   MISSING_VALUE, formatAge, formatBytes, formatGap, formatSeconds, formatTimestamp,
 } from "./format.js";
 
-const UNAVAILABLE_STATES = ["suspended", "draining", "absent"];
-const WORKER_STATES = ["training", "idle", ...UNAVAILABLE_STATES];
+const NAMED_WORKER_STATES = ["slow", "suspended", "draining", "absent"];
+const WORKER_STATES = ["training", "idle", ...NAMED_WORKER_STATES];
 const DENSE_WORKER_COUNT = 150;
-const MAX_LISTED_WORKER_COUNT = 12;
+const HEALTH_LABELS = { healthy: "Healthy", degraded: "Degraded", outage: "Outage" };
 const compareIds = new Intl.Collator("en", { numeric: true }).compare;
 
 function createStateLabel(state) {
   return createElement("span", { class: `state ${state}` }, state);
 }
 
+/** rows holds pairs of a unique key and the cells. */
 function renderTable(id, headings, rows) {
-  const createRow = (tag, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell ?? MISSING_VALUE)));
-  updateChildren(id, [createRow("th", headings), ...rows.map((cells) => createRow("td", cells))]);
+  const createRow = (tag, key, cells) =>
+    createElement("tr", { "data-key": `${tag} ${key}` },
+      ...cells.map((cell) => createElement(tag, {}, cell ?? MISSING_VALUE)));
+  updateChildren(id, [createRow("th", "", headings), ...rows.map((row) => createRow("td", ...row))]);
 }
 
-/** Show job, or message if job is null. */
-export function renderJob(job, message) {
+export function renderHealth({ level, causes }, currentTime) {
+  document.querySelector("header").className = level;
+  updateChildren("health", [createElement("strong", {}, HEALTH_LABELS[level]), ...causes.map((cause) => `. ${cause}`)]);
+  updateChildren("check-time", [`Checked ${formatTimestamp(currentTime)}`]);
+}
+
+/** Date the sections of a class unless they are current. readTime is null before the first read. */
+export function renderStaleness(className, readTime, currentTime, isCurrent) {
+  const note = readTime === null
+    ? "Unknown until the cluster answers"
+    : `As of ${formatTimestamp(readTime)}, ${formatAge(currentTime - readTime)}`;
+  for (const section of document.getElementsByClassName(className)) {
+    section.classList.toggle("stale", !isCurrent);
+    section.querySelector(".stale-note")?.remove();
+    if (!isCurrent) section.prepend(createElement("div", { class: "stale-note" }, note));
+  }
+}
+
+function isActive(job) {
+  return ["queued", "running"].includes(job.state);
+}
+
+function createJobState(job, { stalledJobId }) {
+  return createStateLabel(job.id === stalledJobId ? "stalled" : job.state);
+}
+
+function formatJobTime(job, { time }) {
+  return formatSeconds(isActive(job) ? Math.max(0, time - job.submitted_at) : job.train_seconds);
+}
+
+function formatPenalties(options) {
+  const penalties = ["l1", "l2"]
+    .map((name) => [name, options[`${name}_path`]?.join(", ") || options[name]])
+    .filter(([, value]) => value != null);
+  return penalties.map((pair) => pair.join("=")).join("; ") || "l2=1/n";
+}
+
+export function renderJob(committed, pinnedId, models) {
+  const { job, time, stalledJobId } = committed;
+  document.getElementById("follow-link").hidden = !pinnedId;
   updateChildren("job-title", [job ? `Job ${job.id}` : "Job"]);
   if (!job) {
     updateChildren("job-figures", []);
-    updateChildren("job-message", [message]);
+    updateChildren("job-options", []);
+    updateChildren("job-message", [pinnedId ? `Job ${pinnedId} does not exist` : "No job has been submitted"]);
     return;
   }
-  const figures = {
-    State: createStateLabel(job.state),
-    Model: job.model,
-    Loss: job.options.loss,
+  const isProgressing = job.state === "running" && job.id !== stalledJobId;
+  const served = models.find(({ name }) => name === job.model)?.certified;
+  const createFigures = (figures) => Object.entries(figures).map(([name, value]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value ?? MISSING_VALUE)));
+  updateChildren("job-figures", createFigures({
+    State: createJobState(job, committed),
     Gap: formatGap(job.gap),
     Target: formatGap(job.options.gap),
     Rounds: job.rounds,
-    Time: formatSeconds(job.train_seconds),
+    Time: formatJobTime(job, committed),
+    "Time left": isProgressing && job.seconds_left != null ? formatSeconds(job.seconds_left) : null,
+    "Last round": job.rounds ? formatAge(time - job.submitted_at - job.train_seconds) : null,
     Sent: formatBytes(job.bytes_sent),
-  };
-  const createFigure = ([name, value]) =>
-    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));
-  updateChildren("job-figures", Object.entries(figures).map(createFigure));
+  }));
+  updateChildren("job-options", createFigures({
+    Model: job.model,
+    "Served version": served ? `${served.version}, from job ${served.job}` : "none is certified",
+    Datasets: job.options.datasets.join(", "),
+    Loss: job.options.loss,
+    Penalties: formatPenalties(job.options),
+    Priority: job.options.priority,
+  }));
   const messages = [
     job.reason && `Reason: ${job.reason}`,
     job.unloaded_blocks && `Blocks that no worker has loaded: ${job.unloaded_blocks}`,
     job.last_error && `Last error: ${job.last_error}`,
-  ];
-  updateChildren("job-message", [messages.filter(Boolean).join("\n")]);
+  ].filter(Boolean);
+  updateChildren("job-message", messages.length ? [messages.join("\n")] : []);
 }
 
 export function renderWorkers(rows) {
   const idsByState = new Map(WORKER_STATES.map((state) => [state, []]));
   const sortedRows = rows.toSorted(([left], [right]) => compareIds(left, right));
-  const cells = sortedRows.map(([id, nodeState, blockCount, address]) => {
-    const availableState = blockCount ? "training" : "idle";
-    const state = nodeState === "available" ? availableState : nodeState;
+  const cells = sortedRows.map(([id, state, blockCount, address]) => {
     idsByState.get(state).push(id);
     const title = `${id} (${address}): ${state}, ${blockCount} blocks`;
-    return createElement("span", { class: `cell ${state}`, role: "img", title });
+    return createElement("span", { class: `cell ${state}`, role: "img", title, "data-key": id });
   });
   document.getElementById("workers").classList.toggle("dense", rows.length > DENSE_WORKER_COUNT);
   updateChildren("workers", cells);
@@ -66,48 +114,47 @@ export function renderWorkers(rows) {
   const legendItems = groups.map(([state, ids]) => createLegendItem(state, `${ids.length} ${state}`));
   updateChildren("worker-legend", legendItems);
   const lines = groups
-    .filter(([state, ids]) => ids.length && UNAVAILABLE_STATES.includes(state))
-    .map(([state, ids]) => {
-      const omittedCount = ids.length - MAX_LISTED_WORKER_COUNT;
-      const suffix = omittedCount > 0 ? ` and ${omittedCount} more` : "";
-      return `${state}: ${ids.slice(0, MAX_LISTED_WORKER_COUNT).join(", ")}${suffix}`;
-    });
-  updateChildren("worker-detail", lines.length ? [lines.join("\n")] : []);
+    .filter(([state, ids]) => ids.length && NAMED_WORKER_STATES.includes(state))
+    .map(([state, ids]) => createElement("div", { "data-key": state }, `${state}: ${ids.join(", ")}`));
+  updateChildren("worker-detail", lines);
 }
 
-export function renderJobs(jobs) {
-  const rows = jobs.map((job) => [
+/** The order does not depend on a job's state, so that no row moves under the pointer. */
+export function renderJobs(jobs, committed) {
+  const rows = jobs.toSorted((left, right) => right.submitted_at - left.submitted_at).map((job) => [job.id, [
     createElement("a", { href: `#${new URLSearchParams({ job: job.id })}` }, job.id),
+    createJobState(job, committed),
     job.model,
-    createStateLabel(job.state),
+    job.options.datasets.join(", "),
+    formatPenalties(job.options),
     job.rounds,
     formatGap(job.gap),
-    formatSeconds(job.train_seconds),
+    formatJobTime(job, committed),
     formatTimestamp(job.submitted_at),
-    job.reason,
-  ]);
-  renderTable("jobs", ["Job", "Model", "State", "Rounds", "Gap", "Time", "Submitted", "Reason"], rows);
+  ]]);
+  const headings = ["Job", "State", "Model", "Datasets", "Penalties", "Rounds", "Gap", "Time", "Submitted"];
+  renderTable("jobs", headings, rows);
 }
 
 export function renderModels(models, currentTime) {
   const rows = models.map(({ name, latest, certified }) => {
-    if (!certified) return [name, latest, null, null, null, null];
+    if (!certified) return [name, [name, null, latest, null, null, null]];
     const href = `v1/models/${encodeURIComponent(name)}/versions/${certified.version}`;
     const link = createElement("a", { href }, certified.version);
     const age = formatAge(currentTime - certified.committed_at);
-    return [name, latest, link, formatGap(certified.gap), age, certified.job];
+    return [name, [name, link, latest, formatGap(certified.gap), age, certified.job]];
   });
-  renderTable("models", ["Model", "Latest", "Certified", "Gap", "Committed", "Job"], rows);
+  renderTable("models", ["Model", "Served", "Latest", "Gap", "Committed", "Job"], rows);
 }
 
 export function renderCluster(cluster) {
-  const rows = cluster.nodes.map((node) => [
+  const rows = cluster.nodes.map((node) => [node.id, [
     node.id,
     node.id === cluster.leader ? "leader" : node.role,
     createStateLabel(node.state),
     node.address,
     formatBytes(node.free_bytes),
-  ]);
+  ]]);
   renderTable("nodes", ["Node", "Role", "State", "Address", "Free disk"], rows);
   const createCount = (count, label, state) =>
     createElement("span", { class: count ? `state ${state}` : "" }, `${count} ${label}`);

@@ -1,5 +1,7 @@
 """Serves the dashboard's files, and the sections of its state that have changed."""
 
+import itertools
+from collections.abc import Mapping
 from importlib import resources
 from pathlib import PurePath
 from typing import Any
@@ -8,11 +10,17 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from dualgap.coordinator.metrics import LEADER_PHASES, Snapshot, read_snapshot
+from dualgap.coordinator.dashboard.health import Health, assess_health, find_current_job
+from dualgap.coordinator.metrics import LEADER_PHASES, Snapshot, read_if_available, read_snapshot
 from dualgap.coordinator.node import Coordinator
 from dualgap.protocol import api, transitions
-from dualgap.protocol.records import Job, Root
-from dualgap.protocol.views import describe_job, get_node_state
+from dualgap.protocol.records import Root
+from dualgap.protocol.views import (
+    describe_job,
+    estimate_seconds_left,
+    get_node_state,
+    list_gap_history,
+)
 from dualgap.storage.digests import compute_digest
 from dualgap.transport.calls import Access
 from dualgap.transport.http import require_access
@@ -38,12 +46,14 @@ CONTENT_SECURITY_POLICY = (
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
     "require-trusted-types-for 'script'; trusted-types 'none'"
 )
-FINISHED_JOB_COUNT = 20
 
 
 def add_dashboard_routes(application: web.Application, coordinator: Coordinator) -> None:
     async def get_state(request: web.Request) -> web.Response:
-        """Omit each section whose digest is the value of the query parameter with its name."""
+        """Omit each section whose digest is the value of the query parameter with its name.
+
+        The parameter job selects a job. For known_job, only rounds after after_round are sent.
+        """
         require_access(request, Access.READER)
         snapshot = await read_snapshot(coordinator)
         changed_sections = {}
@@ -52,10 +62,13 @@ def add_dashboard_routes(application: web.Application, coordinator: Coordinator)
             digest = compute_digest(encoded)
             if request.query.get(name) != digest:
                 changed_sections[name] = {"digest": digest, "content": msgspec.Raw(encoded)}
+        health, job = await _read_health_and_job(coordinator, snapshot, request.query)
         state = {
             "time": snapshot.wall_time,
             "has_leader": snapshot.status is not None,
             "has_quorum": snapshot.state is not None,
+            "health": health,
+            "job": job,
             "sections": changed_sections,
         }
         return web.json_response(body=msgspec.json.encode(state))
@@ -79,17 +92,52 @@ def _create_file_handler(name: str) -> Handler:
     return get_file
 
 
+async def _read_health_and_job(
+    coordinator: Coordinator, snapshot: Snapshot, query: Mapping[str, str]
+) -> tuple[Health, dict[str, Any] | None]:
+    """The job is the selected one, or else the current one, or else the newest one."""
+    jobs = snapshot.state.jobs if snapshot.state else []
+    current = find_current_job(jobs)
+    progress = None
+    if current and snapshot.status:
+        request = api.GetJob(current.options.job_id, current.round_count)
+        progress, _ = await read_if_available(coordinator.call_leader(request))
+    health = assess_health(snapshot, progress)
+    job = current or (jobs[-1] if jobs else None)
+    if job_id := query.get("job"):
+        job = next((job for job in jobs if job.options.job_id == job_id), None)
+    if job is None:
+        return health, None
+    rounds, _ = await read_if_available(coordinator.reader.read_rounds(job))
+    history = list_gap_history(rounds or ())
+    best_gaps = itertools.accumulate((entry["gap"] for entry in history), min)
+    gaps = [(entry["seconds"], gap) for entry, gap in zip(history, best_gaps, strict=True)]
+    known_round = query.get("after_round", "")[:18]
+    is_known = query.get("known_job") == job.options.job_id and known_round.isdecimal()
+    after_round = int(known_round) if is_known else 0
+    progress = progress if progress and job is current else api.JobStatus(job, ())
+    return health, describe_job(job) | {
+        "round_history": [record for record in rounds or () if record.round > after_round],
+        "seconds_left": estimate_seconds_left(gaps, job.target_gap),
+        "unloaded_blocks": progress.unloaded_block_count,
+        "last_error": progress.last_error,
+    }
+
+
 def _describe_sections(snapshot: Snapshot) -> dict[str, Any]:
     sections: dict[str, Any] = {"phases": LEADER_PHASES}
     if status := snapshot.status:
         sections["cluster"] = _describe_cluster(status)
         sections["workers"] = [
-            (node.node_id, get_node_state(node), node.block_count, node.address)
+            (node.node_id, _get_worker_state(node), node.block_count, node.address)
             for node in status.nodes
             if node.role == "worker"
         ]
     if state := snapshot.state:
-        sections["jobs"] = _describe_jobs(state.jobs)
+        sections["finished_jobs"] = [
+            describe_job(job) for job in reversed(state.jobs) if not job.is_active
+        ]
+        sections["active_jobs"] = [describe_job(job) for job in state.jobs if job.is_active]
         sections["models"] = _describe_models(state.root)
     return sections
 
@@ -116,11 +164,10 @@ def _describe_cluster(status: api.ClusterStatus) -> dict[str, Any]:
     }
 
 
-def _describe_jobs(jobs: list[Job]) -> list[dict[str, Any]]:
-    """List the active jobs in queue order, then the newest finished jobs."""
-    active = [job for job in jobs if job.is_active]
-    finished = [job for job in reversed(jobs) if not job.is_active]
-    return [describe_job(job) for job in active + finished[:FINISHED_JOB_COUNT]]
+def _get_worker_state(node: api.NodeStatus) -> str:
+    if (state := get_node_state(node)) != "available":
+        return state
+    return "slow" if node.is_slow else "training" if node.block_count else "idle"
 
 
 def _describe_models(root: Root) -> list[dict[str, Any]]:
