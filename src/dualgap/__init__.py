@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from dualgap.client.reader import ModelReader as ModelReader
     from dualgap.cluster.local import LocalCluster as LocalCluster
     from dualgap.data.model_file import load_model as load_model
+    from dualgap.data.row_scoring import predict_row as predict_row
     from dualgap.data.scoring import predict_files as predict_files
     from dualgap.data.specification import ReadOptions as ReadOptions
     from dualgap.data.tables import predict_table as predict_table
@@ -31,6 +32,7 @@ _EXPORTING_MODULES = {
     "LocalCluster": "cluster.local",
     "load_model": "data.model_file",
     "predict_files": "data.scoring",
+    "predict_row": "data.row_scoring",
     "predict_table": "data.tables",
     "ReadOptions": "data.specification",
 }

@@ -193,7 +193,7 @@ def test_errors_name_file_line_and_cause(path, monkeypatch, chunk_byte_count, li
         ("label,a,A\n1,x,y\n", {}, "more than once"),
         ("label\n1\n", {}, "no feature columns"),
         ("label" + ",a" * 10_000, {}, "10001 columns exceed the limit"),
-        ("", {}, "no complete row"),
+        (",,\n", {}, "no complete row"),
     ],
     ids=range(8),
 )

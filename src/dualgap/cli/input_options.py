@@ -17,6 +17,13 @@ def add_input_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="R",
         help="the files kept each negative row with probability R; weight those rows by 1/R",
     )
+    parser.add_argument(
+        "--max-invalid-rows",
+        type=int,
+        default=0,
+        metavar="N",
+        help="skip and report up to N invalid rows (default: %(default)s)",
+    )
     add_read_arguments(parser)
 
 

@@ -13,7 +13,7 @@ from dualgap.data.writers import write_lines
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("files", nargs="+", type=Path, metavar="FILE", help="file or directory")
+    parser.add_argument("files", nargs="+", metavar="FILE", help="file, directory or URI")
     parser.add_argument(
         "--weights",
         required=True,

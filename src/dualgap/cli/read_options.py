@@ -6,6 +6,7 @@ from typing import get_args
 from dualgap.data.specification import (
     DEFAULT_HASH_MODULUS,
     FileFormat,
+    HashingVersion,
     NumericTransform,
     ReadOptions,
 )
@@ -45,6 +46,9 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         help="default: the column named label, or the first column of a file without a header",
     )
     tables.add_argument("--weight-column", metavar="COLUMN", help="row weights (default: 1)")
+    tables.add_argument(
+        "--offset-column", metavar="COLUMN", help="a number that is added to each row's margin"
+    )
     for option, description in (
         ("--numeric-columns", "columns whose cells are feature values"),
         ("--categorical-columns", "columns of numbers that are identifiers"),
@@ -53,6 +57,19 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         tables.add_argument(
             option, metavar="COLUMNS", type=_split_columns, action="extend", help=description
         )
+    tables.add_argument(
+        "--cross",
+        metavar="COLUMNS",
+        type=_split_columns,
+        action="append",
+        help="add a feature for each combination of these categorical columns; repeatable",
+    )
+    tables.add_argument(
+        "--hashing-version",
+        type=int,
+        choices=get_args(HashingVersion),
+        help="1 matches datasets and models of release 0.1.0 (default: the dataset's, or 2)",
+    )
     tables.add_argument(
         "--numeric-transform",
         choices=get_args(NumericTransform),
@@ -85,6 +102,10 @@ def get_read_options(arguments: argparse.Namespace) -> ReadOptions:
         header=arguments.header,
         delimiter=arguments.delimiter,
         file_format=arguments.file_format,
+        offset_column=arguments.offset_column,
+        crosses=tuple(map(tuple, arguments.cross or ())),
+        hashing_version=arguments.hashing_version,
+        max_invalid_rows=getattr(arguments, "max_invalid_rows", 0),
     )
 
 

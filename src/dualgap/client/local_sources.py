@@ -6,12 +6,13 @@ import os
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import aclosing
 from functools import partial
-from pathlib import Path
 
 from dualgap.client.imports import Source
 from dualgap.client.parser_messages import DescribeFiles, ListFiles, OpenFile, ReadSegments
 from dualgap.client.parser_pool import ParserPool
+from dualgap.client.source_columns import unify_descriptions
 from dualgap.concurrency import gather_results, start_shared_task
+from dualgap.data.locations import AnyLocation, format_location
 from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
 from dualgap.node.importer import Segment, write_partition
@@ -39,10 +40,11 @@ class LocalFiles:
         self._prefetch_loops: list[asyncio.Task[None]] = []
         self._prefetches: dict[tuple[int, int], asyncio.Task[list[Segment]]] = {}
 
-    async def describe_files(self, paths: Sequence[Path]) -> None:
+    async def describe_files(self, paths: Sequence[AnyLocation]) -> None:
         pool = self._pool
         async with pool.acquire_parser() as parser:
-            names = await parser.send_request(ListFiles(list(map(os.fsencode, paths))))
+            locations = [os.fsencode(format_location(path)) for path in paths]
+            names = await parser.send_request(ListFiles(locations))
         batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
 
         async def describe_batch(start: int) -> list[tuple[SourceFile, SourceDescription]]:
@@ -53,6 +55,7 @@ class LocalFiles:
         for batch in await gather_results(map(describe_batch, range(0, len(names), batch_size))):
             self._files += (file for file, _ in batch)
             self.descriptions += (description for _, description in batch)
+        self.descriptions, self._options = unify_descriptions(self.descriptions, self._options)
         byte_count = sum(file.byte_count for file in self._files)
         self._bytes_per_core = max(1, byte_count / pool.process_count)
 

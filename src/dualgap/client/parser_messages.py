@@ -29,6 +29,7 @@ class DescribeFiles(Request[list[tuple[SourceFile, SourceDescription]]], frozen=
 class SegmentBatch(msgspec.Struct, frozen=True):
     segments: list[Segment]
     is_last: bool
+    invalid_row_count: int = 0
 
 
 class OpenFile(Request[SegmentBatch], frozen=True):

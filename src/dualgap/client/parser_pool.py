@@ -13,11 +13,11 @@ import socket
 import threading
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from pathlib import Path
 from typing import cast
 
 from dualgap.client.parser_messages import HEADER, ChangeDirectory
 from dualgap.cluster.child_processes import ChildProcess, start_module
+from dualgap.data.locations import AnyLocation
 from dualgap.errors import DualgapError
 from dualgap.transport.calls import Reply, Request
 from dualgap.transport.frames import REQUEST, allocate_buffer
@@ -34,7 +34,7 @@ class ForkServer:
         self._control: socket.socket | None = None
         self._process: ChildProcess | None = None
 
-    def start_process(self, sample_path: Path | None = None) -> socket.socket:
+    def start_process(self, sample_path: AnyLocation | None = None) -> socket.socket:
         """Return the control socket, without waiting until the server has loaded its code.
 
         A new server also loads the reader for the format of sample_path.

@@ -12,7 +12,6 @@ import signal
 import socket
 import sys
 import warnings
-from pathlib import Path
 
 from dualgap.cluster.process_setup import (
     configure_allocator,
@@ -26,7 +25,7 @@ def run_fork_server() -> None:
         from dualgap.client.parser_service import ParserService, load_kernels
         from dualgap.data.readers import import_reader
 
-        if len(sys.argv) == 1 or import_reader(Path(sys.argv[1])):
+        if len(sys.argv) == 1 or import_reader(sys.argv[1]):
             load_kernels()
         parser = ParserService()
     # Importing pyarrow starts a thread of its allocator, which handles forks.

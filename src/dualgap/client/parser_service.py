@@ -4,12 +4,12 @@ import os
 import socket
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 
 from dualgap.client import parser_messages as messages
 from dualgap.client.parser_messages import HEADER, SegmentBatch
+from dualgap.data.locations import Location, format_location, parse_location
 from dualgap.data.normalization import normalize_rows
 from dualgap.data.readers import list_partition_files
 from dualgap.node.importer import Segment
@@ -25,6 +25,7 @@ class ParserService:
 
     def __init__(self) -> None:
         self._segments: Iterator[Segment] = iter(())
+        self._invalid_counts: list[int] = []
         self._executor = ThreadPoolExecutor(1)
         self._next_batch: Future[SegmentBatch] = Future()
         self._router = Router()
@@ -46,20 +47,29 @@ class ParserService:
         os.chdir(request.path)
 
     async def _list_files(self, request: messages.ListFiles) -> list[bytes]:
-        return list(map(os.fsencode, list_partition_files(_decode_paths(request.paths))))
+        files = list_partition_files(_decode_paths(request.paths))
+        return [os.fsencode(format_location(file)) for file in files]
 
     async def _describe_files(
         self, request: messages.DescribeFiles
     ) -> list[tuple[SourceFile, SourceDescription]]:
         return [
-            (inspect_file(path, str(path)), describe_file(path, str(path), request.options))
+            (
+                inspect_file(path, format_location(path)),
+                describe_file(path, str(path), request.options),
+            )
             for path in _decode_paths(request.paths)
         ]
 
     async def _open_file(self, request: messages.OpenFile) -> SegmentBatch:
-        file = request.file
+        self._invalid_counts = []
         self._segments = encode_file(
-            Path(file.name), file, request.options, request.rows_per_block, request.thread_count
+            parse_location(request.file.name),
+            request.file,
+            request.options,
+            request.rows_per_block,
+            request.thread_count,
+            self._invalid_counts.append,
         )
         return self._prefetch_after(_read_batch(self._segments))
 
@@ -68,8 +78,9 @@ class ParserService:
 
     def _prefetch_after(self, batch: SegmentBatch) -> SegmentBatch:
         """Keep the file's threads busy while batch is sent."""
-        if not batch.is_last:
-            self._next_batch = self._executor.submit(_read_batch, self._segments)
+        if batch.is_last:
+            return SegmentBatch(batch.segments, True, sum(self._invalid_counts))
+        self._next_batch = self._executor.submit(_read_batch, self._segments)
         return batch
 
 
@@ -83,8 +94,8 @@ def _read_batch(segments: Iterator[Segment]) -> SegmentBatch:
     return SegmentBatch(batch, is_last=True)
 
 
-def _decode_paths(paths: list[bytes]) -> list[Path]:
-    return [Path(os.fsdecode(path)) for path in paths]
+def _decode_paths(paths: list[bytes]) -> list[Location]:
+    return [parse_location(os.fsdecode(path)) for path in paths]
 
 
 def load_kernels() -> None:

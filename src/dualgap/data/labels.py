@@ -11,10 +11,15 @@ def validate_labels(
     labels: NDArray[np.float64],
     weights: NDArray[np.float64] | float = 1.0,
 ) -> None:
-    """The codings 0/1 and -1/+1 are interchangeable. A row of weight 0 may have any label."""
+    """The codings 0/1 and -1/+1 are interchangeable, and allow rates between 0 and 1.
+
+    A row of weight 0 may have any label.
+    """
     negative, positive = class_labels
-    is_standard = positive == 1 and negative in (0, -1)
-    is_unknown = ~np.isin(labels, (-1, 0, 1) if is_standard else class_labels) & (weights > 0)
+    is_known = np.isin(labels, class_labels)
+    if positive == 1 and negative in (0, -1):
+        is_known = (labels == -1) | ((labels >= 0) & (labels <= 1))
+    is_unknown = ~is_known & (weights > 0)
     if is_unknown.any():
         row_index = int(is_unknown.argmax())
         raise InvalidRowError(

@@ -21,7 +21,7 @@ from dualgap.errors import FormatVersionError, InvalidInputError
 if TYPE_CHECKING:
     from dualgap.data.rows import Rows
 
-FORMAT_VERSION = 1
+FORMAT_VERSIONS = 1, 2
 
 
 class Certificate(msgspec.Struct, frozen=True):
@@ -46,6 +46,12 @@ class ModelMetadata(msgspec.Struct, frozen=True):
     weight_sum: float
     class_labels: tuple[float, float] | None
     certificate: Certificate | None
+
+    @property
+    def format_version(self) -> int:
+        """Version 2 makes a reader of version 1 refuse a model that it would score wrongly."""
+        hashing = self.specification.hashing
+        return 2 if self.specification.offset_column or (hashing and hashing.version > 1) else 1
 
 
 @dataclass(frozen=True, eq=False)
@@ -84,7 +90,7 @@ def encode_model(model: Model) -> bytes:
     """Return the content of model.npz. It holds no timestamp, so equal models give equal bytes."""
     metadata = model.metadata
     arrays: dict[str, Any] = {
-        "format_version": FORMAT_VERSION,
+        "format_version": metadata.format_version,
         "weights": np.asarray(model.weights, np.float64),
         "intercept": float(model.intercept),
         "metadata": msgspec.json.encode(metadata).decode(),
@@ -124,7 +130,7 @@ def _write_sparse_parquet(stream: BinaryIO, model: Model) -> None:
 
     indices = np.flatnonzero(model.weights)
     description = {
-        "format_version": FORMAT_VERSION,
+        "format_version": model.metadata.format_version,
         "intercept": model.intercept,
         "feature_count": len(model.weights),
         "metadata": model.metadata,
@@ -140,10 +146,10 @@ def _read_model(stream: BinaryIO, source: str) -> Model:
     try:
         with np.lib.npyio.NpzFile(stream, allow_pickle=False) as arrays:
             version = int(arrays["format_version"])
-            if version != FORMAT_VERSION:
+            if version not in FORMAT_VERSIONS:
                 raise FormatVersionError(
-                    f"{source} has model format version {version}; this release reads version "
-                    f"{FORMAT_VERSION}"
+                    f"{source} has model format version {version}; this release reads up to "
+                    f"{max(FORMAT_VERSIONS)}"
                 )
             weights, intercept = np.asarray(arrays["weights"]), float(arrays["intercept"])
             metadata = msgspec.json.decode(str(arrays["metadata"]), type=ModelMetadata)

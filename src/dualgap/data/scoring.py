@@ -1,11 +1,13 @@
 """Applies a model to files, which are read with the model's feature specification."""
 
 from collections.abc import Iterator, Sequence
+from os import PathLike
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.locations import AnyLocation, RemotePath
 from dualgap.data.metrics import (
     MetricSums,
     compute_metric_sums,
@@ -26,10 +28,10 @@ MAX_BIN_COUNT = 2**20
 
 
 def predict_files(
-    paths: str | Path | Sequence[str | Path], model: Model, options: ReadOptions | None = None
+    paths: AnyLocation | Sequence[AnyLocation], model: Model, options: ReadOptions | None = None
 ) -> Iterator[NDArray[np.float64]]:
     """Yield one prediction per row, in order. Labels and row weights are optional and unused."""
-    files = [Path(paths)] if isinstance(paths, str | Path) else list(map(Path, paths))
+    files = [paths] if isinstance(paths, str | PathLike | RemotePath) else list(paths)
     specification = model.metadata.specification
     # Opening every file first refuses a mismatch before there is any output.
     sources = [

@@ -1,6 +1,6 @@
 """How files are read, and what a feature index means."""
 
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -9,8 +9,40 @@ from dualgap.errors import ConflictError, InvalidInputError
 
 FileFormat = Literal["libsvm", "npz", "parquet", "csv"]
 NumericTransform = Literal["identity", "log"]
+HashingVersion = Literal[1, 2]
 
 DEFAULT_HASH_MODULUS = 2**20
+
+
+class ColumnHashing(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Maps the cells of a table to features, as docs/input.md defines. Names are sorted.
+
+    The identities of stored partitions hash the JSON form, so a new field is omitted by default.
+    """
+
+    function: Literal["murmur3_x86_32"]
+    seed: int
+    modulus: int
+    label_column: str
+    weight_column: str | None
+    numeric_columns: tuple[str, ...]
+    categorical_columns: tuple[str, ...]
+    numeric_transform: NumericTransform
+    # Set iff the columns have positions as names. A default from a factory is never omitted.
+    positional_column_count: int | None = msgspec.field(default_factory=lambda: None)
+    version: HashingVersion = 1
+    crosses: tuple[tuple[str, ...], ...] = ()
+
+
+class FeatureSpecification(msgspec.Struct, frozen=True):
+    """Decides the meaning of a feature index, and the column that holds base margins.
+
+    Without hashing, index j of a file is feature j - index_base.
+    """
+
+    index_base: int = 0
+    hashing: ColumnHashing | None = None
+    offset_column: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class ReadOptions(msgspec.Struct, frozen=True):
@@ -32,6 +64,14 @@ class ReadOptions(msgspec.Struct, frozen=True):
     delimiter: str | None = None
     file_format: FileFormat | None = None
     is_label_absent: bool = False  # For predictions on a table without a header.
+    offset_column: str | None = None
+    crosses: tuple[tuple[str, ...], ...] = ()
+    hashing_version: HashingVersion | None = None
+    max_invalid_rows: int = 0
+    # An import sets these two: the specification that its rows are added to, which supplies what
+    # is not stated, and the columns that are numeric in any of its files.
+    dataset_specification: FeatureSpecification | None = None
+    fractional_columns: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         if self.index_base not in (None, 0, 1):
@@ -40,6 +80,8 @@ class ReadOptions(msgspec.Struct, frozen=True):
             raise InvalidInputError(
                 f"--features {self.feature_count} is not in [1, {MAX_FEATURE_COUNT}]"
             )
+        if self.max_invalid_rows < 0:
+            raise InvalidInputError(f"--max-invalid-rows {self.max_invalid_rows} is negative")
         if self.delimiter is not None and (
             len(self.delimiter) != 1 or not self.delimiter.isascii() or self.delimiter in '"\r\n'
         ):
@@ -49,53 +91,36 @@ class ReadOptions(msgspec.Struct, frozen=True):
             )
 
 
-class ColumnHashing(msgspec.Struct, frozen=True):
-    """Maps the cells of a table to features, as docs/input.md defines. Names are sorted."""
-
-    function: Literal["murmur3_x86_32"]
-    seed: int
-    modulus: int
-    label_column: str
-    weight_column: str | None
-    numeric_columns: tuple[str, ...]
-    categorical_columns: tuple[str, ...]
-    numeric_transform: NumericTransform
-    positional_column_count: int | None = None  # Set iff the columns have positions as names.
-
-
-class FeatureSpecification(msgspec.Struct, frozen=True):
-    """Decides the meaning of a feature index. Data and models are compatible iff theirs are equal.
-
-    Without hashing, index j of a file is feature j - index_base.
-    """
-
-    index_base: int = 0
-    hashing: ColumnHashing | None = None
-
-
 def require_same_specification(
     actual: FeatureSpecification,
     expected: FeatureSpecification,
     actual_source: str,
     expected_source: str,
 ) -> None:
-    """Raise ConflictError, naming both sources and each differing field, unless equal."""
-    if actual == expected:
-        return
-    if actual.hashing and expected.hashing:
-        actual_fields = msgspec.structs.asdict(actual.hashing)
-        difference = "; ".join(
-            f"{name} is {actual_fields[name]!r}, expected {value!r}"
-            for name, value in msgspec.structs.asdict(expected.hashing).items()
-            if actual_fields[name] != value
-        )
-    elif actual.hashing:
+    """Raise ConflictError, naming both sources and each field in which their margins differ."""
+    if actual.hashing and not expected.hashing:
         difference = "found hashed columns, expected feature indices"
-    elif expected.hashing:
+    elif expected.hashing and not actual.hashing:
         difference = "found feature indices, expected hashed columns"
     else:
-        difference = f"index_base is {actual.index_base}, expected {expected.index_base}"
-    raise ConflictError(
-        f"{actual_source}: the feature specification differs from that of {expected_source}: "
-        f"{difference}"
-    )
+        fields = _list_fields(actual)
+        difference = "; ".join(
+            f"{name} is {fields[name]!r}, expected {value!r}"
+            for name, value in _list_fields(expected).items()
+            if fields[name] != value
+        )
+    if difference:
+        raise ConflictError(
+            f"{actual_source}: the feature specification differs from that of {expected_source}: "
+            f"{difference}"
+        )
+
+
+def _list_fields(specification: FeatureSpecification) -> dict[str, Any]:
+    fields = msgspec.structs.asdict(specification.hashing) if specification.hashing else {}
+    fields.pop("weight_column", None)
+    fields["--hashing-version"] = fields.pop("version", None)
+    return fields | {
+        "index_base": specification.index_base,
+        "offset_column": specification.offset_column or None,
+    }

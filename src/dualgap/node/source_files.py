@@ -1,10 +1,13 @@
 """Identifies and encodes the files of an import."""
 
-from pathlib import Path
+from collections.abc import Callable
 
+import msgspec
 import xxhash
 
-from dualgap.data.readers import describe_source, read_rows
+from dualgap.data.listing import translate_errors
+from dualgap.data.locations import Location, RemotePath, format_location, parse_location
+from dualgap.data.readers import describe_source, open_source, read_source
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError
 from dualgap.node.importer import Segments
@@ -16,29 +19,35 @@ HASH_CHUNK_BYTES = 2**18
 FINGERPRINT_SAMPLE_BYTES = 2**16
 
 
-def inspect_file(path: Path, name: str) -> SourceFile:
+def inspect_file(path: Location, name: str) -> SourceFile:
     """The fingerprint includes both ends of the content, because machines that were started from
     one image can give different files the same inode number and modification time.
     """
     try:
         name.encode()
+    except UnicodeError:
+        raise InvalidInputError(f"file name {name!a} is not valid UTF-8") from None
+    with translate_errors(path):
+        if isinstance(path, RemotePath):  # Its URI identifies it, and a read would be a request.
+            size, modification_time = path.stat()
+            fingerprint = compute_digest(f"{path} {size} {modification_time}".encode())
+            return SourceFile(name, size, fingerprint)
         status = path.stat()
         with path.open("rb") as file:
             head = file.read(FINGERPRINT_SAMPLE_BYTES)
             file.seek(max(0, status.st_size - FINGERPRINT_SAMPLE_BYTES))
             tail = file.read(FINGERPRINT_SAMPLE_BYTES)
-    except UnicodeError:
-        raise InvalidInputError(f"file name {name!a} is not valid UTF-8") from None
-    except OSError as error:
-        raise InvalidInputError(f"{path}: cannot read: {error.strerror}") from error
     attributes = (status.st_ino, status.st_size, status.st_mtime_ns)
     return SourceFile(name, status.st_size, compute_digest(repr(attributes).encode() + head + tail))
 
 
-def describe_file(path: Path, name: str, options: ReadOptions) -> SourceDescription:
-    specification, row_count, feature_count = describe_source(path, options)
+def describe_file(path: Location, name: str, options: ReadOptions) -> SourceDescription:
+    """The digest covers the columns that come from the path, because they are part of the rows."""
+    specification, row_count, feature_count, partition_values = describe_source(path, options)
     hasher = xxhash.xxh3_128()
-    with path.open("rb", buffering=0) as file:
+    if partition_values:
+        hasher.update(msgspec.json.encode(partition_values, order="sorted"))
+    with translate_errors(path), path.open("rb") as file:
         buffer = memoryview(bytearray(HASH_CHUNK_BYTES))
         while byte_count := file.readinto(buffer):
             hasher.update(buffer[:byte_count])
@@ -46,9 +55,16 @@ def describe_file(path: Path, name: str, options: ReadOptions) -> SourceDescript
 
 
 def encode_file(
-    path: Path, file: SourceFile, options: ReadOptions, rows_per_block: int, thread_count: int
+    path: Location,
+    file: SourceFile,
+    options: ReadOptions,
+    rows_per_block: int,
+    thread_count: int,
+    report_invalid_count: Callable[[int], None] = lambda count: None,
 ) -> Segments:
     """Raises at the end if the file has changed since inspect_file, and so since it was hashed."""
-    yield from encode_segments(read_rows(path, options, thread_count), rows_per_block, thread_count)
-    if inspect_file(path, file.name) != file:
+    source = open_source(path, options)
+    yield from encode_segments(read_source(source, thread_count), rows_per_block, thread_count)
+    report_invalid_count(source.invalid_row_count)
+    if inspect_file(parse_location(format_location(path)), file.name) != file:
         raise InvalidInputError(f"{path} was modified during the import")

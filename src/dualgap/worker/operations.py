@@ -3,13 +3,13 @@
 import asyncio
 from collections.abc import Callable, Coroutine
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 from dualgap.concurrency import has_task_failed, map_concurrently, run_blocking, start_shared_task
+from dualgap.data.listing import list_partition_files, translate_errors
+from dualgap.data.locations import AnyLocation, Location, RemotePath, parse_location
 from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_sums
 from dualgap.data.parallel import count_cores
-from dualgap.data.readers import list_partition_files
 from dualgap.errors import InvalidInputError, PermissionDeniedError
 from dualgap.node.block_batches import batch_blocks, decode_batch
 from dualgap.node.committed_state import read_model
@@ -86,8 +86,8 @@ class _PolledOperations:
 
 
 class _ImportDirectory:
-    def __init__(self, directory: Path | None, blobs: BlobClient) -> None:
-        self._directory = directory
+    def __init__(self, directory: AnyLocation | None, blobs: BlobClient) -> None:
+        self._directory = None if directory is None else parse_location(directory)
         self._blobs = blobs
 
     async def list_files(self, request: ListWorkerFiles) -> FileListing:
@@ -105,11 +105,13 @@ class _ImportDirectory:
         segments = encode_file(path, file, request.options, plan.rows_per_block, count_cores())
         return await write_segments(self._blobs, segments, plan)
 
-    def _create_listing(self, root: Path, names: tuple[str, ...]) -> FileListing:
+    def _create_listing(self, root: Any, names: tuple[str, ...]) -> FileListing:
         files, missing_paths = {}, []
         for name in names:
             path = self._locate_path(name)
-            if not path.exists() or (path.is_dir() and not any(path.iterdir())):
+            with translate_errors(path):
+                is_missing = not path.exists() or (path.is_dir() and not any(path.iterdir()))
+            if is_missing:
                 missing_paths.append(name)
                 continue
             for file in list_partition_files([path.resolve()]):
@@ -118,13 +120,20 @@ class _ImportDirectory:
                 files[file.resolve()] = inspect_file(file, str(file.relative_to(root)))
         return FileListing(tuple(files.values()), tuple(missing_paths))
 
-    def _locate_path(self, name: str) -> Path:
+    def _locate_path(self, name: str) -> Location:
         """Refuse a name that leads out of the directory, through ".." or a symbolic link."""
         if self._directory is None:
             raise PermissionDeniedError("the worker was started without --import-directory")
-        path = self._directory / name
+        root: Any = self._directory
+        path = parse_location(name)
+        if isinstance(path, RemotePath):
+            if not (isinstance(root, RemotePath) and path.origin == root.origin):
+                raise PermissionDeniedError(f"'{path}' is outside the import directory {root}")
+            path = root / str(path.path)  # With the worker's options, never the caller's.
+        else:
+            path = root / str(path)
         try:
-            is_inside = path.resolve().is_relative_to(self._directory.resolve())
+            is_inside = path.resolve().is_relative_to(root.resolve())
         except (OSError, RuntimeError, ValueError) as error:
             raise InvalidInputError(f"cannot resolve path {name!r}: {error}") from error
         if not is_inside:

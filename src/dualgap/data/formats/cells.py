@@ -7,7 +7,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from dualgap.data.categories import TYPED_TEXT, format_category
 from dualgap.data.formats.text import quote_text
+from dualgap.data.specification import HashingVersion
 from dualgap.errors import InvalidInputError, InvalidRowError
 
 MISSING_NUMBERS = ("", "na", "n/a", "#n/a", "nan", "null", "none", "\\n")
@@ -58,14 +60,18 @@ def convert_text(cells: Any, name: str) -> Any:
 
 
 def encode_categories(
-    cells: Any, name: str, has_decimal_comma: bool
+    cells: Any, name: str, version: HashingVersion, has_decimal_comma: bool = False
 ) -> tuple[Any, NDArray[np.int32]]:
     """Return the canonical text of the distinct cells, "" if missing, and each cell's position."""
     if pa.types.is_dictionary(cells.type):  # The dictionary may be far longer than the batch.
         cells = cells.dictionary_decode()
     try:
         if pa.types.is_floating(cells.type):
-            cells = _format_floats(cells.cast(pa.float64()), cells.cast(pa.string()))
+            cells = _format_floats(cells, version)
+        elif version > 1 and pa.types.is_timestamp(cells.type):
+            cells = cells.cast(pa.timestamp(cells.type.unit))  # Keeps the values, which are UTC.
+        elif version > 1 and pa.types.is_duration(cells.type):  # Its text would depend on its unit.
+            raise pa.ArrowNotImplementedError
         encoded = cells.dictionary_encode(null_encoding="encode")
         positions = encoded.indices.to_numpy()
         categories = convert_text(encoded.dictionary, name).fill_null("")
@@ -80,14 +86,21 @@ def encode_categories(
     for separator in ".," if has_decimal_comma else ".":
         if f"{separator}0".encode() in (categories.buffers()[2] or pa.py_buffer(b"")).to_pybytes():
             categories = pc.replace_substring_regex(categories, rf"^(-?\d+)[{separator}]0+$", r"\1")
+    if version > 1:
+        is_typed = pc.match_substring_regex(categories, f"^(?:{TYPED_TEXT.pattern})$")
+        if is_typed.true_count:
+            texts = list(map(format_category, categories.filter(is_typed).to_pylist()))
+            categories = pc.replace_with_mask(categories, is_typed, pa.array(texts, pa.string()))
     return categories, positions
 
 
-def _format_floats(numbers: Any, text: Any) -> Any:
-    """Return text, but with integers in full where Arrow uses an exponent, and null for NaN."""
-    integers = numbers.cast(pa.int64(), safe=False)
-    is_integer = pc.equal(integers.cast(pa.float64(), safe=False), numbers)
-    text = pc.if_else(is_integer, integers.cast(pa.string()), text)
+def _format_floats(cells: Any, version: HashingVersion) -> Any:
+    """Return the shortest text, and null for NaN. Version 1 has all digits of an integer."""
+    numbers, text = cells.cast(pa.float64()), cells.cast(pa.string())
+    if version == 1:
+        integers = numbers.cast(pa.int64(), safe=False)
+        is_integer = pc.equal(integers.cast(pa.float64(), safe=False), numbers)
+        text = pc.if_else(is_integer, integers.cast(pa.string()), text)
     return pc.if_else(pc.is_nan(numbers), None, text)
 
 

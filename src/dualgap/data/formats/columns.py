@@ -5,34 +5,53 @@ import logging
 import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
-from typing import Literal
+from dataclasses import dataclass, field
 
 import msgspec
 
+from dualgap.data.formats.kinds import ColumnKind, infer_text_kind
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import quote_text
 from dualgap.data.limits import MAX_COLUMN_COUNT
-from dualgap.data.specification import DEFAULT_HASH_MODULUS, ColumnHashing, ReadOptions
+from dualgap.data.locations import Location, find_partition_values
+from dualgap.data.specification import (
+    DEFAULT_HASH_MODULUS,
+    ColumnHashing,
+    FeatureSpecification,
+    ReadOptions,
+)
 from dualgap.errors import InvalidInputError
 
 logger = logging.getLogger(__name__)
-
-ColumnKind = Literal["real", "integer", "other"]
 
 DEFAULT_LABEL_COLUMN = "label"
 # pandas writes its row index under these names, and spreadsheets add unnamed empty columns.
 UNNAMED_COLUMN = re.compile(r"|unnamed: \d+|__index_level_\d+__")
 MAX_LISTED_COLUMN_COUNT = 15
+ROLE_ADVICE = "list all quantities in --numeric-columns, or identifiers in --categorical-columns"
 
 
 @dataclass(frozen=True)
 class TableSchema:
-    """names are normalized. Without a header they are the positions "0", "1" and so on."""
+    """names are normalized. Without a header they are the positions "0", "1" and so on.
+
+    The last names are those of constants: the columns of Hive partition directories.
+    """
 
     names: Sequence[str]
     kinds: Sequence[ColumnKind]
     has_header: bool
+    constants: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def positional_column_count(self) -> int | None:
+        return None if self.has_header else len(self.names) - len(self.constants)
+
+    def add_partition_columns(self, path: Location) -> "TableSchema":
+        values = {normalize_name(key): text for key, text in find_partition_values(path).items()}
+        constants = {name: text for name, text in values.items() if name not in self.names}
+        kinds = [*self.kinds, *(infer_text_kind([text]) for text in constants.values())]
+        return TableSchema([*self.names, *constants], kinds, self.has_header, constants)
 
     @functools.cached_property
     def positions(self) -> dict[str, int]:
@@ -71,7 +90,12 @@ def validate_column_count(column_count: int) -> None:
         raise InvalidInputError(f"{column_count} columns exceed the limit of {MAX_COLUMN_COUNT}")
 
 
-def resolve_hashing(schema: TableSchema, request: ReadRequest) -> ColumnHashing:
+def resolve_offset_column(schema: TableSchema, request: ReadRequest) -> str | msgspec.UnsetType:
+    reference = request.options.offset_column or request.known_specification.offset_column
+    return schema.find_column(reference, "--offset-column") if reference else msgspec.UNSET
+
+
+def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureSpecification:
     request.refuse_options(("index_base",), "tables, whose columns are hashed")
     model_hashing = request.model_hashing
     if request.model_specification and not model_hashing:
@@ -81,98 +105,148 @@ def resolve_hashing(schema: TableSchema, request: ReadRequest) -> ColumnHashing:
         )
     if model_hashing:
         _require_same_layout(schema, model_hashing)
-    defaults = model_hashing or _infer_hashing(schema, request.options)
-    hashing = _apply_options(schema, request.options, defaults)
+        if model_hashing.weight_column not in schema.names:
+            model_hashing = msgspec.structs.replace(model_hashing, weight_column=None)
+    defaults = model_hashing or _infer_hashing(schema, request)
+    offset_column = resolve_offset_column(schema, request)
+    hashing = _apply_options(schema, request.options, defaults, offset_column or None)
+    if request.options.dataset_specification and hashing.weight_column != defaults.weight_column:
+        raise InvalidInputError(
+            f"--weight-column is {hashing.weight_column!r}, but the dataset's feature "
+            f"specification has {defaults.weight_column!r}"
+        )
 
     counts = Counter(schema.names)
-    used_columns = list_used_columns(hashing, request.needs_labels)
-    for problem, names in (
-        (
-            "are in the model's feature specification but not in the file",
-            [name for name in used_columns if not counts[name]],
-        ),
-        (
-            "occur more than once, ignoring case",
-            [name for name in used_columns if counts[name] > 1],
-        ),
-    ):
-        if names:
-            raise InvalidInputError(f"these columns {problem}: {_list_names(names)}")
-    if not hashing.numeric_columns and not hashing.categorical_columns:
+    specification = FeatureSpecification(0, hashing, offset_column)
+    used_columns = list_used_columns(specification, request.needs_labels)
+    if names := [name for name in used_columns if not counts[name]]:
+        is_unexpected = schema.has_header and hashing.positional_column_count
+        raise InvalidInputError(
+            "these columns are in the feature specification but not in the file: "
+            + _list_names(names)
+            + ("; the file has a header, and the training files had none" if is_unexpected else "")
+        )
+    if names := [name for name in used_columns if counts[name] > 1]:
+        raise InvalidInputError(
+            f"these columns occur more than once, ignoring case: {_list_names(names)}"
+        )
+    if not (hashing.numeric_columns or hashing.categorical_columns or hashing.crosses):
         raise InvalidInputError("the table has no feature columns; check --delimiter")
-    if not (
-        model_hashing or request.options.numeric_columns or request.options.categorical_columns
-    ):
-        kinds = dict(zip(schema.names, schema.kinds, strict=True))
-        if names := [name for name in hashing.categorical_columns if kinds[name] == "integer"]:
+    return specification
+
+
+def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadRequest) -> list[str]:
+    """Refuse ambiguous columns. Return those that are categorical only for want of a fraction.
+
+    This follows resolve_specification, because another file of the import may decide a role.
+    """
+    if hashing.numeric_transform == "log" and not hashing.numeric_columns:
+        raise InvalidInputError("--numeric-transform log needs --numeric-columns")
+    if names := [name for name in list_crossed_columns(hashing) if name in hashing.numeric_columns]:
+        raise InvalidInputError(
+            f"--cross needs categorical columns, but these are numeric: {_list_names(names)}"
+        )
+    if not request.infers_roles:
+        return []
+    stated = schema.find_columns(request.options.categorical_columns, "--categorical-columns")
+    stated.update(list_crossed_columns(hashing))
+    kinds = dict(zip(schema.names, schema.kinds, strict=True))
+    inferred = [name for name in hashing.categorical_columns if name not in stated]
+    if not request.options.dataset_specification:
+        if names := [name for name in inferred if kinds[name] == "whole_float"]:
+            raise InvalidInputError(
+                "these columns have a floating-point type but only whole numbers, as pandas stores "
+                f"identifiers with a missing value: {_list_names(names)}; {ROLE_ADVICE}"
+            )
+        if names := [name for name in inferred if kinds[name] == "integer"]:
             _log_integer_columns(_list_names(names))
-    return hashing
+    return [name for name in inferred if kinds[name] in ("integer", "empty")]
 
 
-def list_used_columns(hashing: ColumnHashing, needs_labels: bool) -> list[str]:
+def list_crossed_columns(hashing: ColumnHashing) -> list[str]:
+    return sorted({name for cross in hashing.crosses for name in cross})
+
+
+def list_used_columns(specification: FeatureSpecification, needs_labels: bool) -> list[str]:
+    hashing = specification.hashing
+    assert hashing
     targets = (hashing.label_column, hashing.weight_column) if needs_labels else ()
-    names = (*targets, *hashing.numeric_columns, *hashing.categorical_columns)
-    return [name for name in names if name is not None]
+    features = *hashing.numeric_columns, *hashing.categorical_columns
+    names = *targets, specification.offset_column or None, *features, *list_crossed_columns(hashing)
+    return [name for name in dict.fromkeys(names) if name is not None]
 
 
 def _require_same_layout(schema: TableSchema, model_hashing: ColumnHashing) -> None:
     """Positions identify the same columns only in files with the same number of columns."""
-    expected_count = model_hashing.positional_column_count
-    if expected_count and not schema.has_header and len(schema.names) != expected_count:
+    count, expected_count = schema.positional_column_count, model_hashing.positional_column_count
+    if count and expected_count and count != expected_count:
         raise InvalidInputError(
-            f"found {len(schema.names)} columns including the label; the model's feature "
-            f"specification has {expected_count}. For a file without its label column, "
-            "use predict --no-label"
+            f"found {count} columns including the label; the model's feature specification has "
+            f"{expected_count}. For a file without its label column, use predict --no-label"
         )
 
 
-def _infer_hashing(schema: TableSchema, options: ReadOptions) -> ColumnHashing:
-    if options.label_column is not None:
-        label_column = schema.find_column(options.label_column, "--label-column")
-    elif schema.has_header:
+def _infer_hashing(schema: TableSchema, request: ReadRequest) -> ColumnHashing:
+    """A dataset's specification is extended by the file's columns, so that a difference shows."""
+    options = request.options
+    stored = request.known_specification.hashing
+    if reference := options.label_column or (stored and stored.label_column):
+        label_column = schema.find_column(reference, "--label-column")
+    elif schema.has_header or DEFAULT_LABEL_COLUMN in schema.constants:
         label_column = schema.find_column(DEFAULT_LABEL_COLUMN, "the label (set --label-column)")
     else:
         label_column = schema.names[0]
+    base = stored or ColumnHashing(
+        "murmur3_x86_32", 0, DEFAULT_HASH_MODULUS, label_column, None, (), (), "identity"
+    )
+    ignored = {*list_crossed_columns(base)}
+    if stored or request.hashing_version == 1:
+        ignored.update(schema.constants)
     kinds = {
         name: kind
         for name, kind in zip(schema.names, schema.kinds, strict=True)
         if not UNNAMED_COLUMN.fullmatch(name)
+        and (name not in ignored or name in base.categorical_columns)
     }
-    return ColumnHashing(
-        function="murmur3_x86_32",
-        seed=0,
-        modulus=DEFAULT_HASH_MODULUS,
+    numeric = {
+        name for name in kinds if kinds[name] == "real" or name in options.fractional_columns
+    }
+    return msgspec.structs.replace(
+        base,
         label_column=label_column,
-        weight_column=None,
-        numeric_columns=tuple(name for name in kinds if kinds[name] == "real"),
-        categorical_columns=tuple(name for name in kinds if kinds[name] != "real"),
-        numeric_transform="identity",
-        positional_column_count=None if schema.has_header else len(schema.names),
+        numeric_columns=(*base.numeric_columns, *numeric),
+        categorical_columns=(*base.categorical_columns, *kinds),
+        positional_column_count=schema.positional_column_count,
+        version=request.hashing_version,
     )
 
 
 def _apply_options(
-    schema: TableSchema, options: ReadOptions, defaults: ColumnHashing
+    schema: TableSchema, options: ReadOptions, defaults: ColumnHashing, offset_column: str | None
 ) -> ColumnHashing:
     label_column, weight_column = defaults.label_column, defaults.weight_column
     if options.label_column is not None:
         label_column = schema.find_column(options.label_column, "--label-column")
     if options.weight_column is not None:
         weight_column = schema.find_column(options.weight_column, "--weight-column")
+    targets = label_column, weight_column, offset_column
     numeric = schema.find_columns(options.numeric_columns, "--numeric-columns")
     categorical = schema.find_columns(options.categorical_columns, "--categorical-columns")
     ignored = schema.find_columns(options.ignore_columns, "--ignore-columns")
-    role_counts = Counter([label_column, weight_column, *numeric, *categorical, *ignored])
+    crosses = {tuple(sorted(schema.find_columns(cross, "--cross"))) for cross in options.crosses}
+    version = options.hashing_version or defaults.version
+    if any(len(cross) < 2 or version == 1 for cross in crosses):
+        raise InvalidInputError("--cross needs two or more columns, and --hashing-version 2")
+    role_counts = Counter([*targets, *numeric, *categorical, *ignored])
+    role_counts.update(name for cross in crosses for name in cross if name in targets)
     if conflicts := sorted(name for name, count in role_counts.items() if name and count > 1):
         raise InvalidInputError(
-            "a column can be only one of label, weight, numeric, categorical and ignored: "
+            "a column can be only one of label, weight, offset, numeric, categorical and ignored: "
             f"{_list_names(conflicts)}"
         )
     features = {*defaults.numeric_columns, *defaults.categorical_columns, *numeric, *categorical}
-    features -= {label_column, weight_column, *ignored}
+    features -= {*targets, *ignored}
     numeric = numeric or (features.intersection(defaults.numeric_columns) - categorical)
-    if options.numeric_transform == "log" and not numeric:
-        raise InvalidInputError("--numeric-transform log needs --numeric-columns")
     return msgspec.structs.replace(
         defaults,
         modulus=options.feature_count or defaults.modulus,
@@ -181,6 +255,8 @@ def _apply_options(
         numeric_columns=tuple(sorted(numeric)),
         categorical_columns=tuple(sorted(features - numeric)),
         numeric_transform=options.numeric_transform or defaults.numeric_transform,
+        version=version,
+        crosses=tuple(sorted(crosses)) or defaults.crosses,
     )
 
 

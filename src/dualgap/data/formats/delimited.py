@@ -1,7 +1,9 @@
 """CSV and TSV files. Each chunk is parsed alone by pyarrow, so that chunks parse in parallel."""
 
+import dataclasses
 import functools
 import itertools
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -10,54 +12,69 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from dualgap.data.formats.cells import combine_chunks
-from dualgap.data.formats.columns import resolve_hashing
-from dualgap.data.formats.hashing import hash_columns
+from dualgap.data.formats.cells import combine_chunks, convert_text
+from dualgap.data.formats.columns import ROLE_ADVICE
+from dualgap.data.formats.escaping import convert_escapes, measure_escaped_rows
+from dualgap.data.formats.kinds import is_fractional
 from dualgap.data.formats.layout import detect_layout, has_quoting, split_records
-from dualgap.data.formats.source import Batch, BatchTasks, ReadRequest, Source
+from dualgap.data.formats.source import Batch, Chunks, ReadRequest
+from dualgap.data.formats.table_source import TableSource
 from dualgap.data.formats.text import (
     CARRIAGE_RETURN,
     LINE_FEED,
     count_line_ends,
+    create_text_chunk,
     estimate_line_count,
     find_last_line_end,
-    read_chunks,
+    quote_text,
+    read_text_parts,
 )
 from dualgap.data.limits import MAX_TABLE_ROW_BYTE_COUNT
-from dualgap.data.specification import FeatureSpecification
-from dualgap.errors import InvalidRowError
+from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.kernels import compile_kernel
 
 CHUNK_BYTE_COUNT = 2**23
 QUOTE = ord('"')
 
 
-class DelimitedSource(Source):
+class DelimitedSource(TableSource):
     position_unit = "line"
 
     def __init__(self, request: ReadRequest) -> None:
         super().__init__(request)
         self._layout = detect_layout(request)
-        self._hashing = resolve_hashing(self._layout.schema, request)
-        self.specification = FeatureSpecification(hashing=self._hashing)
-        self.feature_count = self._hashing.modulus
+        self.resolve_columns(self._layout.schema)
         self.first_position = self._layout.skipped_line_count + 1
 
     def estimate_row_count(self) -> int:
         return max(0, estimate_line_count(self.request.path) - self._layout.skipped_line_count)
 
-    def plan_batches(self) -> BatchTasks:
-        for chunk in read_chunks(
+    def read_chunks(self) -> Chunks:
+        parse = functools.partial(self._parse_chunk, self.check_roles())
+        for text in read_text_parts(
             self.request.path, CHUNK_BYTE_COUNT, self._layout.skipped_byte_count, self._find_end
         ):
-            yield functools.partial(self._parse_chunk, chunk)
+            if self.hashing.version > 1 and QUOTE in np.frombuffer(text, np.uint8):
+                text = memoryview(convert_escapes(bytes(text), self._layout.delimiter))
+            yield create_text_chunk(text, parse, self._list_row_starts)
 
     def _find_end(self, text: bytes) -> int:
-        if has_quoting(self._layout.delimiter) and QUOTE in text:
-            return _find_last_record_end(np.frombuffer(text, np.uint8), ord(self._layout.delimiter))
-        return find_last_line_end(text)
+        delimiter = self._layout.delimiter
+        if not (has_quoting(delimiter) and QUOTE in text):
+            return find_last_line_end(text)
+        escaped_length = measure_escaped_rows(text, delimiter) if self.hashing.version > 1 else 0
+        return escaped_length or _find_last_record_end(
+            np.frombuffer(text, np.uint8), ord(delimiter)
+        )
 
-    def _parse_chunk(self, chunk: memoryview) -> Batch:
+    def _list_row_starts(self, lines: list[bytes]) -> Sequence[int]:
+        starts = np.ones(len(lines) + 1, bool)
+        if any(QUOTE in line for line in lines):
+            for record in split_records(lines, self._layout.delimiter):
+                starts[record.start_line + 1 : record.stop_line] = False
+        return list(np.flatnonzero(starts))
+
+    def _parse_chunk(self, unconfirmed_columns: list[str], chunk: memoryview) -> Batch:
         delimiter = self._layout.delimiter
         text = np.frombuffer(chunk, np.uint8)
         has_quotes = QUOTE in text
@@ -65,19 +82,21 @@ class DelimitedSource(Source):
         if has_quotes and not has_quoting(delimiter):
             arrays = [_remove_quotes(cells) for cells in arrays]
         # Without a label column, a blank row is valid, and dropping it would shift predictions.
-        has_labels = self._hashing.label_column in self._layout.stored_names
+        has_labels = self.hashing.label_column in self._layout.stored_names
         if has_labels:
             arrays = _drop_blank_rows(arrays)
         columns = dict(zip(self._layout.stored_names, arrays, strict=True))
         try:
-            rows = hash_columns(columns, self._hashing, self.request, delimiter == ";")
+            batch = self.convert_columns(columns, delimiter == ";")
+            for name in columns.keys() & unconfirmed_columns:
+                _refuse_fractions(columns[name], name)
         except InvalidRowError as error:
             lines = bytes(chunk).splitlines(keepends=True)
             records = split_records(lines, delimiter, None if has_labels else len(arrays))
             record = next(itertools.islice(records, error.row_index, None), None)
             line = record.start_line if record else error.row_index
             raise InvalidRowError(str(error), line) from None
-        return Batch(rows, 0, count_line_ends(text))
+        return dataclasses.replace(batch, position_count=count_line_ends(text))
 
     def _split_cells(self, chunk: memoryview, is_quoted: bool) -> list[Any]:
         """Return one binary array per column, with null for an empty cell."""
@@ -111,6 +130,18 @@ class DelimitedSource(Source):
             )
             table = read_table(pa.BufferReader(chunk), parse_options=parse_options)
         return [combine_chunks(column) for column in table.columns]
+
+
+def _refuse_fractions(cells: Any, name: str) -> None:
+    content = (cells.buffers()[2] or pa.py_buffer(b"")).to_pybytes()
+    if b"." in content or b"," in content or b"e-" in content:
+        for cell in filter(
+            is_fractional, convert_text(cells.unique(), name).drop_null().to_pylist()
+        ):
+            raise InvalidInputError(
+                f"column {quote_text(name)} has {quote_text(cell)}, but its first rows have no "
+                f"fraction; {ROLE_ADVICE}"
+            )
 
 
 def _validate_records(lines: list[bytes], delimiter: str, column_count: int) -> None:

@@ -2,10 +2,12 @@
 
 import re
 from collections.abc import Callable
+from pathlib import PurePath
 
-from dualgap.data.formats.source import ReadRequest, Source
+from dualgap.data.formats.source import EmptySource, ReadRequest, Source
 from dualgap.data.formats.text import read_sample
 from dualgap.data.specification import FileFormat
+from dualgap.errors import InvalidInputError
 
 SIGNATURES: dict[bytes, FileFormat] = {b"PAR1": "parquet", b"PK\x03\x04": "npz"}
 SUFFIXES: dict[str, FileFormat] = {
@@ -17,14 +19,29 @@ SUFFIXES: dict[str, FileFormat] = {
     ".npz": "npz",
     ".parquet": "parquet",
 }
+UNREAD_SIGNATURES = {
+    rb"(?s).{257}ustar[ \0]": "a tar archive",
+    rb"7z\xbc\xaf": "a 7-Zip archive",
+    rb"Rar!\x1a": "a RAR archive",
+    rb"ORC[^\t\r -~]": "an ORC file",
+    rb"Obj\x01": "an Avro file",
+    rb"SEQ[\x01-\x06]": "a Hadoop SequenceFile",
+    rb"ARROW1\0": "an Arrow IPC or Feather file",
+    rb"\xd0\xcf\x11\xe0": "an Excel workbook",
+    rb"PAR1\x15|PK\x03\x04": "a compressed Parquet file or ZIP archive",
+}
+# Hadoop's codecs write no signature. Its LZ4 is not the frame format that open_text reads.
+UNREAD_CODECS = {".snappy", ".lz4", ".lzo", ".lzo_deflate", ".deflate", ".br"}
 SAMPLE_BYTE_COUNT = 2**16
 SAMPLE_LINE_COUNT = 20
 LIBSVM_LINE_START = re.compile(rb"([-+.,\deE]+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)")
 
 
-def load_source_factory(file_format: FileFormat) -> Callable[[ReadRequest], Source]:
+def load_source_factory(file_format: FileFormat | None) -> Callable[[ReadRequest], Source]:
     # Only the module that is needed is imported, because pyarrow is slow to import.
     match file_format:
+        case None:
+            return EmptySource
         case "libsvm":
             from dualgap.data.formats.libsvm import LibsvmSource
 
@@ -43,20 +60,32 @@ def load_source_factory(file_format: FileFormat) -> Callable[[ReadRequest], Sour
             return open_parquet_source
 
 
-def detect_format(request: ReadRequest) -> FileFormat:
+def detect_format(request: ReadRequest) -> FileFormat | None:
+    """Return None for a file without content, as Spark writes for a task without rows."""
+    with request.path.open("rb", SAMPLE_BYTE_COUNT) as stream:
+        head = stream.read(SAMPLE_BYTE_COUNT)
+    if head[:4] in SIGNATURES:
+        return request.options.file_format or SIGNATURES[head[:4]]
+    sample = read_sample(request.path, SAMPLE_BYTE_COUNT)
+    if len(sample) < SAMPLE_BYTE_COUNT and sample.strip() in (b"", b'""'):
+        return None
+    name = PurePath(request.path.name)
+    for pattern, description in UNREAD_SIGNATURES.items():
+        if re.match(pattern, sample):
+            raise InvalidInputError(f"{description} is not read; use its rows as text or Parquet")
+    if name.suffix.lower() in UNREAD_CODECS and sample == head:
+        raise InvalidInputError(
+            f"the Hadoop codec {name.suffix[1:]} is not read; write the file with gzip, zstd or "
+            "bzip2, or as Parquet"
+        )
     if request.options.file_format:
         return request.options.file_format
-    with request.path.open("rb") as stream:
-        signature = stream.read(4)
-    if signature in SIGNATURES:
-        return SIGNATURES[signature]
-    for suffix in reversed(request.path.suffixes[-2:]):  # The last may name a compression.
+    for suffix in reversed(name.suffixes[-2:]):  # The last may name a compression.
         if suffix.lower() in SUFFIXES:
             return SUFFIXES[suffix.lower()]
     if request.options.delimiter:
         return "csv"
-    sample_lines = read_sample(request.path, SAMPLE_BYTE_COUNT).splitlines()
-    contents = (line.partition(b"#")[0].strip() for line in sample_lines)
+    contents = (line.partition(b"#")[0].strip() for line in sample.splitlines())
     lines = [content for content in contents if content][:SAMPLE_LINE_COUNT]
     if any(LIBSVM_LINE_START.match(line) for line in lines):
         return "libsvm"

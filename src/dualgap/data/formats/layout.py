@@ -3,7 +3,6 @@
 import contextlib
 import csv
 import itertools
-import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -11,11 +10,12 @@ from dataclasses import dataclass
 from dualgap.data.formats.cells import BOOLEAN_NUMBERS, MISSING_NUMBERS
 from dualgap.data.formats.columns import (
     DEFAULT_LABEL_COLUMN,
-    ColumnKind,
     TableSchema,
     normalize_name,
     validate_column_count,
 )
+from dualgap.data.formats.escaping import convert_escapes
+from dualgap.data.formats.kinds import NUMBER, ColumnKind, infer_text_kind
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import read_sample
 from dualgap.errors import InvalidInputError
@@ -24,14 +24,6 @@ DELIMITERS = "\t;,|"  # In order of preference: cells contain commas more often 
 SAMPLE_BYTE_COUNT = 2**20
 DELIMITER_SAMPLE_ROW_COUNT = 50
 KIND_SAMPLE_ROW_COUNT = 1000
-NUMBER = re.compile(r"[-+]?(\d[\d.,]*|[.,]\d+)(e[-+]?\d{1,3})?", re.IGNORECASE)
-# Units and digit grouping match too: such a column is refused, not silently read as categories.
-REAL_NUMBER = re.compile(
-    r"[-+\u2212($€£ ]*(\d*\.0*[1-9]\d*|[\d,' ]+\.0*[1-9]\d*|[\d. ]*,0*[1-9]\d*|\d(\.0+)?(?=e-))"
-    r"(e[-+]?\d+)?[%)$€£ ]*",
-    re.IGNORECASE,
-)
-MAX_NUMBER_LENGTH = 64
 
 
 @dataclass(frozen=True)
@@ -49,7 +41,7 @@ class TextLayout:
 
     delimiter: str
     schema: TableSchema
-    stored_names: Sequence[str]  # The names of schema, without that of an absent label column.
+    stored_names: Sequence[str]  # The names of schema, without an absent label column.
     skipped_line_count: int
     skipped_byte_count: int
 
@@ -93,14 +85,19 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     delimiter = request.options.delimiter or max(
         DELIMITERS, key=lambda candidate: _score_delimiter(lines, candidate)
     )
-    records = list(itertools.islice(split_records(lines, delimiter), KIND_SAMPLE_ROW_COUNT))
+    text = b"".join(lines)
+    if request.hashing_version > 1:
+        text = convert_escapes(text, delimiter)
+    all_records = split_records(text.splitlines(keepends=True), delimiter)
+    records = list(itertools.islice(all_records, KIND_SAMPLE_ROW_COUNT))
     if not records:
         raise InvalidInputError(f"found no complete row in the first {len(sample)} bytes")
     column_count = _find_column_count(records)[0]
     validate_column_count(column_count)
     first = next((record for record in records if not _is_title(record, column_count)), records[0])
+    later_records = records[records.index(first) + 1 :]
 
-    if not _is_header(first, request):
+    if not _is_header(first, later_records, request):
         names = [str(position) for position in range(len(first.cells))]
         stored_names, kinds = names, _infer_kinds(records, len(names))
         hashing = request.model_hashing
@@ -114,7 +111,7 @@ def detect_layout(request: ReadRequest) -> TextLayout:
             f"the header on line {first.start_line + 1} is not valid UTF-8; save the file in that "
             "encoding"
         )
-    kinds = _infer_kinds(records[records.index(first) + 1 :], len(names))
+    kinds = _infer_kinds(later_records, len(names))
     skipped_byte_count = sum(map(len, lines[: first.stop_line]))
     schema = TableSchema(names, kinds, True)
     return TextLayout(delimiter, schema, names, first.stop_line, skipped_byte_count)
@@ -145,16 +142,27 @@ def _is_title(record: Record, column_count: int) -> bool:
     return 2 * len(cells) <= column_count and not _is_number(cells[0])
 
 
-def _is_header(record: Record, request: ReadRequest) -> bool:
+def _is_header(record: Record, later_records: Sequence[Record], request: ReadRequest) -> bool:
     if request.options.header is not None:
         return request.options.header
     names = [normalize_name(cell) for cell in record.cells]
-    if request.model_hashing:
-        return (
-            request.model_hashing.positional_column_count is None or DEFAULT_LABEL_COLUMN in names
-        )
     positions = [str(position) for position in range(len(names))]
-    label_column = normalize_name(request.options.label_column or "0")
+    hashing = request.known_specification.hashing
+    label_column = normalize_name(
+        request.options.label_column or (hashing.label_column if hashing else "0")
+    )
+    if hashing and request.model_hashing:
+        if hashing.positional_column_count is None or DEFAULT_LABEL_COLUMN in names:
+            return True
+        if request.options.is_label_absent or label_column not in positions:
+            return False
+        # The labels of rows to score may be missing, or one placeholder such as "?".
+        position = int(label_column)
+        is_repeated = any(
+            record.cells[position] in row.cells[position:][:1] for row in later_records
+        )
+        if is_repeated or names[position] in MISSING_NUMBERS:
+            return False
     if label_column not in positions:
         return not label_column.isdigit() or label_column in names
     if DEFAULT_LABEL_COLUMN in names or (len(names) > 2 and names == positions):
@@ -164,24 +172,4 @@ def _is_header(record: Record, request: ReadRequest) -> bool:
 
 def _infer_kinds(records: Sequence[Record], column_count: int) -> list[ColumnKind]:
     rows = [record.cells for record in records if len(record.cells) == column_count]
-    return [_infer_kind(cells) for cells in zip(*rows or [[""] * column_count], strict=True)]
-
-
-def _infer_kind(column: Sequence[str]) -> ColumnKind:
-    """Decide by majority, so that one malformed number is an error instead of a change of kind."""
-    number_count = other_count = 0
-    has_fraction = False
-    text = "".join(column)
-    may_be_real = any(mark in text for mark in ".,-")  # Spares most columns a slow pattern.
-    for cell, count in Counter(column).items():
-        is_real = (
-            may_be_real and len(cell) <= MAX_NUMBER_LENGTH and bool(REAL_NUMBER.fullmatch(cell))
-        )
-        has_fraction |= is_real
-        if is_real or NUMBER.fullmatch(cell):
-            number_count += count
-        elif cell.lower() not in MISSING_NUMBERS:
-            other_count += count
-    if has_fraction and number_count >= other_count:
-        return "real"
-    return "integer" if number_count and not other_count else "other"
+    return [infer_text_kind(cells) for cells in zip(*rows or [[""] * column_count], strict=True)]

@@ -1,6 +1,5 @@
 """The LIBSVM text format: `label [qid:N] index:value ... [# comment]` on each line."""
 
-import functools
 import re
 from typing import Any
 
@@ -8,21 +7,14 @@ import numpy as np
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
-from dualgap.data.formats.source import (
-    HASHING_OPTIONS,
-    LABEL_OPTIONS,
-    TEXT_TABLE_OPTIONS,
-    Batch,
-    BatchTasks,
-    IndexedSource,
-    ReadRequest,
-)
+from dualgap.data.formats.source import TABLE_OPTIONS, Batch, Chunks, IndexedSource, ReadRequest
 from dualgap.data.formats.text import (
     CARRIAGE_RETURN,
     LINE_FEED,
+    create_text_chunk,
     estimate_line_count,
     quote_text,
-    read_chunks,
+    read_text_parts,
 )
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.errors import InvalidRowError
@@ -49,14 +41,14 @@ class LibsvmSource(IndexedSource):
 
     def __init__(self, request: ReadRequest) -> None:
         super().__init__(request)
-        request.refuse_options(LABEL_OPTIONS + HASHING_OPTIONS + TEXT_TABLE_OPTIONS, "LIBSVM files")
+        request.refuse_options(TABLE_OPTIONS, "LIBSVM files")
 
     def estimate_row_count(self) -> int:
         return estimate_line_count(self.request.path)
 
-    def plan_batches(self) -> BatchTasks:
-        for chunk in read_chunks(self.request.path, CHUNK_BYTE_COUNT):
-            yield functools.partial(self._parse_chunk, chunk)
+    def read_chunks(self) -> Chunks:
+        for text in read_text_parts(self.request.path, CHUNK_BYTE_COUNT):
+            yield create_text_chunk(text, self._parse_chunk)
 
     def _parse_chunk(self, chunk: memoryview) -> Batch:
         # Every scan in the kernels stops at a line ending, which replaces bounds checks.
@@ -81,7 +73,6 @@ class LibsvmSource(IndexedSource):
                 indices[:entry_count],
                 values[:entry_count],
                 labels[:row_count],
-                None,
             )
         except InvalidRowError as error:
             raise InvalidRowError(str(error), int(lines[error.row_index])) from None

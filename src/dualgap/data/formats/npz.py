@@ -1,20 +1,21 @@
 """Partitions as .npz archives of CSR arrays, streamed because numpy.load reads whole arrays."""
 
-import functools
+import contextlib
 import math
 import zipfile
 from collections.abc import Iterator
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.lib import format as npy_format
 from numpy.typing import NDArray
 
 from dualgap.data.formats.source import (
-    HASHING_OPTIONS,
-    LABEL_OPTIONS,
-    TEXT_TABLE_OPTIONS,
-    BatchTasks,
+    TABLE_OPTIONS,
+    Batch,
+    Chunk,
+    Chunks,
     IndexedSource,
     ReadRequest,
 )
@@ -26,6 +27,14 @@ OFFSET_READ_COUNT = 2**17
 BATCH_ENTRY_COUNT = 2**19
 ZIP_ENCRYPTION_FLAG = 1
 INTEGER_KINDS, NUMBER_KINDS, TEXT_KINDS = "iu", "biuf", "SU"
+MATRIX_ARRAYS = ("data", "indices", "indptr", "shape")
+ROW_ARRAYS = ("labels", "sample_weights", "offsets")
+SCIPY_ARRAYS = ("format", "_is_array")
+EXPECTED_ARRAYS = (
+    "an .npz partition has data, indices, indptr, shape, labels, and optionally sample_weights "
+    "and offsets"
+)
+READ_BUFFER_BYTE_COUNT = 2**16
 
 
 class ArrayReader:
@@ -35,10 +44,7 @@ class ArrayReader:
         self, archive: zipfile.ZipFile, name: str, kinds: str, expected_length: int | None = None
     ) -> None:
         if f"{name}.npy" not in archive.namelist():
-            raise InvalidInputError(
-                f"the archive has no array {name!r}; an .npz partition has data, indices, indptr, "
-                "shape, labels and optionally sample_weights"
-            )
+            raise InvalidInputError(f"the archive has no array {name!r}; {EXPECTED_ARRAYS}")
         self._name = name
         member = archive.getinfo(f"{name}.npy")
         if member.flag_bits & ZIP_ENCRYPTION_FLAG:
@@ -67,13 +73,20 @@ class ArrayReader:
 class NpzSource(IndexedSource):
     def __init__(self, request: ReadRequest) -> None:
         super().__init__(request)
-        request.refuse_options(LABEL_OPTIONS + HASHING_OPTIONS + TEXT_TABLE_OPTIONS, ".npz files")
-        with zipfile.ZipFile(request.path) as archive:
+        request.refuse_options(TABLE_OPTIONS, ".npz files")
+        with self._open_archive() as archive:
+            self._names = _list_arrays(archive)
             shape = ArrayReader(archive, "shape", INTEGER_KINDS, 2).read_elements(2)
-            if "format.npy" in archive.namelist():  # Written by scipy.sparse.save_npz.
+            if "format" in self._names:  # Written by scipy.sparse.save_npz.
                 layout = ArrayReader(archive, "format", TEXT_KINDS, 1).read_elements(1).astype(str)
                 if layout[0] != "csr":
                     raise InvalidInputError(f"the matrix format is {layout[0]}; expected csr")
+        if unknown := sorted(self._names.difference(MATRIX_ARRAYS, ROW_ARRAYS, SCIPY_ARRAYS)):
+            raise InvalidInputError(f"array {unknown[0]!r} is unknown; {EXPECTED_ARRAYS}")
+        if "offsets" in self._names:
+            self.specification = msgspec.structs.replace(
+                self.specification, offset_column=request.known_specification.offset_column
+            )
         self._row_count, self._column_count = int(shape[0]), int(shape[1])
         self.feature_count = max(0, self._column_count - self.specification.index_base)
         if shape.min() < 0 or self.feature_count > MAX_FEATURE_COUNT:
@@ -85,34 +98,67 @@ class NpzSource(IndexedSource):
     def estimate_row_count(self) -> int:
         return self._row_count
 
-    def plan_batches(self) -> BatchTasks:
-        with zipfile.ZipFile(self.request.path) as archive:
+    def read_chunks(self) -> Chunks:
+        with self._open_archive() as archive:
             indptr = ArrayReader(archive, "indptr", INTEGER_KINDS, self._row_count + 1)
             indices = ArrayReader(archive, "indices", INTEGER_KINDS)
             values = ArrayReader(archive, "data", NUMBER_KINDS, indices.length)
-            labels = weights = None
-            if self.request.needs_labels:
-                labels = ArrayReader(archive, "labels", NUMBER_KINDS, self._row_count)
-                if "sample_weights.npy" in archive.namelist():
-                    weights = ArrayReader(archive, "sample_weights", NUMBER_KINDS, self._row_count)
+            used = (
+                self._names | {"labels"} if self.request.needs_labels else self._names & {"offsets"}
+            )
+            row_readers = [
+                ArrayReader(archive, name, NUMBER_KINDS, self._row_count) if name in used else None
+                for name in ROW_ARRAYS
+            ]
             for offsets in _read_batch_offsets(indptr, indices.length):
                 row_count, entry_count = len(offsets) - 1, int(offsets[-1])
-                batch_indices = indices.read_elements(entry_count)
-                entry = find_out_of_range(batch_indices, 0, self._column_count - 1)
-                if entry is not None:
-                    raise InvalidRowError(
-                        f"feature index {batch_indices[entry]} is outside the "
-                        f"{self._column_count} columns of shape",
-                        find_row(offsets, entry),
-                    )
-                yield functools.partial(
-                    self.create_batch,
+                yield self._create_chunk(
                     offsets,
-                    batch_indices,
+                    indices.read_elements(entry_count),
                     values.read_elements(entry_count),
-                    labels.read_elements(row_count) if labels else None,
-                    weights.read_elements(row_count) if weights else None,
+                    [reader.read_elements(row_count) if reader else None for reader in row_readers],
                 )
+
+    @contextlib.contextmanager
+    def _open_archive(self) -> Iterator[zipfile.ZipFile]:
+        with (
+            self.request.path.open("rb", READ_BUFFER_BYTE_COUNT) as file,
+            zipfile.ZipFile(file) as archive,
+        ):
+            yield archive
+
+    def _create_chunk(
+        self,
+        offsets: NDArray[np.int64],
+        indices: NDArray[Any],
+        values: NDArray[Any],
+        row_arrays: list[NDArray[Any] | None],
+    ) -> Chunk:
+        def convert_rows(rows: slice) -> Batch:
+            starts, stops = offsets[:-1][rows], offsets[1:][rows]
+            entries, row_offsets = slice(starts[0], stops[-1]), np.append(0, stops - starts[0])
+            entry = find_out_of_range(indices[entries], 0, self._column_count - 1)
+            if entry is not None:
+                raise InvalidRowError(
+                    f"feature index {indices[entries][entry]} is outside the "
+                    f"{self._column_count} columns of shape",
+                    find_row(row_offsets, entry),
+                )
+            numbers = (None if array is None else array[rows] for array in row_arrays)
+            return self.create_batch(row_offsets, indices[entries], values[entries], *numbers)
+
+        return Chunk(convert_rows, lambda: range(len(offsets)))
+
+
+def _list_arrays(archive: zipfile.ZipFile) -> set[str]:
+    members = archive.namelist()
+    if "[Content_Types].xml" in members:
+        raise InvalidInputError("an Excel workbook is not read; save the sheet as CSV")
+    if not any(member.endswith(".npy") for member in members):
+        raise InvalidInputError("a ZIP archive is not read; extract its files")
+    if "intercept.npy" in members:
+        raise InvalidInputError("the file is a model, not rows; move it out of the input")
+    return {member.removesuffix(".npy") for member in members}
 
 
 def _read_batch_offsets(indptr: ArrayReader, entry_count: int) -> Iterator[NDArray[np.int64]]:

@@ -1,12 +1,15 @@
-"""Parquet files: sparse rows in the list columns `indices` and `values`, or columns to hash."""
+"""Parquet files: sparse rows in list columns or a Spark ML vector, or columns to hash."""
 
 import contextlib
+import dataclasses
 import functools
+import itertools
 import os
 from abc import abstractmethod
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -15,29 +18,31 @@ import pyarrow.parquet as pq
 from dualgap.data.formats.cells import combine_chunks, convert_numbers, convert_required_numbers
 from dualgap.data.formats.columns import (
     DEFAULT_LABEL_COLUMN,
-    ColumnKind,
     TableSchema,
-    list_used_columns,
     normalize_name,
-    resolve_hashing,
+    resolve_offset_column,
     validate_column_count,
 )
-from dualgap.data.formats.hashing import hash_columns
+from dualgap.data.formats.kinds import ColumnKind
 from dualgap.data.formats.source import (
     HASHING_OPTIONS,
     TEXT_TABLE_OPTIONS,
     Batch,
-    BatchTasks,
+    Chunk,
+    Chunks,
     IndexedSource,
     ReadRequest,
     Source,
 )
+from dualgap.data.formats.table_source import TableSource, encode_groups
 from dualgap.data.limits import MAX_FEATURE_COUNT
+from dualgap.data.locations import RemotePath
 from dualgap.data.normalization import find_row
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import InvalidInputError, InvalidRowError
 
 INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
+VECTOR_COLUMN, VECTOR_FIELDS = "features", ["type", "size", "indices", "values"]
 COLUMN_COUNT_KEY = b"column_count"
 LIST_TYPES = (
     pa.ListType,
@@ -52,13 +57,40 @@ READ_BUFFER_BYTE_COUNT = 2**20
 
 
 def open_parquet_source(request: ReadRequest) -> Source:
-    with pa.OSFile(os.fsencode(request.path)) as stream:
-        file = pq.ParquetFile(stream)
+    with _open_file(request) as file:
         metadata, schema = file.metadata, file.schema_arrow
-    for field in schema:
-        if normalize_name(field.name) == INDEX_COLUMN and _is_list(field.type):
-            return SparseParquetSource(request, metadata, schema)
-    return TableParquetSource(request, metadata, schema)
+    types = dict(zip(map(normalize_name, schema.names), schema.types, strict=True))
+    if _is_list(types.get(INDEX_COLUMN)):
+        return SparseParquetSource(request, metadata, schema, None)
+    ignored = set(map(normalize_name, request.options.ignore_columns))
+    vectors = [name for name in types if _is_vector(types[name]) and name not in ignored]
+    if not vectors or request.known_specification.hashing:
+        return TableParquetSource(request, metadata, schema)
+    if len(vectors) > 1 and VECTOR_COLUMN not in vectors:
+        raise InvalidInputError(
+            f"none of the vector columns {vectors} is named {VECTOR_COLUMN!r}; list all but one in "
+            "--ignore-columns"
+        )
+    vector_column = VECTOR_COLUMN if VECTOR_COLUMN in vectors else vectors[0]
+    return SparseParquetSource(request, metadata, schema, vector_column)
+
+
+@contextlib.contextmanager
+def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0) -> Iterator[Any]:
+    """A ParquetFile is not shared between threads. A buffer_size of 0 reads whole columns."""
+    path = request.path
+    is_remote = isinstance(path, RemotePath)
+    stream = path.open_native() if isinstance(path, RemotePath) else pa.OSFile(os.fsencode(path))
+    with stream:
+        yield pq.ParquetFile(
+            stream,
+            metadata=metadata,
+            buffer_size=buffer_size,
+            pre_buffer=is_remote and not buffer_size,
+            page_checksum_verification=True,
+            # Spark writes microseconds. Nanoseconds overflow for dates such as 9999-12-31.
+            coerce_int96_timestamp_unit="us" if request.hashing_version > 1 else None,
+        )
 
 
 class ParquetSource(Source):
@@ -67,122 +99,187 @@ class ParquetSource(Source):
     def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
         super().__init__(request)
         request.refuse_options(TEXT_TABLE_OPTIONS, "Parquet files")
-        self._metadata, self._arrow_schema = metadata, arrow_schema
-        validate_column_count(len(self._arrow_schema))
-        self._schema = TableSchema(
-            [normalize_name(name) for name in self._arrow_schema.names],
-            [_get_kind(column_type) for column_type in self._arrow_schema.types],
-            has_header=True,
-        )
+        self._metadata = metadata
+        validate_column_count(len(arrow_schema))
+        self._names = list(map(normalize_name, arrow_schema.names))
+        self._fields = dict(zip(self._names, arrow_schema, strict=True))
 
     def estimate_row_count(self) -> int:
         return int(self._metadata.num_rows)
 
-    def plan_batches(self) -> BatchTasks:
+    def read_chunks(self) -> Chunks:
         metadata = self._metadata
-        names = [self._arrow_schema[self._schema.positions[name]].name for name in self._used_names]
+        names = [self._fields[name].name for name in self._used_names]
         groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
         _require_row_count(sum(group.num_rows for group in groups), metadata.num_rows)
         for group_index, group in enumerate(groups):
             # An estimate, because group.column() aborts the process if the metadata is corrupt.
             value_count = max(group.num_rows * group.num_columns, group.total_byte_size // 2)
             if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:
-                yield functools.partial(self._read_group, group_index, names)
+                yield self._create_chunk(functools.partial(self._read_group, group_index, names))
                 continue
             # A large row group is decoded sequentially, which bounds memory.
             batch_size = 1 + group.num_rows * BATCH_VALUE_COUNT // value_count
             row_count = 0
-            with self._open_file(READ_BUFFER_BYTE_COUNT) as file:
+            with _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file:
                 for batch in file.iter_batches(batch_size, [group_index], names):
                     row_count += batch.num_rows
-                    yield functools.partial(self._convert_arrays, [batch[name] for name in names])
+                    yield self._create_chunk(functools.partial(pa.table, batch))
             _require_row_count(row_count, group.num_rows)
 
-    @contextlib.contextmanager
-    def _open_file(self, buffer_size: int) -> Iterator[Any]:
-        """A ParquetFile is not shared between threads. A buffer_size of 0 reads whole columns."""
-        with pa.OSFile(os.fsencode(self.request.path)) as stream:
-            yield pq.ParquetFile(
-                stream,
-                metadata=self._metadata,
-                buffer_size=buffer_size,
-                pre_buffer=False,
-                page_checksum_verification=True,
-            )
+    def _scan_column(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
+        with _open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT) as file:
+            for batch in file.iter_batches(batch_size, None, [self._fields[name].name], False):
+                yield batch[0]
 
-    def _read_group(self, group_index: int, names: list[str]) -> Batch:
-        with self._open_file(0) as file:
+    def _read_group(self, group_index: int, names: list[str]) -> Any:
+        with _open_file(self.request, self._metadata) as file:
             table = file.read_row_group(group_index, names, use_threads=False)
         _require_row_count(table.num_rows, self._metadata.row_group(group_index).num_rows)
-        return self._convert_arrays([combine_chunks(table[name]) for name in names])
+        return table
 
-    def _convert_arrays(self, arrays: Sequence[Any]) -> Batch:
-        return self._convert_columns(dict(zip(self._used_names, arrays, strict=True)))
+    def _create_chunk(self, read_table: Callable[[], Any]) -> Chunk:
+        get_table = functools.cache(read_table)
+
+        def convert_rows(rows: slice) -> Batch:
+            table, fields = get_table()[rows], self._fields
+            return self.convert_columns(
+                {name: combine_chunks(table[fields[name].name]) for name in self._used_names}
+            )
+
+        return Chunk(convert_rows, lambda: range(get_table().num_rows + 1))
 
     @abstractmethod
-    def _convert_columns(self, columns: Mapping[str, Any]) -> Batch: ...
+    def convert_columns(self, columns: Mapping[str, Any]) -> Batch: ...
 
 
-class TableParquetSource(ParquetSource):
+class TableParquetSource(TableSource, ParquetSource):
     def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
         super().__init__(request, metadata, arrow_schema)
-        self._hashing = resolve_hashing(self._schema, request)
-        self.specification = FeatureSpecification(hashing=self._hashing)
-        self.feature_count = self._hashing.modulus
-        self._used_names = list_used_columns(self._hashing, request.needs_labels)
+        self.resolve_columns(
+            TableSchema(self._names, list(map(self._infer_kind, self._names)), True)
+        )
+        # One stored column gives the row count if all others come from the path.
+        used_names = [name for name in self.used_names if name in self._fields]
+        self._used_names = used_names or self._names[:1]
 
-    def _convert_columns(self, columns: Mapping[str, Any]) -> Batch:
-        rows = hash_columns(columns, self._hashing, self.request)
-        return Batch(rows, 0, len(next(iter(columns.values()))))
+    def read_chunks(self) -> Chunks:
+        self.check_roles()
+        yield from super().read_chunks()
+
+    def _infer_kind(self, name: str) -> ColumnKind:
+        column_type, options = self._fields[name].type, self.request.options
+        if pa.types.is_dictionary(column_type):
+            column_type = column_type.value_type
+        if pa.types.is_decimal(column_type):
+            return "real" if column_type.scale > 0 else "integer"
+        if not (pa.types.is_floating(column_type) and self.request.infers_roles):
+            return "integer" if pa.types.is_integer(column_type) else "other"
+        if name in options.fractional_columns:
+            return "real"
+        kind: ColumnKind = "empty"  # A flag of 0 and 1 is the same feature in either role.
+        for cells in self._scan_column(name):
+            numbers = convert_numbers(cells, name)
+            if (np.floor(numbers) < numbers).any():
+                return "real"
+            if ((numbers < 0) | (numbers > 1)).any():
+                kind = "whole_float"
+        return kind
 
 
 class SparseParquetSource(ParquetSource, IndexedSource):
-    """Without a `values` column, every value is 1."""
+    """Reads vector_column, or else `indices` and `values`, without which every value is 1."""
 
-    def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
+    def __init__(
+        self, request: ReadRequest, metadata: Any, arrow_schema: Any, vector_column: str | None
+    ) -> None:
         super().__init__(request, metadata, arrow_schema)
-        request.refuse_options(HASHING_OPTIONS, f"Parquet files with a list column {INDEX_COLUMN}")
-        types = dict(zip(self._schema.names, self._arrow_schema.types, strict=True))
-        if not pa.types.is_integer(types[INDEX_COLUMN].value_type):
-            raise InvalidInputError(f"column {INDEX_COLUMN!r} is not a list of integers")
-        if VALUE_COLUMN in types and not _is_list(types[VALUE_COLUMN]):
-            raise InvalidInputError(f"column {VALUE_COLUMN!r} is not a list of numbers")
-        self._label_column = self._weight_column = None
-        if request.needs_labels:
-            reference = request.options.label_column or DEFAULT_LABEL_COLUMN
-            self._label_column = self._schema.find_column(reference, "--label-column")
-            if request.options.weight_column is not None:
-                reference = request.options.weight_column
-                self._weight_column = self._schema.find_column(reference, "--weight-column")
-        column_count = int((self._arrow_schema.metadata or {}).get(COLUMN_COUNT_KEY, 0))
+        self._vector_column = vector_column
+        column_count = int((arrow_schema.metadata or {}).get(COLUMN_COUNT_KEY, 0))
+        if vector_column is None:
+            description = f"Parquet files with a list column {INDEX_COLUMN}"
+            request.refuse_options((*HASHING_OPTIONS, "ignore_columns"), description)
+            if not pa.types.is_integer(self._fields[INDEX_COLUMN].type.value_type):
+                raise InvalidInputError(f"column {INDEX_COLUMN!r} is not a list of integers")
+            if VALUE_COLUMN in self._fields and not _is_list(self._fields[VALUE_COLUMN].type):
+                raise InvalidInputError(f"column {VALUE_COLUMN!r} is not a list of numbers")
+        else:
+            description = f"Parquet files with a vector column {vector_column}"
+            request.refuse_options((*HASHING_OPTIONS, "index_base"), description)
+            for cells in itertools.islice(self._scan_column(vector_column, 1), 1):
+                vector = cells[0].as_py()
+                column_count = (vector["size"] or len(vector["values"] or ())) if vector else 0
+            self.specification = FeatureSpecification()
         self.feature_count = min(
             max(0, column_count - self.specification.index_base), MAX_FEATURE_COUNT
         )
-        used = (INDEX_COLUMN, VALUE_COLUMN, self._label_column, self._weight_column)
-        self._used_names = [name for name in self._schema.names if name in used]
 
-    def _convert_columns(self, columns: Mapping[str, Any]) -> Batch:
-        lengths = _get_list_lengths(columns[INDEX_COLUMN])
+        schema, options = TableSchema(self._names, (), True), request.options
+        offset_column = resolve_offset_column(schema, request)
+        self.specification = msgspec.structs.replace(
+            self.specification, offset_column=offset_column
+        )
+        references = {"--group-by": request.group_column}
+        if request.needs_labels:
+            references["--label-column"] = options.label_column or DEFAULT_LABEL_COLUMN
+            references["--weight-column"] = options.weight_column
+        names = {key: schema.find_column(name, key) for key, name in references.items() if name}
+        self._group_column = names.get("--group-by")
+        self._number_columns = (
+            names.get("--label-column"),
+            names.get("--weight-column"),
+            offset_column,
+        )
+        entry_columns = (vector_column,) if vector_column else (INDEX_COLUMN, VALUE_COLUMN)
+        used = *entry_columns, *self._number_columns, self._group_column
+        self._used_names = [name for name in self._names if name in used]
+
+    def convert_columns(self, columns: Mapping[str, Any]) -> Batch:
+        if self._vector_column is None:
+            index_lists, value_lists = columns[INDEX_COLUMN], columns.get(VALUE_COLUMN)
+        else:
+            index_lists, value_lists = _split_vectors(columns[self._vector_column])
+        lengths = _get_list_lengths(index_lists)
         offsets = np.append(0, np.cumsum(lengths))
-        indices = columns[INDEX_COLUMN].flatten()
+        indices = index_lists.flatten()
         if indices.null_count:
             entry = pc.index(indices.is_null(), True).as_py()
             raise InvalidRowError("a feature index is null", find_row(offsets, entry))
-        if VALUE_COLUMN in columns:
-            is_different = _get_list_lengths(columns[VALUE_COLUMN]) != lengths
+        if value_lists is not None:
+            is_different = _get_list_lengths(value_lists) != lengths
             if is_different.any():
                 raise InvalidRowError(
                     f"{INDEX_COLUMN} and {VALUE_COLUMN} differ in length",
                     int(is_different.argmax()),
                 )
-            values = _convert_values(columns[VALUE_COLUMN].flatten(), offsets)
+            values = _convert_values(value_lists.flatten(), offsets)
         else:
             values = np.ones(len(indices), np.float32)
-        labels, weights = (
-            None if name is None else convert_required_numbers(columns[name], name)
-            for name in (self._label_column, self._weight_column)
+        labels, weights, base_margins = (
+            convert_required_numbers(columns[name], name) if name else None
+            for name in self._number_columns
         )
-        return self.create_batch(offsets, indices.to_numpy(), values, labels, weights)
+        batch = self.create_batch(
+            offsets, indices.to_numpy(), values, labels, weights, base_margins
+        )
+        return dataclasses.replace(
+            batch, groups=encode_groups(columns, self._group_column, weights)
+        )
+
+
+def _split_vectors(vectors: Any) -> tuple[Any, Any]:
+    """Return lists of indices and of values. A dense vector has type 1 and stores no indices."""
+    if vectors.null_count:
+        raise InvalidRowError("the vector is null", pc.index(vectors.is_null(), True).as_py())
+    kinds, _, indices, values = vectors.flatten()
+    is_dense = pc.equal(kinds, 1)
+    if is_dense.true_count:
+        lengths = _get_list_lengths(values)
+        offsets = np.append(0, np.cumsum(lengths))
+        positions = np.arange(offsets[-1]) - offsets[:-1].repeat(lengths)
+        dense_indices = pa.LargeListArray.from_arrays(offsets, positions)
+        indices = pc.if_else(is_dense, dense_indices, indices.cast(dense_indices.type))
+    return indices, values
 
 
 def _convert_values(cells: Any, offsets: Any) -> Any:
@@ -209,9 +306,6 @@ def _get_list_lengths(lists: Any) -> Any:
     return (lengths.fill_null(0) if lengths.null_count else lengths).to_numpy()
 
 
-def _get_kind(column_type: Any) -> ColumnKind:
-    if pa.types.is_decimal(column_type):
-        return "real" if column_type.scale > 0 else "integer"
-    if pa.types.is_floating(column_type):
-        return "real"
-    return "integer" if pa.types.is_integer(column_type) else "other"
+def _is_vector(column_type: Any) -> bool:
+    is_struct = pa.types.is_struct(column_type)
+    return bool(is_struct and [field.name for field in column_type] == VECTOR_FIELDS)

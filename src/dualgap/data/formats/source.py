@@ -1,23 +1,30 @@
 """The interface between readers.py and the file formats."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
-from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.data.limits import MAX_FEATURE_COUNT
+from dualgap.data.locations import Location
 from dualgap.data.normalization import find_out_of_range, find_row, normalize_rows
 from dualgap.data.rows import Rows
-from dualgap.data.specification import ColumnHashing, FeatureSpecification, ReadOptions
+from dualgap.data.specification import (
+    ColumnHashing,
+    FeatureSpecification,
+    HashingVersion,
+    ReadOptions,
+)
 from dualgap.errors import InvalidInputError, InvalidRowError
 
-LABEL_OPTIONS = ("label_column", "weight_column")
-HASHING_OPTIONS = ("numeric_columns", "categorical_columns", "ignore_columns", "numeric_transform")
+LABEL_OPTIONS = ("label_column", "weight_column", "offset_column")
+HASHING_OPTIONS = ("numeric_columns", "categorical_columns", "numeric_transform", "crosses")
 TEXT_TABLE_OPTIONS = ("header", "delimiter")
+TABLE_OPTIONS = (*LABEL_OPTIONS, *HASHING_OPTIONS, "ignore_columns", *TEXT_TABLE_OPTIONS)
+WHOLE_CHUNK = slice(None)
 
 
 @dataclass(frozen=True)
@@ -25,14 +32,29 @@ class ReadRequest:
     """model_specification supplies what options leave unstated.
 
     Without needs_labels, labels may be absent and row weights are not read, so no row is dropped.
-    With class_labels, a row of another class is an error.
+    With class_labels, a row of another class is an error. group_column is returned as text.
     """
 
-    path: Path
+    path: Location
     options: ReadOptions
     model_specification: FeatureSpecification | None
     needs_labels: bool
     class_labels: tuple[float, float] | None
+    group_column: str | None = None
+
+    @property
+    def known_specification(self) -> FeatureSpecification:
+        stored = self.model_specification or self.options.dataset_specification
+        return stored or FeatureSpecification()
+
+    @property
+    def hashing_version(self) -> HashingVersion:
+        hashing = self.known_specification.hashing
+        return self.options.hashing_version or (hashing.version if hashing else 2)
+
+    @property
+    def infers_roles(self) -> bool:
+        return not (self.model_specification or self.options.numeric_columns)
 
     @property
     def model_hashing(self) -> ColumnHashing | None:
@@ -40,23 +62,39 @@ class ReadRequest:
 
     def refuse_options(self, names: tuple[str, ...], format_name: str) -> None:
         """Raise InvalidInputError if one of the named options is set, rather than ignore it."""
+        if self.group_column is not None and "label_column" in names:
+            raise InvalidInputError(f"--group-by does not apply to {format_name}")
         for name in names:
             if getattr(self.options, name):
-                raise InvalidInputError(
-                    f"--{name.replace('_', '-')} does not apply to {format_name}"
-                )
+                option = "cross" if name == "crosses" else name.replace("_", "-")
+                raise InvalidInputError(f"--{option} does not apply to {format_name}")
 
 
 @dataclass(frozen=True)
 class Batch:
-    """position_count is the number of lines or rows of the file that the batch consumed."""
+    """position_count is the number of lines or rows of the file that the batch consumed.
+
+    groups is an Arrow DictionaryArray with the category of each row in the request's group_column.
+    """
 
     rows: Rows
     duplicate_count: int
     position_count: int
+    groups: Any = None
 
 
-BatchTasks = Generator[Callable[[], Batch], None, None]
+class Chunk(NamedTuple):
+    """A part of a file that is not yet parsed. Positions count position_units from its start.
+
+    convert parses a range of positions, from whose start an InvalidRowError counts its row_index.
+    list_row_starts returns the positions at which such a range may start or end.
+    """
+
+    convert: Callable[[slice], Batch]
+    list_row_starts: Callable[[], Sequence[int]]
+
+
+Chunks = Generator[Chunk, None, None]
 
 
 class Source(ABC):
@@ -69,16 +107,29 @@ class Source(ABC):
 
     def __init__(self, request: ReadRequest) -> None:
         self.request = request
+        self.partition_values: dict[str, str] = {}
+        self.invalid_row_count = 0
 
     @abstractmethod
     def estimate_row_count(self) -> int: ...
 
     @abstractmethod
-    def plan_batches(self) -> BatchTasks:
-        """Read the file sequentially, and yield tasks that may parse its parts in parallel.
+    def read_chunks(self) -> Chunks:
+        """Read the file sequentially, and yield parts that threads may convert in parallel."""
 
-        The row_index of a task's InvalidRowError counts position_units from the start of its part.
-        """
+
+class EmptySource(Source):
+    """A file without content, which is compatible with every specification."""
+
+    def __init__(self, request: ReadRequest) -> None:
+        super().__init__(request)
+        self.specification = request.known_specification
+
+    def estimate_row_count(self) -> int:
+        return 0
+
+    def read_chunks(self) -> Chunks:
+        yield from ()
 
 
 class IndexedSource(Source):
@@ -97,7 +148,8 @@ class IndexedSource(Source):
         indices: NDArray[Any],
         values: NDArray[Any],
         labels: NDArray[Any] | None,
-        weights: NDArray[Any] | None,
+        weights: NDArray[Any] | None = None,
+        base_margins: NDArray[Any] | None = None,
     ) -> Batch:
         """Validate and convert CSR arrays whose indices are as written in the file."""
         index_base = self.specification.index_base
@@ -119,5 +171,6 @@ class IndexedSource(Source):
             np.zeros(row_count) if labels is None else labels,
             weights,
             self.request.class_labels,
+            base_margins,
         )
         return Batch(rows, duplicate_count, row_count)

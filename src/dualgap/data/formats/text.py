@@ -2,17 +2,19 @@
 
 import codecs
 import contextlib
+import functools
 import io
 import lzma
 import re
-from collections.abc import Callable, Iterator
-from pathlib import Path
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.formats.source import WHOLE_CHUNK, Batch, Chunk
 from dualgap.data.limits import MAX_LINE_BYTE_COUNT
+from dualgap.data.locations import Location
 from dualgap.errors import InvalidRowError
 from dualgap.kernels import compile_lazy_kernel
 
@@ -27,7 +29,7 @@ COMPRESSION_SIGNATURE = re.compile(
 
 
 @contextlib.contextmanager
-def open_text(path: Path) -> Iterator[tuple[io.BufferedReader, io.BufferedReader]]:
+def open_text(path: Location) -> Iterator[tuple[io.BufferedReader, io.BufferedReader]]:
     """Yield the decompressed content without its byte order mark, and the underlying file."""
     with path.open("rb") as file:
         stream: Any = file
@@ -52,12 +54,12 @@ def open_text(path: Path) -> Iterator[tuple[io.BufferedReader, io.BufferedReader
             yield stream, file
 
 
-def read_sample(path: Path, byte_count: int) -> bytes:
+def read_sample(path: Location, byte_count: int) -> bytes:
     with open_text(path) as (stream, _):
         return stream.read(byte_count)
 
 
-def estimate_line_count(path: Path) -> int:
+def estimate_line_count(path: Location) -> int:
     with open_text(path) as (stream, file):
         sample = stream.read(ESTIMATE_BYTE_COUNT)
         line_count = count_line_ends(np.frombuffer(sample, np.uint8))
@@ -85,8 +87,8 @@ def find_last_line_end(text: bytes) -> int:
     return max(end, text.rfind(b"\r", end, -1) + 1)
 
 
-def read_chunks(
-    path: Path,
+def read_text_parts(
+    path: Location,
     chunk_byte_count: int,
     skipped_byte_count: int = 0,
     find_end: Callable[[bytes], int] = find_last_line_end,
@@ -111,6 +113,19 @@ def read_chunks(
             if find_end(text) < len(text):
                 raise InvalidRowError("a quoted cell has no closing quote")
             yield memoryview(text)
+
+
+def create_text_chunk(
+    text: memoryview,
+    parse: Callable[[memoryview], Batch],
+    list_row_starts: Callable[[list[bytes]], Sequence[int]] = lambda lines: range(len(lines) + 1),
+) -> Chunk:
+    get_lines = functools.cache(lambda: bytes(text).splitlines(keepends=True))
+
+    def convert_lines(lines: slice) -> Batch:
+        return parse(text if lines == WHOLE_CHUNK else memoryview(b"".join(get_lines()[lines])))
+
+    return Chunk(convert_lines, lambda: list_row_starts(get_lines()))
 
 
 def quote_text(text: str) -> str:

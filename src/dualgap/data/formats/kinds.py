@@ -1,0 +1,47 @@
+"""Classifies columns by their values, to decide which are numeric by default."""
+
+import re
+from collections import Counter
+from collections.abc import Sequence
+from typing import Literal
+
+from dualgap.data.formats.cells import MISSING_NUMBERS
+
+# whole_float is a floating-point type without a fraction in any cell.
+ColumnKind = Literal["real", "whole_float", "integer", "empty", "other"]
+
+NUMBER = re.compile(r"[-+]?(\d[\d.,]*|[.,]\d+)(e[-+]?\d{1,3})?", re.IGNORECASE)
+# Units and digit grouping match too: such a column is refused, not silently read as categories.
+REAL_NUMBER = re.compile(
+    r"[-+\u2212($€£ ]*(\d*\.0*[1-9]\d*|[\d,' ]+\.0*[1-9]\d*|[\d. ]*,0*[1-9]\d*|\d(\.0+)?(?=e-))"
+    r"(e[-+]?\d+)?[%)$€£ ]*",
+    re.IGNORECASE,
+)
+MAX_NUMBER_LENGTH = 64
+
+
+def is_fractional(cell: str) -> bool:
+    if len(cell) > MAX_NUMBER_LENGTH or not REAL_NUMBER.fullmatch(cell):
+        return False
+    try:  # Spark writes the whole number 12345678 as 1.2345678E7.
+        return not float(cell).is_integer()
+    except ValueError:
+        return True
+
+
+def infer_text_kind(column: Sequence[str]) -> ColumnKind:
+    """Decide by majority, so that one malformed number is an error instead of a change of kind."""
+    number_count = other_count = 0
+    has_fraction = False
+    text = "".join(column)
+    may_be_real = any(mark in text for mark in ".,-")  # Spares most columns a slow pattern.
+    for cell, count in Counter(column).items():
+        is_real = may_be_real and is_fractional(cell)
+        has_fraction |= is_real
+        if is_real or NUMBER.fullmatch(cell):
+            number_count += count
+        elif cell.lower() not in MISSING_NUMBERS:
+            other_count += count
+    if has_fraction and number_count >= other_count:
+        return "real"
+    return "other" if other_count else "integer" if number_count else "empty"

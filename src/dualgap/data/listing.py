@@ -1,0 +1,93 @@
+"""Finds the data files under directories."""
+
+import contextlib
+import functools
+import lzma
+import zipfile
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+
+from dualgap.data.locations import AnyLocation, Location, parse_location, sort_naturally
+from dualgap.errors import InvalidInputError, InvalidRowError
+
+# Only the log in these directories tells which files and rows belong to a table.
+TABLE_LOGS = {
+    "_delta_log": "Delta Lake",
+    ".hoodie": "Apache Hudi",
+    "_spark_metadata": "Spark Structured Streaming",
+    "metadata": "Apache Iceberg",
+}
+
+
+def list_partition_files(
+    paths: Sequence[AnyLocation], keep_duplicates: bool = False
+) -> list[Location]:
+    """Expand directories recursively, in natural order. A file that is named twice counts once.
+
+    With keep_duplicates, the order is that of paths, and lexicographic within a directory.
+    """
+    files: list[Location] = []
+    require_plain_directory = functools.cache(_require_plain_directory)
+    for path in map(parse_location, paths):
+        with translate_errors(path):
+            found = list(walk_files(path, require_plain_directory))
+            for parent in path.resolve().parents:
+                with contextlib.suppress(OSError):  # Access may be limited to path.
+                    require_plain_directory(parent)
+        if not found:
+            raise InvalidInputError(f"{path}: the directory contains no data files")
+        files += found
+    if keep_duplicates:
+        return files
+    return sort_naturally({path.resolve(): path for path in files}.values(), str)
+
+
+def walk_files(path: Location, check_directory: Callable[[Location], None]) -> Iterator[Location]:
+    if path.is_dir():
+        children: list[Location] = list(path.iterdir())
+        if any(child.name in TABLE_LOGS for child in children):
+            check_directory(path)
+        for child in sorted(children, key=lambda child: child.name):
+            if not child.name.startswith((".", "_")):  # Spark writes _SUCCESS and .crc files.
+                yield from walk_files(child, check_directory)
+    elif path.is_file():
+        yield path
+    else:
+        path.stat()  # Raises the cause if the path is missing or inaccessible.
+        raise InvalidInputError(f"{path.name} is not a regular file; save its content to one")
+
+
+def _require_plain_directory(directory: Location) -> None:
+    for name, table_format in TABLE_LOGS.items():
+        log = directory / name
+        if log.is_dir() and (
+            name != "metadata" or any(".metadata.json" in file.name for file in log.iterdir())
+        ):
+            raise InvalidInputError(
+                f"{directory} is a table of {table_format}, whose files may hold deleted or "
+                f"uncommitted rows; its log {name!r} is not read, so export the table as Parquet"
+            )
+
+
+@contextlib.contextmanager
+def translate_errors(path: Location) -> Iterator[None]:
+    """Raise InvalidInputError with path for every error of reading or decoding it."""
+    try:
+        yield
+    except InvalidRowError:
+        raise
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from error
+    except OSError as error:
+        raise InvalidInputError(
+            f"{error.filename or path}: cannot read: {error.strerror or error}"
+        ) from error
+    except (
+        ValueError,  # Includes pyarrow.ArrowInvalid.
+        NotImplementedError,
+        EOFError,
+        lzma.LZMAError,
+        zipfile.BadZipFile,
+        zlib.error,
+    ) as error:
+        raise InvalidInputError(f"{path}: cannot decode: {error}") from error

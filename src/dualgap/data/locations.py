@@ -1,0 +1,158 @@
+"""Locations of input: local paths, and URIs of the file systems of pyarrow.fs, such as s3://."""
+
+import errno
+import functools
+import io
+import os
+import posixpath
+import re
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path, PurePosixPath
+from typing import Any, NamedTuple, Self, TypeVar
+from urllib.parse import quote, unquote, urlsplit
+
+from dualgap.errors import InvalidInputError
+
+Item = TypeVar("Item")
+
+URI = re.compile(r"([a-z][a-z0-9+.-]*://[^/?]*)([^?]*)(\?.*)?")
+# Each read of a remote file is a request.
+REMOTE_BUFFER_BYTE_COUNT = 2**22
+NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
+
+
+class RemoteStatus(NamedTuple):
+    st_size: int
+    st_mtime: int
+
+
+@dataclass(frozen=True)
+class RemotePath:
+    """The methods of pathlib.Path that readers use. An instance requests its status only once.
+
+    query holds the file system's options. str() omits it, because it may contain a token.
+    """
+
+    origin: str
+    path: PurePosixPath
+    query: str
+    listed_info: Any = field(default=None, compare=False, repr=False)
+
+    def __str__(self) -> str:
+        return self.origin + quote(str(self.path), safe="/=:@+, ")
+
+    def __truediv__(self, name: str) -> Self:
+        return type(self)(self.origin, self.path / name, self.query)
+
+    @property
+    def name(self) -> str:
+        return self.path.name
+
+    @property
+    def parents(self) -> list[Self]:
+        return [self / str(parent) for parent in self.path.parents]
+
+    def resolve(self) -> Self:
+        path = PurePosixPath(posixpath.normpath(self.path))
+        return self if path == self.path else self / str(path)
+
+    def is_relative_to(self, other: Any) -> bool:
+        return self.origin == other.origin and self.path.is_relative_to(other.path)
+
+    def relative_to(self, other: Any) -> PurePosixPath:
+        return self.path.relative_to(other.path)
+
+    def exists(self) -> bool:
+        return self.is_file() or self.is_dir()
+
+    def is_file(self) -> bool:
+        return bool(self._info.is_file)
+
+    def is_dir(self) -> bool:
+        return bool(self._info.type.name == "Directory")
+
+    def stat(self) -> RemoteStatus:
+        if not self.exists():
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT))
+        # A listing and a request for one object report the time with different precisions.
+        return RemoteStatus(self._info.size or 0, (self._info.mtime_ns or 0) // 10**9)
+
+    def iterdir(self) -> Iterator[Self]:
+        from pyarrow.fs import FileSelector
+
+        file_system, path = self._locate()
+        for info in file_system.get_file_info(FileSelector(path)):
+            yield type(self)(self.origin, self.path / info.base_name, self.query, info)
+
+    def open(self, mode: str, buffering: int = REMOTE_BUFFER_BYTE_COUNT) -> io.BufferedReader:
+        return io.BufferedReader(self.open_native(), buffering)
+
+    def open_native(self) -> Any:
+        file_system, path = self._locate()
+        return file_system.open_input_file(path)
+
+    @functools.cached_property
+    def _info(self) -> Any:
+        file_system, path = self._locate()
+        return self.listed_info or file_system.get_file_info(path)
+
+    def _locate(self) -> tuple[Any, str]:
+        file_system, root = _open_file_system(f"{self.origin}/{self.query}")
+        return file_system, root.rstrip("/") + str(self.path)
+
+
+Location = Path | RemotePath
+AnyLocation = str | os.PathLike[str] | RemotePath
+
+
+def parse_location(location: AnyLocation) -> Location:
+    if isinstance(location, RemotePath):
+        return location
+    if not (match := URI.fullmatch(os.fspath(location))):
+        return Path(location)
+    origin, path, query = match.groups("")
+    if origin == "file://":
+        return Path(unquote(path))
+    if urlsplit(origin).password is not None:  # Names of partitions are stored and displayed.
+        raise InvalidInputError("a URI must not contain a password; set it in the environment")
+    return RemotePath(origin, PurePosixPath(unquote(path) or "/"), query)
+
+
+def format_location(location: AnyLocation) -> str:
+    """Return the text that parse_location converts back to location."""
+    return f"{location}{location.query}" if isinstance(location, RemotePath) else str(location)
+
+
+def find_partition_values(file: Location) -> dict[str, str]:
+    """Return the columns of the Hive partition directories, KEY=VALUE, directly above file."""
+    values: dict[str, str] = {}
+    for parent in (Path(os.path.abspath(file)) if isinstance(file, Path) else file).parents:
+        key, separator, value = map(unquote, parent.name.partition("="))
+        if not (key and separator):
+            break
+        if value.isascii() and value.isdigit():  # Spark and pandas read hour=03 as 3.
+            value = str(int(value))
+        values = {key: "" if value == NULL_PARTITION_VALUE else value} | values
+    return values
+
+
+def sort_naturally(items: Iterable[Item], get_name: Callable[[Item], str]) -> list[Item]:
+    """Order names by the first number in which they differ. Where text differs, keep the order."""
+    ranks: dict[tuple[int | str, ...], int] = {}
+
+    def compute_key(item: Item) -> list[int]:
+        key: list[int] = []
+        for position, token in enumerate(re.split(r"(\d+)", get_name(item))):
+            key.append(int(token) if position % 2 else ranks.setdefault((*key, token), len(ranks)))
+        return key
+
+    return sorted(items, key=compute_key)
+
+
+@functools.cache
+def _open_file_system(uri: str) -> tuple[Any, str]:
+    from pyarrow.fs import FileSystem
+
+    file_system, root = FileSystem.from_uri(uri)
+    return file_system, root

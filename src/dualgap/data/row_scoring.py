@@ -1,0 +1,118 @@
+"""Scores one raw row in Python, because the calls to Arrow for a table take milliseconds."""
+
+import functools
+import math
+from collections.abc import Mapping
+from datetime import date, time
+from decimal import Decimal
+from typing import Any, NamedTuple
+
+import mmh3
+import numpy as np
+import pyarrow as pa
+
+from dualgap.data.categories import CROSS_SEPARATOR, format_category
+from dualgap.data.formats.cells import MISSING_NUMBERS, convert_numbers, encode_categories
+from dualgap.data.formats.columns import list_crossed_columns, list_used_columns
+from dualgap.data.limits import MAX_MAGNITUDE
+from dualgap.data.model_file import Model
+from dualgap.data.specification import FeatureSpecification, HashingVersion
+from dualgap.data.tables import find_keys, get_hashing
+from dualgap.errors import InvalidInputError
+
+# format_category gives their str() the text that it gives their Arrow type.
+PRINTABLE_TYPES = (int, float, Decimal, date, time, np.integer, np.floating, np.bool_)
+
+
+class _RowLayout(NamedTuple):
+    """Each column's name and key in the row, and its feature index or whether it is a feature."""
+
+    numeric: list[tuple[str, Any, int]]
+    categorical: list[tuple[str, Any, bool]]
+    offset_key: Any
+
+
+def predict_row(row: Mapping[Any, Any], model: Model) -> float:
+    """Score a mapping from column names to cells, as predict_table scores a table of that row."""
+    specification, weights = model.metadata.specification, model.weights
+    hashing = get_hashing(specification)
+    layout = _find_layout(specification, tuple(row))
+    margin, entries = model.intercept, []
+    if name := specification.offset_column:
+        margin += _convert_number(row[layout.offset_key], name)
+        if math.isnan(margin):
+            raise InvalidInputError(f"column {name!r} has no value")
+    is_logarithmic = hashing.numeric_transform == "log"
+    for name, key, index in layout.numeric:
+        value = _convert_number(row[key], name)
+        if value == value:
+            value = math.copysign(math.log1p(abs(value)), value) if is_logarithmic else value
+            entries.append((index, value))
+    keys, column_keys = [], {}
+    for name, key, is_feature in layout.categorical:
+        if text := _convert_category(row[key], name, hashing.version):
+            column_keys[name] = feature_key = f"{name}={text}"
+            if is_feature:
+                keys.append(feature_key)
+    for cross in hashing.crosses:
+        if all(map(column_keys.__contains__, cross)):
+            keys.append(CROSS_SEPARATOR.join(map(column_keys.__getitem__, cross)))
+    seed, modulus, get_weight = hashing.seed, hashing.modulus, weights.item
+    for index, value in entries:
+        margin += get_weight(index) * value
+    for feature_key in keys:
+        margin += get_weight(mmh3.mmh3_32_uintdigest(feature_key.encode(), seed) % modulus)
+    if model.metadata.objective.loss != "logistic":
+        return margin
+    odds = math.exp(-abs(margin))
+    return (1 if margin >= 0 else odds) / (1 + odds)
+
+
+@functools.lru_cache(maxsize=64)
+def _find_layout(specification: FeatureSpecification, row_keys: tuple[Any, ...]) -> _RowLayout:
+    hashing = get_hashing(specification)
+    keys = find_keys(row_keys, list_used_columns(specification, needs_labels=False))
+    categorical = dict.fromkeys([*hashing.categorical_columns, *list_crossed_columns(hashing)])
+    return _RowLayout(
+        [
+            (name, keys[name], mmh3.hash(name, hashing.seed, signed=False) % hashing.modulus)
+            for name in hashing.numeric_columns
+        ],
+        [(name, keys[name], name in hashing.categorical_columns) for name in categorical],
+        keys.get(specification.offset_column or ""),
+    )
+
+
+def _convert_number(cell: Any, name: str) -> float:
+    """Return NaN for a missing cell."""
+    if cell is None or (isinstance(cell, str) and cell.lower() in MISSING_NUMBERS):
+        return math.nan
+    try:
+        number = float(cell)
+    except (TypeError, ValueError, OverflowError):
+        number = float(convert_numbers(_create_array(cell, name), name)[0])
+    if abs(number) > MAX_MAGNITUDE:
+        raise InvalidInputError(f"column {name!r} has {number}; the limit is {MAX_MAGNITUDE}")
+    return number
+
+
+def _convert_category(cell: Any, name: str, version: HashingVersion) -> str:
+    if type(cell) is int:
+        return str(cell)
+    if isinstance(cell, str):
+        if version > 1:
+            return format_category(cell.strip())
+        if ".0" not in cell:
+            return cell.strip()
+    elif cell is None or (isinstance(cell, PRINTABLE_TYPES) and cell != cell):
+        return ""
+    elif version > 1 and isinstance(cell, PRINTABLE_TYPES):
+        return format_category(str(cell))
+    return str(encode_categories(_create_array(cell, name), name, version)[0][0])
+
+
+def _create_array(cell: Any, name: str) -> Any:
+    try:
+        return pa.array([cell], from_pandas=True)
+    except (TypeError, ValueError, OverflowError) as error:
+        raise InvalidInputError(f"column {name!r} is invalid: {error}") from error
