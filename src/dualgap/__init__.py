@@ -41,7 +41,8 @@ _EXPORTING_MODULES = {
 def __getattr__(name: str) -> Any:
     if name not in _EXPORTING_MODULES:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    return getattr(importlib.import_module(f"{__name__}.{_EXPORTING_MODULES[name]}"), name)
+    module = importlib.import_module(f"{__name__}.{_EXPORTING_MODULES[name]}")
+    return globals().setdefault(name, getattr(module, name))
 
 
 def __dir__() -> list[str]:

@@ -124,6 +124,14 @@ def format_location(location: AnyLocation) -> str:
     return f"{location}{location.query}" if isinstance(location, RemotePath) else str(location)
 
 
+def resolve_directory(directory: AnyLocation) -> str:
+    """Return a worker's import directory as an absolute path or a URI, without connecting."""
+    location = parse_location(directory)
+    if isinstance(location, Path) and not location.is_dir():
+        raise InvalidInputError(f"--import-directory {location} is not a directory")
+    return format_location(location.resolve())
+
+
 def find_partition_values(file: Location) -> dict[str, str]:
     """Return the columns of the Hive partition directories, KEY=VALUE, directly above file."""
     values: dict[str, str] = {}
