@@ -4,15 +4,18 @@ from collections.abc import Awaitable, Callable, Generator
 
 import msgspec
 
-from dualgap.concurrency import gather_results, run_blocking
+from dualgap.concurrency import run_blocking
 from dualgap.data.summary import RowSummary, merge_summaries
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.import_planning import PartitionPlan
 from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.storage.blob_client import BlobClient
+from dualgap.tasks import CompletionQueue, TaskSet
 
 PUT_TIMEOUT = 120.0
 PUT_RETRY_SECONDS = 30.0
+# With one, the network would be idle during each fsync, and behind each momentarily busy server.
+MAX_CONCURRENT_PUTS = 3
 
 
 class Segment(msgspec.Struct, frozen=True):
@@ -33,7 +36,7 @@ Segments = Generator[Segment, None, None]
 async def write_partition(
     blobs: BlobClient, read_segment: Callable[[], Awaitable[Segment | None]], plan: PartitionPlan
 ) -> Partition:
-    """Store segments until read_segment returns None, reading each while the last one is written.
+    """Store segments until read_segment returns None, reading each while earlier ones are written.
 
     The blobs are garbage unless AddPartitions commits the result.
     """
@@ -42,17 +45,21 @@ async def write_partition(
     rows_digest = ""
 
     async def put_segment(segment: Segment) -> None:
-        nonlocal rows_digest
-        rows_digest = segment.rows_digest
-        blocks.extend(segment.blocks)
-        summaries.append(segment.summary)
         await retry_unavailable(
             lambda: blobs.put_blob(segment.content, plan.stamp, PUT_TIMEOUT), PUT_RETRY_SECONDS
         )
 
-    segment = await read_segment()
-    while segment is not None:
-        segment, _ = await gather_results([read_segment(), put_segment(segment)])
+    with TaskSet() as tasks:
+        puts = CompletionQueue[None](tasks)
+        while (segment := await read_segment()) is not None:
+            rows_digest = segment.rows_digest
+            blocks.extend(segment.blocks)
+            summaries.append(segment.summary)
+            if puts.pending_count == MAX_CONCURRENT_PUTS:
+                await (await puts.pop_task())
+            puts.start_task(put_segment(segment))
+        while puts.pending_count:
+            await (await puts.pop_task())
     block_list = BlockList(tuple(blocks))
     digest = await retry_unavailable(
         lambda: blobs.put_record(block_list, plan.stamp, PUT_TIMEOUT), PUT_RETRY_SECONDS

@@ -19,8 +19,8 @@ from dualgap.storage.digests import compute_digest
 MAX_SEGMENT_BYTES = 16 * 2**20
 # Small blocks are summarized and handed to a thread in runs of about this many rows.
 RUN_ROW_COUNT = 8192
-# More threads only contend for the GIL.
-MAX_ENCODER_THREAD_COUNT = 4
+# The thread that regroups and hashes the rows cannot supply more encoder threads than this.
+MAX_ENCODER_THREAD_COUNT = 8
 
 
 @dataclass(frozen=True)
