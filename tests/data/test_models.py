@@ -12,37 +12,18 @@ from dualgap.cli.main import main
 from dualgap.data.matrices import create_rows
 from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_sums, report_metrics
 from dualgap.data.model_file import (
-    Certificate,
-    Model,
-    ModelMetadata,
     decode_model,
     encode_model,
     load_model,
     save_model,
 )
-from dualgap.data.objective import Objective
 from dualgap.data.output_files import open_output
 from dualgap.data.readers import describe_source
 from dualgap.data.rows import slice_rows
 from dualgap.data.scoring import evaluate_files
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import FormatVersionError, InvalidInputError
-from tests.data.comparison import read_file, write_file
-
-
-def create_model(weights, loss="logistic", specification=None, class_labels=(0.0, 1.0)):
-    metadata = ModelMetadata(
-        model="clicks",
-        version=3,
-        job="job-1",
-        objective=Objective(loss, 0.01, 0.1, True),
-        specification=specification or FeatureSpecification(),
-        row_count=10,
-        weight_sum=12.0,
-        class_labels=None if loss == "squared" else class_labels,
-        certificate=Certificate(1e-5, 0.50001, 0.5, 1e-4, "ab" * 16),
-    )
-    return Model(np.array(weights, np.float64), 0.25, metadata)
+from tests.data.comparison import create_model, read_file, write_file
 
 
 def compute_metrics(model, rows):
@@ -225,7 +206,19 @@ def test_predict_never_shifts_positional_columns(tmp_path, run_predict):
     assert run_predict(model, path.read_text()) == expected
     assert "--no-label" in run_predict(model, "5\ta\n6\tb\n")
     assert run_predict(model, "5\ta\n6\tb\n", "--no-label") == expected
-    assert "not in the file" in run_predict(model, "label\tx\ty\n" + path.read_text())
+    for header in ("label\tx\ty\n", "click\tx\ty\n"):
+        assert "the training files had none" in run_predict(model, header + path.read_text())
+    for label in ("", "?"):
+        assert run_predict(model, f"{label}\t5\ta\n{label}\t6\tb\n") == expected
+
+
+def test_weight_column_is_optional_in_evaluation(tmp_path):
+    path = write_file(tmp_path / "a.csv", "label,site,w\n1,a,3\n0,b,1\n")
+    specification = describe_source(path, ReadOptions(weight_column="w")).specification
+    model = create_model([0], specification=specification)
+    assert evaluate_files([path], model)["calibration_ratio"] == pytest.approx(expit(0.25) / 0.75)
+    write_file(path, "label,site\n1,a\n0,b\n")
+    assert evaluate_files([path], model)["calibration_ratio"] == pytest.approx(expit(0.25) / 0.5)
 
 
 @pytest.mark.parametrize(

@@ -9,14 +9,13 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from sklearn.utils import murmurhash3_32
 
 from dualgap.data.formats import delimited
 from dualgap.data.formats.hashing import hash_keys
 from dualgap.data.readers import describe_source
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError
-from tests.data.comparison import assert_rows_equal, list_entries, read_file, write_file
+from tests.data.comparison import assert_rows_equal, hash_key, list_entries, read_file, write_file
 
 REPOSITORY = Path(__file__).parents[2]
 CRITEO = REPOSITORY.parent / "shared" / "data" / "criteo_tiny.csv"
@@ -45,10 +44,6 @@ VARIANTS = {
     "pandas": ",slot,city,price,label\n0,7.0,Zürich,0.5,True\n1,,Paris,NA,False\n"
     "2,12345678901.0,,-2.25,False\n",
 }
-
-
-def hash_key(key, modulus=2**20):
-    return murmurhash3_32(key, seed=0, positive=True) % modulus
 
 
 EXPECTED = [
@@ -110,7 +105,8 @@ def test_documented_test_vectors(path):
     manual = (REPOSITORY / "docs" / "input.md").read_text(encoding="utf-8")
     vectors = re.findall(r"\| `([^`]+)` \| (\d+) \| (\d+) \|$", manual, re.MULTILINE)
     assert len(vectors) >= 5
-    for key, digest, index in vectors:
+    for text, digest, index in vectors:
+        key = text.replace("\\x1f", "\x1f")
         assert hash_key(key, 2**32) == int(digest)
         assert hash_keys([key.encode()], hashing).tolist() == [int(index)]
 
@@ -193,7 +189,7 @@ def test_errors_name_file_line_and_cause(path, monkeypatch, chunk_byte_count, li
         ("label,a,A\n1,x,y\n", {}, "more than once"),
         ("label\n1\n", {}, "no feature columns"),
         ("label" + ",a" * 10_000, {}, "10001 columns exceed the limit"),
-        (",,\n", {}, "no complete row"),
+        (",,\n", {"delimiter": ","}, "no complete row"),
     ],
     ids=range(8),
 )

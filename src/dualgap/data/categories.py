@@ -8,7 +8,7 @@ from decimal import Decimal
 # such as 12e4 are hexadecimal.
 TYPED_TEXT = re.compile(
     r"(?P<boolean>(?i:true|false))"
-    r"|(?P<number>-?\d+\.\d+(?:[eE][-+]?\d{1,3})?|-?\d[eE][-+]\d{1,3})"
+    r"|(?P<number>-?\d+\.\d+(?:[eE][-+]?\d{1,3})?|-?\d[eE][-+]\d{1,3}|-0)"
     r"|(?:(?P<date>\d{4}-\d\d-\d\d)[T ])?(?P<time>\d\d:\d\d(?::\d\d)?)(?P<fraction>\.\d+)?"
     r" ?(?:Z|UTC|(?P<zone>[-+]\d\d(?::?\d\d)?))?",
     re.ASCII,

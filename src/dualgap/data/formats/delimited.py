@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from dualgap.data.formats.cells import combine_chunks, convert_text
 from dualgap.data.formats.columns import ROLE_ADVICE
-from dualgap.data.formats.escaping import convert_escapes, measure_escaped_rows
+from dualgap.data.formats.escaping import convert_escapes, measure_valid_rows
 from dualgap.data.formats.kinds import is_fractional
 from dualgap.data.formats.layout import detect_layout, has_quoting, split_records
 from dualgap.data.formats.source import Batch, Chunks, ReadRequest
@@ -62,10 +62,9 @@ class DelimitedSource(TableSource):
         delimiter = self._layout.delimiter
         if not (has_quoting(delimiter) and QUOTE in text):
             return find_last_line_end(text)
-        escaped_length = measure_escaped_rows(text, delimiter) if self.hashing.version > 1 else 0
-        return escaped_length or _find_last_record_end(
-            np.frombuffer(text, np.uint8), ord(delimiter)
-        )
+        if self.hashing.version > 1 and (length := max(measure_valid_rows(text, delimiter))):
+            return length
+        return _find_last_record_end(np.frombuffer(text, np.uint8), ord(delimiter))
 
     def _list_row_starts(self, lines: list[bytes]) -> Sequence[int]:
         starts = np.ones(len(lines) + 1, bool)

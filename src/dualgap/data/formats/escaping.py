@@ -8,19 +8,21 @@ ESCAPED_CONTENT = rb'(?:[^"\\]++|\\[\s\S])*+'
 ESCAPE = re.compile(rb'\\([\\"])')
 
 
-def measure_escaped_rows(text: bytes, delimiter: str) -> int:
-    """Return the length of the leading rows in that dialect, or 0 if RFC 4180 explains as many."""
+def measure_valid_rows(text: bytes, delimiter: str) -> tuple[int, int]:
+    """Return the length of the leading rows that are valid in RFC 4180, and in Spark's dialect.
+
+    Both are 0 if text has no escaped quote.
+    """
     if b'\\"' not in text:
-        return 0
-    escaped_length = _measure_rows(text, delimiter, ESCAPED_CONTENT)
-    is_standard = _measure_rows(text, delimiter, STANDARD_CONTENT) >= escaped_length
-    return 0 if is_standard else escaped_length
+        return 0, 0
+    standard_length = _measure_rows(text, delimiter, STANDARD_CONTENT)
+    return standard_length, _measure_rows(text, delimiter, ESCAPED_CONTENT)
 
 
 def convert_escapes(text: bytes, delimiter: str) -> bytes:
-    """Return text in RFC 4180, with the same number of lines."""
-    length = measure_escaped_rows(text, delimiter)
-    if not length:
+    """Return text in RFC 4180, with the same number of lines. If both dialects fit, it is kept."""
+    standard_length, length = measure_valid_rows(text, delimiter)
+    if length <= standard_length:
         return text
 
     def convert_cell(cell: re.Match[bytes]) -> bytes:
@@ -32,6 +34,6 @@ def convert_escapes(text: bytes, delimiter: str) -> bytes:
 
 def _measure_rows(text: bytes, delimiter: str, content: bytes) -> int:
     separator = re.escape(delimiter.encode())
-    cell = rb'(?:"%b"|(?!")[^%b\r\n]*+)' % (content, separator)
+    cell = rb'(?:"%b"|[^"%b\r\n]*+)' % (content, separator)
     match = re.match(rb"(?:%b(?:%b%b)*+(?:\r?\n|\r(?!\Z)))*+" % (cell, separator, cell), text)
     return match.end() if match else 0
