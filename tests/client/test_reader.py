@@ -4,9 +4,9 @@ import pytest
 import scipy.sparse
 import scipy.special
 
-from dualgap import Client, ModelReader, ReadOptions, predict_files
-from dualgap.client import downloads
+from dualgap import ModelReader, ReadOptions, predict_files
 from dualgap.errors import InvalidInputError, NotCertifiedError, NotFoundError
+from dualgap.storage import range_stream
 from tests.client.problems import create_problem
 from tests.helpers import wait_until
 
@@ -79,16 +79,12 @@ def test_reader_keeps_model_after_failures(shared_cluster, shared_client, model_
         first = reader.model
         shared_client.train_model(model_name, model_name, l2=0.5)
         with monkeypatch.context() as patch:
-            patch.setattr(downloads, "compute_digest", lambda content: "corrupt")
+            patch.setattr(range_stream, "compute_digest", lambda content: "corrupt")
             assert not reader.refresh_model()
         assert reader.model is first and reader.last_error is not None
         wait_until(reader.refresh_model)
         second = reader.model
 
-        shared_client.train_model(model_name, model_name, l2=0.2)
-        with monkeypatch.context() as patch:
-            patch.setattr(Client, "download_model", lambda *arguments: first)
-            assert not reader.refresh_model()
         shared_client.delete_model(model_name)
         assert not reader.refresh_model() and reader.model is second
     with pytest.raises(NotFoundError):

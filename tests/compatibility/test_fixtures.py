@@ -5,6 +5,7 @@ import json
 import shutil
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from scipy.special import expit
@@ -12,11 +13,14 @@ from sklearn.datasets import load_svmlight_file
 
 from dualgap import Client, LocalCluster, load_model, predict_files
 from dualgap.cluster.layout import read_layout
+from dualgap.data.model_file import ModelMetadata
 from tests.compatibility.fixed_ports import lock_fixed_ports
+from tests.helpers import wait_until
 
 FIXTURE_DIRECTORIES = sorted((Path(__file__).parent / "fixtures").iterdir())
 ETCD_DIRECTORIES = [path for path in FIXTURE_DIRECTORIES if path.name.endswith("-etcd")]
 ROUNDING_TOLERANCE = 1e-13
+ACTIVE_MODELS = ("unfinished", "queued")
 
 
 @pytest.fixture(params=FIXTURE_DIRECTORIES, ids=lambda path: path.name)
@@ -46,9 +50,35 @@ def read_rows(fixture_directory):
     return load_svmlight_file(fixture_directory / "rows.libsvm", zero_based=True)
 
 
+def read_records(fixture_directory, model=None):
+    """Return what the release that wrote the fixture served for each retained version."""
+    records = map(json.loads, (fixture_directory / "versions.jsonl").read_text().splitlines())
+    return [record for record in records if model in (None, record["version"]["model"])]
+
+
 def read_versions(fixture_directory, model):
-    versions = json.loads((fixture_directory / "versions.json").read_text())
-    return [version for version in versions if version["model"] == model]
+    return [record["version"] for record in read_records(fixture_directory, model)]
+
+
+def assert_stored_model(client, record):
+    expected = record["version"]
+    version = client.get_version(expected["model"], expected["version"])
+    assert {name: getattr(version, name) for name in expected} == expected
+    model = client.download_model(version.model, version.version)
+    weights = np.zeros(record["feature_count"])
+    weights[record["features"]] = record["weights"]
+    assert model.weights.tobytes() == weights.tobytes(), version
+    assert model.intercept.hex() == float(record["intercept"]).hex(), version
+    assert model.metadata == msgspec.convert(record["metadata"], ModelMetadata)
+
+
+def list_finished_records(fixture_directory):
+    """Omit the versions that retention removes when the active jobs continue."""
+    return [
+        record
+        for record in read_records(fixture_directory)
+        if record["version"]["certified"] or record["version"]["model"] not in ACTIVE_MODELS
+    ]
 
 
 def assert_certificate(client, fixture_directory, version):
@@ -71,11 +101,20 @@ def test_model_file_gives_the_same_predictions(fixture_directory):
     assert model.metadata.certificate.gap == read_versions(fixture_directory, "finished")[-1]["gap"]
 
 
-def test_finished_job_keeps_its_versions_and_weights(client, fixture_directory, tmp_path):
-    assert client.get_job("finished").job.state == "certified"
-    expected_versions = read_versions(fixture_directory, "finished")
-    for version, expected in zip(client.list_versions("finished"), expected_versions, strict=True):
-        assert {name: getattr(version, name) for name in expected} == expected
+def test_versions_keep_their_weights_and_gaps(client, fixture_directory):
+    records = list_finished_records(fixture_directory)
+    for record in records:
+        assert_stored_model(client, record)
+    wait_until(lambda: all(version.weights for version in client.list_versions()))
+    for record in records:
+        assert_stored_model(client, record)
+        version = record["version"]
+        report = client.audit_version(version["model"], version["version"])
+        assert report.mismatches == [], version
+
+
+def test_finished_job_exports_the_same_file(client, fixture_directory, tmp_path):
+    assert client.get_job("finished-cold").job.state == "certified"
     version = client.export_model("finished", tmp_path / "model.npz")
     assert_certificate(client, fixture_directory, version)
     exported, stored = (load_model(path / "model.npz") for path in (tmp_path, fixture_directory))
@@ -93,21 +132,20 @@ def test_etcd_data_and_marks_each_hold_the_root(fixture_directory, tmp_path, omi
         assert_certificate(client, fixture_directory, version)
 
 
-def test_unfinished_job_resumes_from_its_last_round(client, fixture_directory):
-    job = client.wait_for_job("unfinished")
-    assert job.state == "certified", job.reason
-    versions = {record.round: record.version for record in client.get_job("unfinished").rounds}
-    stored_head = read_versions(fixture_directory, "unfinished")[-1]
-    assert versions[stored_head["round"]].manifest == stored_head["manifest"]
-    assert job.round_count > stored_head["round"]
-    assert_certificate(client, fixture_directory, client.get_version("unfinished"))
+def test_active_jobs_finish(client, fixture_directory):
+    for name in ACTIVE_MODELS:
+        job = client.wait_for_job(name)
+        assert job.state == "certified", job.reason
+        version = client.get_version(name)
+        assert version.version > read_versions(fixture_directory, name)[-1]["version"]
+        assert_certificate(client, fixture_directory, version)
 
 
 def test_warm_start_uses_the_stored_model(client, fixture_directory):
     """The import must recognize the stored partition, or the job would count its rows twice."""
     assert not client.import_files("rows", fixture_directory / "rows.libsvm").added
     stored_head = read_versions(fixture_directory, "finished")[-1]
-    l2 = client.get_job("finished").job.options.l2
+    l2 = client.get_job("finished-cold").job.options.l2
     version = client.train_model("finished", "rows", l2=l2, gap=1e-6, warm_start=True)
     assert_certificate(client, fixture_directory, version)
     assert client.get_job(version.job).job.warm_start_version == stored_head["version"]
@@ -117,4 +155,4 @@ def test_warm_start_uses_the_stored_model(client, fixture_directory):
         versions = (record.version for record in client.get_job(job_id).rounds if record.version)
         return next(version.gap for version in versions if version.gap is not None)
 
-    assert get_first_gap(version.job) < get_first_gap("finished") / 10
+    assert get_first_gap(version.job) < get_first_gap("finished-cold") / 10

@@ -17,7 +17,6 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from sklearn.datasets import dump_svmlight_file
 
 from dualgap import Client, LocalCluster
 from dualgap.client.jobs import create_job_options
@@ -31,33 +30,55 @@ from dualgap.cluster.layout import (
 )
 from dualgap.cluster.versioned_files import write_versioned_file
 from tests.compatibility.fixed_ports import LOCK_PORT, lock_fixed_ports
+from tests.compatibility.fixture_jobs import JOBS, L1, write_rows, write_tables
 
-ROW_COUNT, FEATURE_COUNT = 300, 30
 MIN_UNFINISHED_ROUNDS = 5
+COLLECTION_SECONDS = 30
 
 
-def write_rows(path: Path) -> None:
-    generator = np.random.default_rng(0)
-    shape = ROW_COUNT, FEATURE_COUNT
-    matrix = generator.integers(1, 9, shape) / 4 * (generator.random(shape) < 0.2)
-    margins = matrix @ generator.normal(size=FEATURE_COUNT) + generator.logistic(size=ROW_COUNT)
-    dump_svmlight_file(matrix, (margins > 0).astype(int), str(path), zero_based=True)
+def run_model_jobs(client: Client) -> None:
+    client.import_files("sampled", "rows.libsvm", negative_sampling_rate=0.5)
+    for path in write_tables():
+        client.import_files(path.stem, path)
+    for model, (dataset, options) in JOBS.items():
+        options = {"gap": 1e-3, "max_rounds": 60, **options}
+        client.submit_job(create_job_options(model, dataset, job_id=model, **options))
+        client.wait_for_job(model)
+    client.train_model("sharded", "rows", job_id="warm", l2="2/n", gap=1e-3, warm_start=True)
+    client.promote_version("promoted", "l1")
 
 
 def run_jobs(cluster: LocalCluster, client: Client) -> None:
-    """Finish one job, and interrupt another by killing the workers."""
-    client.import_files("rows", "rows.libsvm")
-    client.train_model("finished", "rows", job_id="finished", l2="30/n", gap=1e-3)
+    """Finish one job, interrupt another by killing the workers, and queue a warm start."""
+    for model in ("finished", "queued"):
+        client.train_model(model, "rows", job_id=f"{model}-cold", l2="30/n", gap=1e-3)
     client.export_model("finished", "model.npz")
-    options = {"l1": "1/n", "l2": "0.1/n", "gap": 1e-7}
-    client.submit_job(create_job_options("unfinished", "rows", job_id="unfinished", **options))
+    client.submit_job(create_job_options("unfinished", "rows", job_id="unfinished", gap=1e-7, **L1))
     while client.get_job("unfinished").job.round_count < MIN_UNFINISHED_ROUNDS:
         time.sleep(0.001)
     cluster.kill_nodes(node.node_id for node in cluster.nodes if node.role == "worker")
     time.sleep(1)  # A round whose updates were already staged still commits.
-    assert client.get_job("unfinished").job.state == "running"
-    versions = msgspec.json.format(msgspec.json.encode(client.list_versions()))
-    Path("versions.json").write_bytes(versions + b"\n")
+    client.submit_job(create_job_options("queued", "rows", job_id="queued", warm_start=True))
+    assert [job.state for job in client.list_jobs()[-2:]] == ["running", "queued"]
+
+
+def write_versions(client: Client) -> None:
+    """Write a line for each retained version, with the model that a client downloads."""
+    records = []
+    for version in client.list_versions():
+        model = client.download_model(version.model, version.version)
+        features = np.flatnonzero(model.weights.view(np.int64))
+        records.append(
+            {
+                "version": version,
+                "metadata": model.metadata,
+                "intercept": model.intercept,
+                "feature_count": len(model.weights),
+                "features": features.tolist(),
+                "weights": model.weights[features].tolist(),
+            }
+        )
+    Path("versions.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(records))
 
 
 def remove_machine_state(directory: Path) -> None:
@@ -107,12 +128,16 @@ def write_fixture(output_directory: Path, metadata: str) -> None:
     write_layout(output_directory / "cluster", layout)
     with contextlib.chdir(output_directory):  # A partition's name is the path that was imported.
         write_rows(Path("rows.libsvm"))
-        with (
-            lock_fixed_ports(layout),
-            LocalCluster.start("cluster", None) as cluster,
-            Client(cluster.urls) as client,
-        ):
-            run_jobs(cluster, client)
+        with lock_fixed_ports(layout):
+            with LocalCluster.start("cluster", None) as cluster, Client(cluster.urls) as client:
+                client.import_files("rows", "rows.libsvm")
+                if metadata == "sqlite":
+                    run_model_jobs(client)
+            # A server compacts only the packs that it no longer appends to.
+            with LocalCluster.start("cluster", None) as cluster, Client(cluster.urls) as client:
+                time.sleep(COLLECTION_SECONDS)
+                run_jobs(cluster, client)
+                write_versions(client)
         remove_machine_state(cluster.directory)
 
 

@@ -3,18 +3,24 @@
 import logging
 import threading
 from collections.abc import Sequence
+from os import PathLike
+from pathlib import Path
 from typing import Any, Literal, Self
 
 import numpy as np
 import scipy.sparse
 from numpy.typing import NDArray
 
-from dualgap.client.client import AnyPath, Client
-from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT
+from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
+from dualgap.client.downloads import download_model
+from dualgap.client.loop_thread import LoopThread
 from dualgap.data.model_file import Model
-from dualgap.errors import DualgapError, InvalidInputError
+from dualgap.errors import ConflictError, DualgapError, InvalidInputError
+from dualgap.protocol.api import GetVersion
+from dualgap.protocol.records import Version
 
 logger = logging.getLogger(__name__)
+_IDENTITY_FIELDS = ("version", "manifest", "committed_at")
 
 
 class ModelReader:
@@ -33,7 +39,7 @@ class ModelReader:
         *,
         follow: Literal["certified", "latest"] = "certified",
         poll_seconds: float | None = 1.0,
-        tls_directory: AnyPath | None = None,
+        tls_directory: str | PathLike[str] | None = None,
         retry_timeout: float = DEFAULT_RETRY_TIMEOUT,
     ) -> None:
         if follow not in ("certified", "latest"):
@@ -50,11 +56,14 @@ class ModelReader:
             target=self._poll_versions, args=(poll_seconds,), name="dualgap-reader", daemon=True
         )
         self.last_error: DualgapError | None = None
-        self._client = Client(cluster, tls_directory=tls_directory, retry_timeout=retry_timeout)
+        tls_path = None if tls_directory is None else Path(tls_directory)
+        self._connection = Connection(cluster, tls_path, retry_timeout)
+        self._loop = LoopThread(self._connection.network.close)
         try:
-            self._model = self._client.download_model(model, follow)
+            download = download_model(self._connection, model, follow)
+            self._version, self._model = self._loop.run_coroutine(download)
         except BaseException:
-            self._client.close()
+            self._loop.close()
             raise
         self._thread.start()
 
@@ -104,13 +113,11 @@ class ModelReader:
         return predict_table(table, self._model)
 
     def refresh_model(self) -> bool:
-        """Return whether a newer version was loaded. A failure is kept in last_error."""
+        """Return whether another version was loaded. A failure is kept in last_error."""
         with self._refresh_lock:
             previous = self._model
             try:
-                if self._client.get_version(self._name, self._selector).version > self.version:
-                    model = self._client.download_model(self._name, self._selector)
-                    self._model = max(previous, model, key=lambda item: item.metadata.version)
+                self._loop.run_coroutine(self._load_new_version())
                 self.last_error = None
             except DualgapError as error:
                 if self.last_error is None and not self._stop_event.is_set():
@@ -121,8 +128,25 @@ class ModelReader:
     def close(self) -> None:
         """Stop polling. The current model remains usable."""
         self._stop_event.set()
-        self._client.close()
+        self._loop.close()
         self._thread.join()
+
+    async def _load_new_version(self) -> None:
+        if self._is_new(await self._connection.send_read(GetVersion(self._name, self._selector))):
+            version, model = await download_model(self._connection, self._name, self._selector)
+            if self._is_new(version):
+                self._version, self._model = version, model
+
+    def _is_new(self, version: Version) -> bool:
+        """Reads never go backward, so a lower or reused number means that a backup was restored."""
+        loaded = self._version
+        if version.version < loaded.version:
+            raise ConflictError(
+                f"the {self._selector} version of model {self._name!r} is {version.version}, but "
+                f"this reader has version {loaded.version}, which a restore of the cluster has "
+                "discarded; create a new reader to go back"
+            )
+        return any(getattr(version, name) != getattr(loaded, name) for name in _IDENTITY_FIELDS)
 
     def _poll_versions(self, poll_seconds: float | None) -> None:
         while not self._stop_event.wait(poll_seconds):

@@ -5,22 +5,41 @@ import logging
 from collections import deque
 from collections.abc import Sequence
 
+import msgspec
+
 from dualgap.concurrency import Steps, gather_results, get_loop_time, run_in_slices
 from dualgap.coordinator.term import Term
 from dualgap.errors import NotFoundError, UnavailableError
-from dualgap.node.committed_state import RECORD_TIMEOUT
+from dualgap.node.committed_state import RECORD_TIMEOUT, PlanRows
 from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
-from dualgap.protocol.manifest import Manifest, Plan
 from dualgap.protocol.records import BlockList, Dataset, JobArchive, Root
+from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
 from dualgap.storage.placement import ServerSet
 from dualgap.storage.range_stream import create_whole_range
 from dualgap.storage.records import decode_record
+from dualgap.storage.weights import WeightIndex
 from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
-Record = Root | Dataset | BlockList | JobArchive | Plan | Manifest
+
+
+class GroupReferences(msgspec.Struct, frozen=True, array_like=True):
+    worker_id: str
+    chain: tuple[BlobRange, ...]
+
+
+class ManifestReferences(msgspec.Struct, frozen=True):
+    """The fields that name blobs, which are the same in the manifests of every release."""
+
+    plan: Digest
+    groups: tuple[GroupReferences, ...]
+    shards: tuple[tuple[Digest, ...], ...]
+    base_shards: tuple[tuple[Digest, ...], ...] = ()
+
+
+Record = Root | Dataset | BlockList | JobArchive | PlanRows | ManifestReferences | WeightIndex
 # Maps each referenced blob to its record type, or to None if it references no other blob.
 References = dict[Digest, type[Record] | None]
 ServerStates = tuple[ServerSet, list[NodeIdentity]]
@@ -40,29 +59,30 @@ def list_references(record: Record) -> References:
         case Root():
             references = dict.fromkeys(record.datasets.values(), Dataset)
             references[record.job_archive] = JobArchive
+            versions = [version for model in record.models.values() for version in model.versions]
             for job in record.jobs:
                 references[job.history] = None
-                references[job.head if job.is_active else None] = Manifest
-            versions = [version for model in record.models.values() for version in model.versions]
-            references.update((version.manifest, Manifest) for version in versions)
-            versions += [
-                job.evaluated_version
-                for job in record.jobs
-                if job.is_active and job.evaluated_version
-            ]
-            references.update((version.dual_manifest, Manifest) for version in versions)
-        case Dataset() | Plan():
+                references[job.head if job.is_active else None] = ManifestReferences
+                references.update(dict.fromkeys(job.datasets.values(), Dataset))
+                versions += job.list_held_versions()
+            for version in versions:
+                references[version.weights] = WeightIndex
+                for manifest in (version.manifest, version.dual_manifest):
+                    references[manifest] = ManifestReferences
+        case WeightIndex():
+            references = dict.fromkeys(record.parts)
+        case Dataset() | PlanRows():
             references = {partition.block_list: BlockList for partition in record.partitions}
         case BlockList():
             references = dict.fromkeys(block.location.blob for block in record.blocks)
         case JobArchive():
             references = dict.fromkeys(job.history for job in record.jobs)
-        case Manifest():
+        case ManifestReferences():
             references = dict.fromkeys(link.blob for group in record.groups for link in group.chain)
             for parts in record.shards + record.base_shards:
                 references.update(dict.fromkeys(parts))
-            references[record.plan] = Plan
-    return {digest: kind for digest, kind in references.items() if digest is not None}
+            references[record.plan] = PlanRows
+    return {digest: kind for digest, kind in references.items() if digest}
 
 
 class GarbageCollector:

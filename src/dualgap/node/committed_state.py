@@ -1,22 +1,20 @@
-"""Reads blocks, shards and models from blobs."""
+"""Reads blocks and shards from blobs."""
 
 from collections.abc import Iterator, Sequence
 from itertools import chain
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
-from dualgap.concurrency import gather_results, map_concurrently, run_blocking
+from dualgap.concurrency import gather_results, run_blocking
 from dualgap.data.blocks import decode_block
-from dualgap.data.model_file import Certificate, Model, ModelMetadata
 from dualgap.data.rows import Rows
-from dualgap.data.sampling import reweight_rows
-from dualgap.errors import CollectedError, FormatVersionError, NotFoundError
+from dualgap.data.sampling import correct_rows
+from dualgap.errors import FormatVersionError
+from dualgap.node.stored_models import read_model as read_model
 from dualgap.protocol.manifest import Block, Manifest, Plan, ShardParts, enumerate_blocks
-from dualgap.protocol.records import BlockList, Partition, Version
+from dualgap.protocol.records import BlockList, Partition
 from dualgap.solver.problem import Problem
-from dualgap.solver.shard import ShardState, assemble_weights, decode_shard_state
+from dualgap.solver.shard import ShardState, decode_shard_state
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.storage.range_stream import create_whole_range
@@ -25,6 +23,12 @@ from dualgap.storage.records import decode_record
 RECORD_TIMEOUT = 10.0
 SHARD_TIMEOUT = 60.0
 CONCURRENT_SHARD_READS = 4
+
+
+class PlanRows(msgspec.Struct, frozen=True):
+    """The field that the plans of every release have."""
+
+    partitions: tuple[Partition, ...]
 
 
 async def read_manifest(blobs: BlobClient, digest: Digest) -> tuple[Manifest, Plan]:
@@ -61,7 +65,7 @@ def decode_rows(
     rows = decode_block(content)
     if block.negative_sampling_rate == 1 or class_labels is None:
         return rows
-    return reweight_rows(rows, class_labels[0], block.negative_sampling_rate)
+    return correct_rows(rows, class_labels, block.negative_sampling_rate)
 
 
 async def read_shard(
@@ -75,40 +79,3 @@ async def read_shard(
         raise FormatVersionError(
             f"shard {shard_index} has a state that this release cannot read: {error}"
         ) from error
-
-
-async def read_model(blobs: BlobClient, version: Version) -> Model:
-    """Assemble a version from its shards. Raises CollectedError if they have been deleted."""
-
-    async def read_weights(index: int) -> NDArray[np.float64]:
-        shard = await read_shard(blobs, plan.problem, index, manifest.shards[index])
-        return await run_blocking(shard.get_weights)
-
-    try:
-        manifest, plan = await read_manifest(blobs, version.manifest)
-        shard_weights = await map_concurrently(
-            read_weights, range(len(manifest.shards)), CONCURRENT_SHARD_READS
-        )
-    except NotFoundError as error:
-        raise CollectedError(
-            f"the weights of version {version.version} of model {version.model!r} are not retained"
-        ) from error
-    problem = plan.problem
-    weights, intercept = await run_blocking(assemble_weights, problem, shard_weights)
-    certificate = None
-    if version.gap is not None and version.primal is not None and version.dual is not None:
-        certificate = Certificate(
-            version.gap, version.primal, version.dual, version.target_gap, version.manifest
-        )
-    metadata = ModelMetadata(
-        model=version.model,
-        version=version.version,
-        job=version.job,
-        objective=problem.objective,
-        specification=plan.specification,
-        row_count=problem.row_count,
-        weight_sum=problem.weight_sum,
-        class_labels=problem.class_labels,
-        certificate=certificate,
-    )
-    return Model(weights, intercept, metadata)

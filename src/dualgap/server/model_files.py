@@ -1,12 +1,12 @@
-"""Builds model.npz files from shards, once for all concurrent readers."""
+"""Builds model.npz files from stored weights, once for all concurrent readers."""
 
 import asyncio
 
 from dualgap.concurrency import run_blocking
 from dualgap.data.model_file import encode_model
-from dualgap.errors import CollectedError, UnavailableError
-from dualgap.node.committed_state import read_model
+from dualgap.errors import CollectedError
 from dualgap.node.leader_link import LeaderLink
+from dualgap.node.stored_models import read_model, reject_retained_version
 from dualgap.protocol.api import GetVersion, ListVersions
 from dualgap.protocol.records import Version
 from dualgap.storage.digests import Digest, compute_digest
@@ -27,13 +27,8 @@ class ModelFiles:
         version = await self._link.call_coordinator(GetVersion(model, selector))
         try:
             return await self._files.get_result(version, lambda: self._build_file(version))
-        except CollectedError as error:
-            # The blobs may instead be on servers that this one does not know yet.
-            retained = await self._link.call_coordinator(ListVersions(model))
-            if any(other.version == version.version for other in retained):
-                raise UnavailableError(
-                    f"no known server has the weights of version {version.version} of {model!r}"
-                ) from error
+        except CollectedError:
+            reject_retained_version(version, await self._link.call_coordinator(ListVersions(model)))
             raise
 
     async def _build_file(self, version: Version) -> tuple[bytes, Digest]:

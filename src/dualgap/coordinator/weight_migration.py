@@ -1,0 +1,65 @@
+"""Stores the weights of the versions that release 0.1.0 kept only as solver state."""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+
+from dualgap.coordinator.term import Term
+from dualgap.errors import DualgapError, FormatVersionError
+from dualgap.legacy.versions import READ_TIMEOUT, derive_weights
+from dualgap.protocol.records import Root, Version
+from dualgap.storage.digests import Digest
+
+logger = logging.getLogger(__name__)
+POLL_SECONDS = 1.0
+
+
+async def migrate_weights(term: Term) -> None:
+    """Run for a whole term. A version that fails does not delay the others."""
+    unreadable: set[Digest] = set()
+    while True:
+        await asyncio.sleep(POLL_SECONDS)
+        for manifest in list_pending_manifests(term.writer.root):
+            try:
+                if manifest not in unreadable:
+                    await _store_weights(term, manifest)
+            except DualgapError as error:
+                logger.warning("weight_migration_failed manifest=%s error=%r", manifest, str(error))
+                if isinstance(error, FormatVersionError):
+                    unreadable.add(manifest)
+
+
+def list_pending_manifests(root: Root) -> list[Digest]:
+    """Start with the versions that readers follow. An active job soon replaces its own."""
+    active_ids = {job.options.job_id for job in root.jobs if job.is_active}
+    pending = sorted(
+        (not version.certified, age, version.manifest)
+        for model in root.models.values()
+        for age, version in enumerate(reversed(model.versions))
+        if version.weights is None and version.job not in active_ids
+    )
+    return list(dict.fromkeys(manifest for _, _, manifest in pending))
+
+
+def set_weights(root: Root, manifest: Digest, weights: Digest) -> Root:
+    """Several versions have the same manifest after a promotion."""
+
+    def update_version(version: Version) -> Version:
+        return replace(version, weights=weights) if version.manifest == manifest else version
+
+    models = {
+        name: replace(model, versions=tuple(map(update_version, model.versions)))
+        for name, model in root.models.items()
+    }
+    return replace(root, models=models)
+
+
+async def _store_weights(term: Term, manifest: Digest) -> None:
+    index, parts = await derive_weights(term.blobs, manifest)
+    with term.writer.hold_stamp() as stamp:
+        for part in parts:
+            await term.blobs.put_blob(part, stamp, READ_TIMEOUT)
+        weights = await term.blobs.put_record(index, stamp, READ_TIMEOUT)
+        await term.writer.commit_change(lambda root: set_weights(root, manifest, weights), stamp)
+    logger.info("weights_migrated manifest=%s weights=%s", manifest, weights)
