@@ -3,29 +3,24 @@
 import math
 import sys
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
+import numpy as np
 
 if TYPE_CHECKING:  # Messages contain summaries, and importing them must not import Numba.
     from dualgap.data.rows import Rows
 
 MAX_LABEL_COUNT = 3
-MAX_DENSE_COLUMN_COUNT = 1024
-MIN_LARGE_VALUE = 4096.0
-# k listed columns cost k^2 operations per row, so only long rows may exceed the first limit.
-MAX_LARGE_COLUMN_COUNT, _MAX_LONG_ROW_COLUMN_COUNT = 24, 512
-# A table with a possible sentinel, such as -999, also lists its medium columns if they are few,
-# or no more than a row's entries.
-MIN_SENTINEL_VALUE, _MIN_MEDIUM_VALUE = 998.0, 16.0
-_MAX_MEDIUM_COLUMN_COUNT = 256
+MAX_LISTED_COLUMN_COUNT = 128
+MIN_LARGE_VALUE = 64.0
 _SAMPLE_ROW_COUNT = 64
-_MIN_DENSITY = 0.875
+_MIN_VALUED_DENSITY, _MIN_BINARY_DENSITY = 0.1, 0.95
 
 
 class DenseColumn(NamedTuple):
-    """Estimates, without row weights, for the entries of a feature that are neither 0 nor 1."""
+    """Estimates for a feature's entries, from a sample and without row weights."""
 
     feature: int
     entry_count: float
@@ -33,29 +28,17 @@ class DenseColumn(NamedTuple):
     deviation: float
 
 
-class ColumnProfile(NamedTuple):
-    """Arrays of float64 that describe the large columns; see column_profile.py.
-
-    factor is the upper triangle of R in QR = [1, columns], without row weights. ranges holds the
-    columns' minima and maxima for each label, or for all rows if there are more than 2 labels.
-    sample is that of row_sample.py. It is empty with more labels or too many columns.
-    """
-
-    factor: bytes
-    ranges: bytes
-    sample: bytes = b""
-
-
 class RowSummary(msgspec.Struct, frozen=True):
     """label_weights lists (label, sum of row weights), ascending, for at most 3 distinct labels.
 
-    feature_count is the largest index plus 1. The two label sums are weighted. With more than 3
-    distinct labels, the smallest 3 are listed. Without rows, every total is 0.
+    feature_count is the largest index plus 1. With more than 3 distinct labels, the smallest 3 are
+    listed. Without rows, every total is 0. The sums of labels and base margins are weighted, and
+    base_margin_product_sum is that of base margin * (base margin - 2 * label).
 
-    dense_columns lists, ascending, the features that nearly all rows have and whose mean exceeds
-    their standard deviation. They come from a sample, and only affect the number of rounds.
+    dense_columns lists, ascending, the features that have a value other than 1 in a tenth of the
+    rows, or a 1 in nearly all. They come from a sample, and only affect the number of rounds.
     large_columns lists (feature, largest absolute value), ascending, wherever that value exceeds
-    max_unlisted_value. profile is None without such columns, or if an older version listed them.
+    max_unlisted_value.
     """
 
     row_count: int
@@ -72,7 +55,18 @@ class RowSummary(msgspec.Struct, frozen=True):
     dense_columns: tuple[DenseColumn, ...] = ()
     large_columns: tuple[tuple[int, float], ...] = ()
     max_unlisted_value: float = sys.float_info.max
-    profile: ColumnProfile | None = None
+    base_margin_sum: float = 0.0
+    base_margin_product_sum: float = 0.0
+    max_base_margin: float = 0.0
+
+
+_WEIGHTED_FIELDS = (
+    "weight_sum",
+    "label_sum",
+    "label_square_sum",
+    "base_margin_sum",
+    "base_margin_product_sum",
+)
 
 
 def summarize_rows(rows: "Rows") -> RowSummary:
@@ -87,18 +81,11 @@ def summarize_rows(rows: "Rows") -> RowSummary:
         labels, weights = labels[is_larger], weights[is_larger]
     weighted_labels = rows.weights * rows.labels
     max_value = float(abs(rows.values).max(initial=len(rows.binary_indices) > 0))
-    omits_medium_columns = _MIN_MEDIUM_VALUE < max_value <= MIN_SENTINEL_VALUE
-    min_value = MIN_LARGE_VALUE if omits_medium_columns else _MIN_MEDIUM_VALUE
     large_columns, max_unlisted_value = _select_large_columns(
-        rows.find_column_maxima(min_value) if max_value > min_value else (),
-        min_value,
-        rows.nonzero_count // rows.row_count,
+        rows.find_column_maxima(MIN_LARGE_VALUE) if max_value > MIN_LARGE_VALUE else (),
+        MIN_LARGE_VALUE,
     )
-    profile = None
-    if large_columns:
-        from dualgap.data.column_profile import create_profile
-
-        profile = create_profile(rows, [*dict(large_columns)], _list_classes(dict(label_weights)))
+    margins = np.zeros(1) if rows.base_margins is None else rows.base_margins
     return RowSummary(
         row_count=rows.row_count,
         nonzero_count=rows.nonzero_count,
@@ -114,31 +101,79 @@ def summarize_rows(rows: "Rows") -> RowSummary:
         dense_columns=_sample_dense_columns(rows),
         large_columns=large_columns,
         max_unlisted_value=max_unlisted_value,
-        profile=profile,
+        base_margin_sum=float((rows.weights * margins).sum()),
+        base_margin_product_sum=float((rows.weights * margins * (margins - 2 * rows.labels)).sum()),
+        max_base_margin=float(abs(margins).max()),
     )
 
 
-def _list_classes(labels: Collection[float]) -> list[float]:
-    return sorted(labels) if len(labels) < MAX_LABEL_COUNT else []
+def scale_summary(summary: RowSummary, factor: float) -> RowSummary:
+    """Return the summary of the rows with their weights multiplied by factor."""
+    return msgspec.structs.replace(
+        summary,
+        max_weight=factor * summary.max_weight,
+        label_weights=tuple((label, factor * weight) for label, weight in summary.label_weights),
+        **{name: factor * getattr(summary, name) for name in _WEIGHTED_FIELDS},
+    )
+
+
+def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
+    """Return the summary of the union. Sums are correctly rounded, so the order has no effect."""
+    parts = [summary for summary in summaries if summary.row_count]
+    unlisted_values = (min(part.max_unlisted_value, part.max_absolute_value) for part in parts)
+    large_columns, max_unlisted_value = _select_large_columns(
+        (column for part in parts for column in part.large_columns),
+        max([MIN_LARGE_VALUE, *unlisted_values]),
+    )
+    weights_by_label = defaultdict(list)
+    for part in parts:
+        for label, weight in part.label_weights:
+            weights_by_label[label].append(weight)
+    return RowSummary(
+        row_count=sum(part.row_count for part in parts),
+        nonzero_count=sum(part.nonzero_count for part in parts),
+        feature_count=max((part.feature_count for part in parts), default=0),
+        max_weight=max((part.max_weight for part in parts), default=0.0),
+        max_absolute_value=max((part.max_absolute_value for part in parts), default=0.0),
+        min_label=min((part.min_label for part in parts), default=0.0),
+        max_label=max((part.max_label for part in parts), default=0.0),
+        label_weights=tuple(
+            (label, math.fsum(weights_by_label[label]))
+            for label in sorted(weights_by_label)[:MAX_LABEL_COUNT]
+        ),
+        dense_columns=_merge_dense_columns(parts),
+        large_columns=large_columns,
+        max_unlisted_value=max_unlisted_value,
+        max_base_margin=max((part.max_base_margin for part in parts), default=0.0),
+        **{name: math.fsum(getattr(part, name) for part in parts) for name in _WEIGHTED_FIELDS},
+    )
 
 
 def _select_large_columns(
-    columns: Iterable[tuple[int, float]], max_unlisted_value: float, row_length: int
+    columns: Iterable[tuple[int, float]], max_unlisted_value: float
 ) -> tuple[tuple[tuple[int, float], ...], float]:
     """Return large_columns and max_unlisted_value. columns may repeat a feature."""
     maxima = dict(sorted(columns))
-    medium_count = sum(value <= MIN_LARGE_VALUE for value in maxima.values())
-    if medium_count > min(max(MAX_LARGE_COLUMN_COUNT, row_length), _MAX_MEDIUM_COLUMN_COUNT):
-        max_unlisted_value = max(max_unlisted_value, MIN_LARGE_VALUE)
-    max_count = min(max(MAX_LARGE_COLUMN_COUNT, 2 * row_length), _MAX_LONG_ROW_COLUMN_COUNT)
-    omitted_values = sorted(maxima.values(), reverse=True)[max_count:]
+    omitted_values = sorted(maxima.values(), reverse=True)[MAX_LISTED_COLUMN_COUNT:]
     limit = max([max_unlisted_value, *omitted_values])
     return tuple(column for column in maxima.items() if column[1] > limit), limit
 
 
 def _sample_dense_columns(rows: "Rows") -> tuple[DenseColumn, ...]:
-    features, *statistics = rows.sample_columns(min(rows.row_count, _SAMPLE_ROW_COUNT))
-    columns = map(DenseColumn, features.tolist(), *(values.tolist() for values in statistics))
+    sample_count = min(rows.row_count, _SAMPLE_ROW_COUNT)
+    sample = np.arange(1, 2 * sample_count, 2) * rows.row_count // (2 * sample_count)
+    binary, valued = (
+        np.concatenate([np.arange(offsets[row], offsets[row + 1]) for row in sample])
+        for offsets in (rows.binary_offsets, rows.valued_offsets)
+    )
+    indices = np.append(rows.valued_indices[valued], rows.binary_indices[binary])
+    values = np.append(rows.values[valued], np.ones(len(binary)))
+    features, ranks, counts = np.unique(indices, return_inverse=True, return_counts=True)
+    means = np.bincount(ranks, values) / counts
+    deviations = np.sqrt(np.bincount(ranks, (values - means[ranks]) ** 2) / counts)
+    is_frequent = counts > _MIN_VALUED_DENSITY * sample_count
+    fields = features, counts * (rows.row_count / sample_count), means, deviations
+    columns = map(DenseColumn, *(field[is_frequent].tolist() for field in fields))
     return _select_dense_columns(columns, rows.row_count)
 
 
@@ -148,7 +183,7 @@ def _merge_dense_columns(parts: list[RowSummary]) -> tuple[DenseColumn, ...]:
         for column in part.dense_columns:
             columns_by_feature[column.feature].append(column)
     merged = []
-    for feature, columns in sorted(columns_by_feature.items()):
+    for feature, columns in columns_by_feature.items():
         count = math.fsum(column.entry_count for column in columns)
         mean = math.fsum(column.entry_count * column.mean for column in columns) / count
         square_sum = math.fsum(
@@ -162,52 +197,16 @@ def _merge_dense_columns(parts: list[RowSummary]) -> tuple[DenseColumn, ...]:
 def _select_dense_columns(
     columns: Iterable[DenseColumn], row_count: int
 ) -> tuple[DenseColumn, ...]:
-    return tuple(
-        column
-        for column in columns
-        if column.entry_count > _MIN_DENSITY * row_count and abs(column.mean) > column.deviation
-    )[:MAX_DENSE_COLUMN_COUNT]
+    """If there are too many, keep those with the largest norms."""
+
+    def is_dense(column: DenseColumn) -> bool:
+        is_binary = (column.mean, column.deviation) == (1, 0)
+        min_density = _MIN_BINARY_DENSITY if is_binary else _MIN_VALUED_DENSITY
+        return column.entry_count > min_density * row_count
+
+    ordered = sorted(filter(is_dense, columns), key=lambda item: (-get_square_sum(item), item))
+    return tuple(sorted(ordered[:MAX_LISTED_COLUMN_COUNT]))
 
 
-def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
-    """Return the summary of the union. Sums are correctly rounded, so the order has no effect."""
-    parts = [summary for summary in summaries if summary.row_count]
-    large_columns, max_unlisted_value = _select_large_columns(
-        (column for part in parts for column in part.large_columns),
-        max(
-            [
-                _MIN_MEDIUM_VALUE,
-                *(min(part.max_unlisted_value, part.max_absolute_value) for part in parts),
-            ]
-        ),
-        max((part.nonzero_count // part.row_count for part in parts), default=0),
-    )
-    weights_by_label = defaultdict(list)
-    for part in parts:
-        for label, weight in part.label_weights:
-            weights_by_label[label].append(weight)
-    profile = None
-    if large_columns:
-        from dualgap.data.column_profile import merge_profiles
-
-        profile = merge_profiles(parts, [*dict(large_columns)], _list_classes(weights_by_label))
-    return RowSummary(
-        row_count=sum(part.row_count for part in parts),
-        nonzero_count=sum(part.nonzero_count for part in parts),
-        feature_count=max((part.feature_count for part in parts), default=0),
-        weight_sum=math.fsum(part.weight_sum for part in parts),
-        max_weight=max((part.max_weight for part in parts), default=0.0),
-        max_absolute_value=max((part.max_absolute_value for part in parts), default=0.0),
-        label_sum=math.fsum(part.label_sum for part in parts),
-        label_square_sum=math.fsum(part.label_square_sum for part in parts),
-        min_label=min((part.min_label for part in parts), default=0.0),
-        max_label=max((part.max_label for part in parts), default=0.0),
-        label_weights=tuple(
-            (label, math.fsum(weights_by_label[label]))
-            for label in sorted(weights_by_label)[:MAX_LABEL_COUNT]
-        ),
-        dense_columns=_merge_dense_columns(parts),
-        large_columns=large_columns,
-        max_unlisted_value=max_unlisted_value,
-        profile=profile,
-    )
+def get_square_sum(column: DenseColumn) -> float:
+    return column.entry_count * (column.mean**2 + column.deviation**2)

@@ -1,0 +1,1 @@
+"""True bounds on the objective, and their audit."""

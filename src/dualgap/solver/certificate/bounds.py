@@ -1,0 +1,126 @@
+"""True bounds on the objective, from sums over rows and summaries of columns.
+
+    P(w) = sum_i loss_i(x_i.w) + g(w)        D(alpha) = sum_i -loss_i*(-alpha_i) - g*(v)
+
+D(alpha) <= P* for every feasible alpha. Stored duals become feasible in two linear steps:
+
+1. An intercept requires sum_i alpha_i = 0. The duals move toward their limits, whose column sums
+   are among the statistics, so each shard knows v' of the repaired duals.
+2. With l2 = 0, g* is finite only if max|v'_j| <= l1, so all duals are scaled down until it is.
+
+The feasible point is defined in exact arithmetic. Every computed term differs from its exact value
+by at most the error that is added to the primal bound or subtracted from the dual bound.
+"""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+
+from dualgap.kernels import compile_kernel
+from dualgap.solver.certificate.row_sums import (
+    DUAL_MAGNITUDE,
+    DUAL_SUM,
+    LOSS_SUM,
+    MARGIN_SENSITIVITY,
+)
+from dualgap.solver.kernels.arrays import Floats
+from dualgap.solver.kernels.fixed_point import EPSILON
+from dualgap.solver.method.column_sums import ColumnSums
+from dualgap.solver.method.penalty import compute_conjugate, compute_penalty
+from dualgap.solver.parameters import ColumnSummary, DualRepair
+from dualgap.solver.problem import Problem
+
+# A bound, in multiples of EPSILON, on the error of one classification row's loss or dual term that
+# is not relative to the term. The entropy's slope reaches log(1 / EPSILON) = 36 near its ends.
+_ROW_ERROR = 256
+
+
+class Bounds(msgspec.Struct, frozen=True):
+    """primal >= P(w) and 0 <= dual <= P*, in mean-loss units."""
+
+    primal: float
+    dual: float
+
+
+def choose_intercept_repair(
+    problem: Problem, dual_sum: float, upper_sum: float, lower_sum: float
+) -> DualRepair:
+    """Return the repair that makes the duals sum to 0. lower_sum is of the negated lower limits."""
+    if dual_sum == 0:
+        return DualRepair()
+    if problem.class_labels is None:
+        return DualRepair(1.0, -dual_sum / upper_sum, 0.0)
+    # A convex combination with the feasible point that has all duals at one of their limits.
+    if dual_sum > 0:
+        share = dual_sum / (dual_sum + lower_sum)
+        return DualRepair(1 - share, 0.0, share)
+    share = dual_sum / (dual_sum - upper_sum)
+    return DualRepair(1 - share, share, 0.0)
+
+
+def summarize_columns(
+    sums: ColumnSums, repair: DualRepair, weights: Floats, unpenalized_count: int = 0
+) -> ColumnSummary:
+    """The first unpenalized_count columns, the intercept or none, have v' = 0."""
+    penalties = sums.problem.l1, sums.problem.l2
+    arrays = *sums.repair_shared(repair), sums.bound_norms(), weights
+    return ColumnSummary(*sum_column_terms(*penalties, unpenalized_count, *arrays))
+
+
+@compile_kernel()
+def sum_column_terms(
+    l1: float,
+    l2: float,
+    unpenalized_count: int,
+    shared: Floats,
+    errors: Floats,
+    norms: Floats,
+    weights: Floats,
+) -> tuple[float, float, float, float, float, float]:
+    """Return the fields of ColumnSummary, summed in order, so that every CPU gets the same bits."""
+    penalty = conjugate = max_magnitude = product = margin_norm = nonzero_count = 0.0
+    for index in range(len(weights)):
+        margin_norm += abs(weights[index]) * norms[index]
+        nonzero_count += weights[index] != 0
+        if index >= unpenalized_count:
+            magnitude = abs(shared[index]) + errors[index]
+            penalty += compute_penalty(weights[index], l1, l2)
+            conjugate += compute_conjugate(magnitude, l1, l2) if l2 else 0.0
+            max_magnitude = max(max_magnitude, magnitude)
+            product += shared[index] * weights[index]
+    return penalty, conjugate, max_magnitude, product, margin_norm, nonzero_count
+
+
+def merge_column_summaries(summaries: Sequence[ColumnSummary]) -> ColumnSummary:
+    total = ColumnSummary(*map(math.fsum, zip(*summaries, strict=True)))
+    return total._replace(max_magnitude=max(summary.max_magnitude for summary in summaries))
+
+
+def choose_dual_scale(problem: Problem, columns: ColumnSummary) -> tuple[float, float]:
+    """Return the scale of the second repair step, and an upper bound on g* after it."""
+    max_magnitude = columns.max_magnitude * (1 + 4 * EPSILON)
+    if max_magnitude <= problem.l1:
+        return 1.0, 0.0
+    scale = problem.l1 / max_magnitude
+    constant_loss_sum = problem.constant_loss * problem.weight_sum
+    scaling_cost = (1 - scale) * abs(columns.product) + (1 - scale) ** 2 * constant_loss_sum
+    if problem.l2 == 0 or (scale > 0 and scaling_cost < columns.conjugate):
+        return scale, 0.0
+    return 1.0, columns.conjugate
+
+
+def compute_bounds(problem: Problem, columns: ColumnSummary, row_sums: Sequence[float]) -> Bounds:
+    """Return true bounds. columns must cover every column, and row_sums every row exactly once."""
+    _, conjugate = choose_dual_scale(problem, columns)
+    row_error = 0.0 if problem.class_labels is None else _ROW_ERROR * EPSILON * problem.weight_sum
+    base_margin_norm = problem.max_base_margin * math.sqrt(problem.weight_sum)
+    margin_error = EPSILON * (columns.margin_norm + base_margin_norm)
+    # A product with a weight of 0 adds no rounding error to a margin.
+    loss_error = margin_error * math.sqrt(row_sums[MARGIN_SENSITIVITY])
+    loss_error += (margin_error * (columns.nonzero_count + 2)) ** 2
+    primal = (row_sums[LOSS_SUM] + columns.penalty + loss_error) * (1 + problem.summation_error)
+    dual_error = problem.summation_error * (row_sums[DUAL_MAGNITUDE] + conjugate) + row_error
+    dual = float(row_sums[DUAL_SUM] - conjugate - dual_error) / problem.weight_sum
+    primal = float(primal + row_error) / problem.weight_sum
+    return Bounds(primal, dual if 0 < dual < math.inf else 0.0)

@@ -1,0 +1,1 @@
+"""The leader's choices. None can make a certificate false; a bad one only costs rounds."""

@@ -1,0 +1,103 @@
+"""Linear algebra for the dense block, with the same bits on every CPU, which LAPACK does not give.
+
+A Gram matrix would square the condition number, and lose the difference of two timestamps. Every
+metric is therefore kept as a factor R, and stands for R'R.
+"""
+
+import numpy as np
+
+from dualgap.kernels import compile_kernel
+from dualgap.solver.kernels.arrays import Floats
+from dualgap.solver.kernels.vectors import sum_products
+
+_ITERATIONS_PER_COLUMN = 10
+
+
+@compile_kernel(_nrt=False)
+def add_factor_rows(factor: Floats, columns: Floats, row_count: int) -> None:
+    """Add row_count rows, which are transposed in columns, to the upper triangular factor.
+
+    This uses Householder reflections, and overwrites columns.
+    """
+    stride = columns.shape[1]
+    for pivot in range(len(factor)):
+        start, diagonal = pivot * stride, factor[pivot, pivot]
+        square_sum = sum_products(columns, start, columns, start, row_count)
+        if square_sum < 1e-280:
+            continue
+        norm = -np.copysign(np.sqrt(diagonal * diagonal + square_sum), diagonal)
+        head = diagonal - norm
+        factor[pivot, pivot] = norm
+        for column in range(pivot + 1, len(factor)):
+            product = sum_products(columns, start, columns, column * stride, row_count)
+            scale = (head * factor[pivot, column] + product) / (norm * head)
+            factor[pivot, column] += scale * head
+            for index in range(row_count):
+                columns[column, index] += scale * columns[pivot, index]
+
+
+def compute_factor(*matrices: Floats) -> Floats:
+    """Return the triangular factor of the stacked matrices."""
+    columns = np.vstack(matrices).T.copy()
+    factor = np.zeros((len(columns), len(columns)))
+    add_factor_rows(factor, columns, columns.shape[1])
+    return factor
+
+
+@compile_kernel()
+def multiply_vector(matrix: Floats, vector: Floats) -> Floats:
+    result = np.empty(len(matrix))
+    for row in range(len(matrix)):
+        result[row] = sum_products(matrix, row * len(vector), vector, 0, len(vector))
+    return result
+
+
+@compile_kernel()
+def invert_factor(factor: Floats) -> Floats:
+    """Return T, the transposed inverse, so that T'T is the inverse of the metric."""
+    transform = np.zeros_like(factor)
+    for row in range(len(factor)):
+        transform[row, row] = 1.0
+        for other in range(row):
+            for column in range(other + 1):
+                transform[row, column] -= factor[other, row] * transform[other, column]
+        for column in range(row + 1):
+            transform[row, column] /= factor[row, row]
+    return transform
+
+
+def solve_proximal_problem(
+    factor: Floats, gradient: Floats, center: Floats, l1: Floats
+) -> tuple[Floats, Floats]:
+    """Minimize |factor (w - center)|^2 / 2 - gradient.w + sum_j l1_j * |w_j| by an active set.
+
+    Return w, and the subgradient of the last term that proves its optimality.
+    """
+    transposed = factor.T.copy()
+    norms = np.sqrt(sum(row * row for row in factor))
+    weights, signs, is_active = center.copy(), np.sign(center), (center != 0) | (l1 == 0)
+
+    def compute_residual() -> Floats:
+        return gradient - multiply_vector(transposed, multiply_vector(factor, weights - center))
+
+    for _ in range(_ITERATIONS_PER_COLUMN * len(center)):
+        transform, step = invert_factor(compute_factor(factor[:, is_active])), np.zeros(len(center))
+        product = multiply_vector(transform, (compute_residual() - l1 * signs)[is_active])
+        step[is_active] = multiply_vector(transform.T.copy(), product)
+        is_crossing = (l1 > 0) & (signs * (weights + step) < 0)
+        if is_crossing.any():
+            shares = np.divide(weights, -step, out=np.ones(len(step)), where=is_crossing)
+            index = shares.argmin()
+            weights += shares[index] * step
+            weights[index], is_active[index] = 0.0, False
+            if shares[index] == 0:
+                break  # Rounding errors contradict the sign of the column that was just added.
+            continue
+        weights += step
+        residual = compute_residual()
+        violations = np.where(is_active, 0.0, (abs(residual) - l1) / norms)
+        if violations[index := violations.argmax()] <= 0:
+            break
+        is_active[index], signs[index] = True, np.sign(residual[index])
+    subgradient = np.where(weights != 0, l1 * np.sign(weights), compute_residual().clip(-l1, l1))
+    return weights + 0.0, subgradient

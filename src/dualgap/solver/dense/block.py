@@ -1,0 +1,248 @@
+"""The state of the dense block, which is part of every manifest, and its step.
+
+Its proximal term is (w - c)' rho (w - c) / 2 with rho proportional to the columns' Gram matrix, so
+their scales, means and correlations do not affect the steps. Workers see it in the coordinates T x,
+with T'T = 1 / (l2 + rho), and ignore its L1 thresholds, which only overestimates the curvature.
+
+g* needs v_j to an absolute accuracy, which rounds do not reach for large values. A REPAIR step then
+adds slack_i * x_i.direction to each dual, which makes v a subgradient of the penalty at w.
+"""
+
+import functools
+import math
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from dualgap.solver.certificate.bounds import (
+    choose_intercept_repair,
+    sum_column_terms,
+    summarize_columns,
+)
+from dualgap.solver.dense.algebra import (
+    compute_factor,
+    invert_factor,
+    multiply_vector,
+    solve_proximal_problem,
+)
+from dualgap.solver.kernels.arrays import Floats, Integers
+from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
+from dualgap.solver.kernels.limb_tables import LimbTable
+from dualgap.solver.method.anchor import (
+    ANCHOR_ROW_COUNT,
+    CENTER,
+    SOLUTION,
+    create_anchor,
+    move_dense_anchor,
+)
+from dualgap.solver.method.column_sums import ColumnSums
+from dualgap.solver.method.columns import compute_solver_l1
+from dualgap.solver.parameters import (
+    ColumnSummary,
+    DenseParameters,
+    DualRepair,
+    ProximalParameters,
+    ShardReduction,
+    ShardStep,
+    StepKind,
+    WorkerReport,
+)
+from dualgap.solver.problem import Problem
+
+# Relative to a column's norm, this makes rho definite if columns are linearly dependent.
+_RIDGE, _MIN_NORM = 2.0**-36, 1e-100
+_MIN_GRAM_EIGENVALUE = 1e-12
+
+
+class DenseState(msgspec.Struct, frozen=True):
+    """Arrays with a column for each column of the block. sums has int64 limbs, the others float64.
+
+    factor is that of the Gram matrix. subgradient is that of the penalty at weights which the last
+    solution implies. change is that of v in the last step.
+    """
+
+    sums: bytes
+    factor: bytes
+    weights: bytes
+    anchor: bytes
+    subgradient: bytes
+    change: bytes
+
+
+def decode_vector(content: bytes) -> Floats:
+    """Return a writable copy, so that each kernel has one specialization."""
+    return np.frombuffer(content).copy()
+
+
+def decode_matrix(content: bytes) -> Floats:
+    size = math.isqrt(len(content) // 8)
+    return decode_vector(content).reshape(size, size)
+
+
+def create_dense_sums(problem: Problem, limbs: Integers) -> ColumnSums:
+    indices = np.arange(problem.dense_count, dtype=np.uint32)
+    value_scales, fraction_scales = np.array(problem.scales.dense).reshape(-1, 2).T
+    return ColumnSums(
+        problem,
+        LimbTable(indices, [np.zeros(len(indices), np.int64)] * BINARY_LIMB_COUNT),
+        LimbTable(indices, list(limbs)),
+        (value_scales, fraction_scales),
+        (value_scales**2, fraction_scales),
+    )
+
+
+def decode_sums(problem: Problem, state: DenseState) -> ColumnSums:
+    limbs = np.frombuffer(state.sums, np.int64).reshape(VALUED_LIMB_COUNT, problem.dense_count)
+    return create_dense_sums(problem, limbs)
+
+
+def create_dense_state(
+    problem: Problem, weights: Floats | None, previous: DenseState | None
+) -> DenseState:
+    """weights is None in a cold start. previous is required with keeps_sums."""
+    count = problem.dense_count
+    weights = _get_constant_model(problem) if weights is None else weights
+    sums, factor = bytes(8 * VALUED_LIMB_COUNT * count), bytes(8 * count * count)
+    if previous is not None and problem.keeps_sums:
+        sums, factor = previous.sums, previous.factor
+    zeros = bytes(8 * count)
+    return DenseState(
+        sums, factor, weights.tobytes(), create_anchor(weights).tobytes(), zeros, zeros
+    )
+
+
+def _get_constant_model(problem: Problem) -> Floats:
+    weights = np.zeros(problem.dense_count)
+    weights[: problem.objective.fit_intercept] = problem.constant_margin
+    return weights
+
+
+class DenseBlock:
+    """A decoded state, with the metric of proximal."""
+
+    def __init__(self, problem: Problem, state: DenseState, proximal: ProximalParameters) -> None:
+        self.problem, self.state, self.proximal = problem, state, proximal
+        count, self.intercept_count = problem.dense_count, int(problem.objective.fit_intercept)
+        self.sums = decode_sums(problem, state)
+        self.weights = decode_vector(state.weights)
+        self.anchor = decode_vector(state.anchor).reshape(ANCHOR_ROW_COUNT, count)
+        self._root = math.sqrt(proximal.curvature) * decode_matrix(state.factor)
+        is_penalized = np.arange(count) >= self.intercept_count
+        self._hessians = sum((row * row for row in self._root), np.zeros(count))
+        self._l1 = is_penalized * np.array(
+            [compute_solver_l1(proximal, item) for item in self._hessians]
+        )
+        self._l2 = is_penalized * proximal.l2
+        diagonal = self._l2 + ~is_penalized * proximal.intercept_rho + _RIDGE**2 * self._hessians
+        self._rho_root = math.sqrt(proximal.dense_share) * self._root
+        self._factor = compute_factor(self._rho_root, np.diag(np.sqrt(diagonal) + _MIN_NORM))
+
+    def create_parameters(self) -> DenseParameters:
+        transform, momentum = invert_factor(self._factor), self.proximal.dense_momentum
+        drift = self._compute_drift() + momentum * transform @ decode_vector(self.state.change)
+        return DenseParameters(self.state.weights, transform.tobytes(), drift.tobytes(), momentum)
+
+    def add_reports(self, reports: Sequence[WorkerReport], kind: StepKind) -> DenseState:
+        """Return the state with the next sums and factor, which apply_step completes."""
+        limbs, state = np.array(self.sums.valued.limbs), self.state
+        for report in reports:
+            change = np.frombuffer(report.dense_sums, np.int64)
+            limbs.ravel()[: len(change)] += change
+        if kind == StepKind.STATISTICS:
+            matrices = (decode_matrix(report.dense_matrix) for report in reports)
+            factor = compute_factor(decode_matrix(state.factor), *matrices)
+            # Removed rows stay in the factor, which is scaled to the rows' present weight.
+            norms = np.sqrt(sum((row * row for row in factor), np.zeros(len(factor))))
+            if self.intercept_count and norms[0]:
+                factor *= (
+                    math.sqrt(create_dense_sums(self.problem, limbs).compute_square_sums()[0][0])
+                    / norms[0]
+                )
+            state = replace(state, factor=factor.tobytes())
+        return replace(state, sums=limbs.tobytes())
+
+    def solve_block(self, updated: DenseState, absent_share: float) -> tuple[Floats, Floats]:
+        """Return z for the sums of updated, and its subgradient. See anchor.solve_columns."""
+        shared = decode_sums(self.problem, updated).compute_shared()
+        if absent_share:
+            shared -= absent_share * multiply_vector(self._factor.T.copy(), self._compute_drift())
+        return self._solve_problem(shared)
+
+    def reduce_updates(self, solution: Floats) -> ShardReduction:
+        change = self._rho_root @ (solution - self.anchor[SOLUTION])
+        return ShardReduction(
+            margin_norm=float(np.sqrt(self._hessians) @ (abs(solution) * (self._l1 > 0))),
+            movement=float(change @ change),
+        )
+
+    def apply_step(self, updated: DenseState, step: ShardStep) -> DenseState:
+        """updated is the result of add_reports."""
+        weights, anchor = self.weights.copy(), self.anchor
+        change = decode_sums(self.problem, updated).compute_shared() - self.sums.compute_shared()
+        if step.kind == StepKind.STATISTICS:
+            weights = _get_constant_model(self.problem) if step.resets_weights else weights
+            anchor, change = create_anchor(weights), np.zeros_like(change)
+            updated = replace(
+                updated, subgradient=(self._l2 * weights + self._l1 * np.sign(weights)).tobytes()
+            )
+        elif step.kind == StepKind.SOLVE:
+            weights, subgradient = self.solve_block(updated, step.absent_share)
+            anchor = move_dense_anchor(step.rule, anchor, weights)
+            updated = replace(updated, subgradient=subgradient.tobytes())
+        weights[: self.intercept_count] += step.intercept_change
+        return replace(
+            updated, weights=weights.tobytes(), anchor=anchor.tobytes(), change=change.tobytes()
+        )
+
+    def find_repair_direction(self, updated: DenseState, reports: Sequence[WorkerReport]) -> bytes:
+        """reports have the Gram matrices, in this block's coordinates, of the duals of updated."""
+        gram, transform = (
+            sum(decode_matrix(item.dense_matrix) for item in reports),
+            invert_factor(self._factor),
+        )
+        error = (
+            decode_vector(updated.subgradient) - decode_sums(self.problem, updated).compute_shared()
+        )
+        # The scale of T x varies widely between directions in which l2 or rho dominates.
+        scales = 1 / np.sqrt(np.diag(gram) + _MIN_NORM)
+        scales *= np.diag(gram) > _MIN_GRAM_EIGENVALUE**2 * np.diag(gram).max()
+        inverse = np.linalg.pinv(
+            (gram + np.triu(gram, 1).T) * np.outer(scales, scales),
+            _MIN_GRAM_EIGENVALUE,
+            hermitian=True,
+        )
+        direction: Floats = transform.T @ (scales * (inverse @ (scales * (transform @ error))))
+        return direction.tobytes()
+
+    def _compute_drift(self) -> Floats:
+        target, _ = self._solve_problem(self.sums.compute_shared())
+        return multiply_vector(self._factor, target - self.weights)
+
+    def _solve_problem(self, shared: Floats) -> tuple[Floats, Floats]:
+        center = self.anchor[CENTER]
+        weights, subgradient = solve_proximal_problem(
+            self._factor, shared - self._l2 * center, center, self._l1
+        )
+        return weights, subgradient + self._l2 * weights
+
+
+def choose_dense_repair(problem: Problem, state: DenseState) -> DualRepair:
+    """Return the first repair step of certificate/bounds.py."""
+    if not problem.objective.fit_intercept:
+        return DualRepair()
+    high_limbs = decode_sums(problem, state).valued.limbs[0:6:2]
+    return choose_intercept_repair(problem, *(float(limb[0]) for limb in high_limbs))
+
+
+@functools.lru_cache(2)
+def summarize_block(problem: Problem, state: DenseState) -> tuple[ColumnSummary, ColumnSummary]:
+    """Return the block's summary, and the one that it would have after a REPAIR step."""
+    weights, intercept_count = decode_vector(state.weights), int(problem.objective.fit_intercept)
+    repair, zeros = choose_dense_repair(problem, state), np.zeros(len(weights))
+    arrays = decode_vector(state.subgradient), zeros, zeros, weights
+    return (
+        summarize_columns(decode_sums(problem, state), repair, weights, intercept_count),
+        ColumnSummary(*sum_column_terms(problem.l1, problem.l2, intercept_count, *arrays)),
+    )

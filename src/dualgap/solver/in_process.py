@@ -1,0 +1,224 @@
+"""A job without a cluster, which calls the solver as the nodes do. Tests and benchmarks use it."""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from dualgap.data.rows import Rows
+from dualgap.solver.certificate.bounds import Bounds, compute_bounds
+from dualgap.solver.kernels.arrays import Floats, Integers
+from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.block_scanner import never_expire
+from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.local.model import ModelPayloads
+from dualgap.solver.local.scans import UNSET_DUAL
+from dualgap.solver.local.worker_solver import StepInput, StepResult, WorkerSolver
+from dualgap.solver.parameters import ShardStep, StepParameters, WorkerReport
+from dualgap.solver.problem import Problem
+from dualgap.solver.shard.state import ShardState, continue_shard_state, create_shard_state
+from dualgap.solver.steps import (
+    SolverState,
+    calibrate_intercept,
+    complete_step,
+    compute_absent_share,
+    create_solver_state,
+    decide_step,
+    get_dense_model,
+    plan_step,
+    select_dense_weights,
+    summarize_model,
+)
+
+
+class Version(NamedTuple):
+    """step led to it from the version before."""
+
+    state: SolverState
+    shards: Sequence[ShardState]
+    duals: Mapping[int, Integers]
+    step: ShardStep | None
+
+
+class Round(NamedTuple):
+    """bounds and gap describe base, and are None unless every row was evaluated."""
+
+    base: Version
+    parameters: StepParameters
+    reports: Sequence[WorkerReport]
+    bounds: Bounds | None
+    gap: float | None
+    is_certified: bool
+    update_byte_count: int
+
+
+class InProcessJob:
+    """assignment has the block keys of each worker. With previous, the job is a warm start."""
+
+    def __init__(
+        self,
+        problem: Problem,
+        blocks: Mapping[int, Rows],
+        assignment: Sequence[Sequence[int]],
+        previous: "InProcessJob | None" = None,
+        worker_thread_count: int = 1,
+        thread_count: int = 1,
+    ) -> None:
+        self.problem, self.blocks, self.best_dual = problem, dict(blocks), 0.0
+        self._threads = Threads(thread_count)
+        self.solvers = [
+            WorkerSolver(problem.dense_features, Threads(worker_thread_count)) for _ in assignment
+        ]
+        self._last_results: dict[int, StepResult] = {}
+        self._round_count = 0
+        self._pending, self._retired = set(blocks), set[int]()
+        weights, intercept = previous.get_model() if previous else (np.zeros(0), 0.0)
+        features, indices = np.flatnonzero(weights), range(problem.shard_count)
+        shards = [
+            create_shard_state(problem, index, features, weights[features]) for index in indices
+        ]
+        if previous and problem.keeps_sums:
+            shards = [continue_shard_state(problem, shard) for shard in previous.head.shards]
+            self._retired = previous.blocks.keys() - blocks.keys()
+            self._pending = set(blocks.keys() ^ previous.blocks.keys())
+            self.blocks.update((key, previous.blocks[key]) for key in self._retired)
+        dense_weights = (
+            select_dense_weights(problem, intercept, features, weights[features])
+            if previous
+            else None
+        )
+        state = create_solver_state(
+            problem, dense_weights, previous.head.state if previous else None
+        )
+        duals = {key: np.full(rows.row_count, UNSET_DUAL) for key, rows in self.blocks.items()}
+        duals.update(
+            (key, values)
+            for key, values in (previous.head.duals if previous else {}).items()
+            if key in duals
+        )
+        self.head = Version(state, shards, duals, None)
+        self.assign_blocks([[*assignment[0], *sorted(self._retired)], *assignment[1:]])
+
+    def assign_blocks(self, assignment: Sequence[Sequence[int]]) -> None:
+        def load_blocks(worker: int) -> None:
+            solver, keys = self.solvers[worker], assignment[worker]
+            solver.remove_blocks(solver.matrix.blocks.keys() - set(keys))
+            solver.matrix.add_blocks(
+                {key: self.blocks[key] for key in keys if key not in solver.matrix.blocks}
+            )
+
+        self.assignment = assignment
+        self._threads.map_items(load_blocks, range(len(assignment)))
+
+    def get_model(self, version: Version | None = None) -> tuple[Floats, float]:
+        """Return the weights and the intercept, by default of the head."""
+        version, weights = version or self.head, np.zeros(self.problem.feature_count)
+        for shard in version.shards:
+            weights[
+                shard.columns.positions.astype(int) * self.problem.shard_count + shard.index
+            ] = shard.weights
+        intercept, pairs = get_dense_model(self.problem, version.state)
+        weights[list(self.problem.dense_features)] = [weight for _, weight in pairs]
+        return weights, intercept
+
+    def run_round(self, absent: Collection[int] = (), slow: Collection[int] = ()) -> Round:
+        """Commit one round, unless it certifies its base. Slow workers have no time at all."""
+        problem, base, parameters = (
+            self.problem,
+            self.head,
+            plan_step(self.problem, self.head.state),
+        )
+        self._round_count += 1
+        steps = {
+            worker: step
+            for worker in range(len(self.assignment))
+            if worker not in absent and (step := self.create_input(worker, parameters)).selection
+        }
+
+        def run_worker(worker: int) -> StepResult:
+            solver, step, last = self.solvers[worker], steps[worker], self._last_results.get(worker)
+            clock = (lambda: 1.0) if worker in slow else never_expire
+            if parameters.is_statistics:
+                return solver.compute_statistics(step, clock)
+            return solver.solve_step(
+                step,
+                last,
+                solver.prepare_step(step, last),
+                self._round_count * 100_003 + worker,
+                clock,
+            )
+
+        results = dict(zip(steps, self._threads.map_items(run_worker, steps), strict=True))
+        reports, bounds, gap = [result.report for result in results.values()], None, None
+        byte_count = sum(len(update) for result in results.values() for update in result.updates)
+        if (
+            base.state.is_model
+            and sum(report.processed_row_count for report in reports) == problem.row_count
+        ):
+            row_sums = np.sum([report.row_sums for report in reports], axis=0).tolist()
+            bounds = compute_bounds(problem, summarize_model(problem, base.state)[0], row_sums)
+            self.best_dual = max(self.best_dual, bounds.dual)
+            if (gap := bounds.primal - self.best_dual) <= problem.target_gap:
+                if decision := calibrate_intercept(problem, base.state, row_sums):
+                    self.head = base._replace(state=decision.state, step=decision.step)
+                return Round(base, parameters, reports, bounds, gap, decision is None, byte_count)
+        self._commit_results(parameters, steps, results)
+        return Round(base, parameters, reports, bounds, gap, False, byte_count)
+
+    def run_rounds(self, max_round_count: int) -> Iterator[Round]:
+        """Yield rounds until one certifies its base. A job's count of rounds omits that one."""
+        for _ in range(max_round_count + 1):
+            yield (record := self.run_round())
+            if record.is_certified:
+                return
+
+    def create_input(self, worker: int, parameters: StepParameters) -> StepInput:
+        keys = [
+            key
+            for key in self.assignment[worker]
+            if (key in self._pending if parameters.is_statistics else key not in self._retired)
+        ]
+        return StepInput(
+            self.problem,
+            parameters,
+            [ModelPayloads(*shard.parts[:2]) for shard in self.head.shards],
+            [BlockSelection(key, is_retired=key in self._retired) for key in keys],
+            [self.head.duals[key] for key in keys],
+        )
+
+    def _commit_results(
+        self,
+        parameters: StepParameters,
+        steps: Mapping[int, StepInput],
+        results: Mapping[int, StepResult],
+    ) -> None:
+        problem, base, duals = self.problem, self.head, dict(self.head.duals)
+        reports = [result.report for result in results.values()]
+        for worker, result in results.items():
+            keys = [item.key for item in steps[worker].selection]
+            duals.update(zip(keys, result.duals, strict=False))
+            self._pending.difference_update(keys[: result.completed_count])
+        totals = [shard.create_update_sum() for shard in base.shards]
+        for result in results.values():
+            for total, update in zip(totals, result.updates, strict=True):
+                total.add_update(update, 1)
+        pairs = [
+            (shard, shard.add_updates(total))
+            for shard, total in zip(base.shards, totals, strict=True)
+        ]
+        share = compute_absent_share(problem, parameters, reports)
+        reductions = [
+            shard.reduce_updates(sums, parameters.proximal, share) for shard, sums in pairs
+        ]
+        decision = decide_step(
+            problem, base.state, parameters, reports, reductions, not self._pending
+        )
+        shards = self._threads.map_items(
+            lambda pair: pair[0].apply_step(pair[1], parameters.proximal, decision.step), pairs
+        )
+        state = complete_step(problem, decision, [shard.summary for shard in shards])
+        self._last_results = {} if parameters.is_statistics else dict(results)
+        if state.is_model:
+            duals = {key: values for key, values in duals.items() if key not in self._retired}
+            self.blocks = {key: self.blocks[key] for key in duals}
+        self.head = Version(state, shards, duals, decision.step)

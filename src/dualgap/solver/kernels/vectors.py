@@ -1,0 +1,178 @@
+"""SIMD vectors for kernels, with the operators + and *, and indexing.
+
+Numba vectorizes only simple loops, and the entries of one row are too few for them. These are
+LLVM's portable vectors: a CPU with narrower registers splits them, and computes the same bits.
+The right operand of an operator may be a scalar, which is converted to the type of the lanes.
+"""
+
+import operator
+from collections.abc import Callable, Iterable
+from typing import Any, TypeAlias
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic, models, overload, register_model
+
+from dualgap.kernels import compile_inline_kernel
+from dualgap.solver.kernels.arrays import Floats
+
+LANE_COUNT = 8
+Vector: TypeAlias = Any
+_define_intrinsic: Callable[[Callable[..., Any]], Callable[..., Any]] = intrinsic(
+    prefer_literal=True
+)
+
+
+class _VectorType(types.Type):  # type: ignore[misc]
+    def __init__(self, dtype: Any, count: int = LANE_COUNT) -> None:
+        self.dtype, self.count = dtype, count
+        super().__init__(f"Vector({dtype}, {count})")
+
+
+def _create_model(manager: Any, vector: _VectorType) -> Any:
+    lane_type = manager.lookup(vector.dtype).get_value_type()
+    return models.PrimitiveModel(manager, vector, ir.VectorType(lane_type, vector.count))
+
+
+register_model(_VectorType)(_create_model)
+
+
+def _create_constant(lane_type: Any, values: Iterable[int]) -> Any:
+    lanes = list(values)
+    return ir.VectorType(lane_type, len(lanes))(lanes)
+
+
+def _shuffle_lanes(builder: Any, first: Any, second: Any, lanes: Iterable[int]) -> Any:
+    return builder.shuffle_vector(first, second, _create_constant(cgutils.int32_t, lanes))
+
+
+def _broadcast_scalar(builder: Any, value: Any, count: int) -> Any:
+    vector = builder.insert_element(ir.VectorType(value.type, 1)(None), value, cgutils.int32_t(0))
+    return _shuffle_lanes(builder, vector, vector, [0] * count)
+
+
+def _create_mask(builder: Any, count: Any) -> Any:
+    lanes = _create_constant(count.type, range(LANE_COUNT))
+    return builder.icmp_signed("<", lanes, _broadcast_scalar(builder, count, LANE_COUNT))
+
+
+def _call_llvm(builder: Any, name: str, result_type: Any, *arguments: Any) -> Any:
+    function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
+    function = cgutils.get_or_insert_function(builder.module, function_type, name)
+    return builder.call(function, arguments)
+
+
+def _get_address(context: Any, builder: Any, signature: Any, arguments: Any, pointee: Any) -> Any:
+    """Return the address of array[index], which are the first two arguments."""
+    assert signature.args[0].layout == "C"
+    array = context.make_array(signature.args[0])(context, builder, arguments[0])
+    return builder.bitcast(builder.gep(array.data, [arguments[1]]), pointee.as_pointer())
+
+
+@_define_intrinsic
+def create_zeros(typing_context: Any, dtype: Any, lane_count: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return context.get_value_type(signature.return_type)(None)
+
+    return _VectorType(dtype.dtype, lane_count.literal_value)(dtype, lane_count), generate_code
+
+
+@_define_intrinsic
+def load_lanes(typing_context: Any, array: Any, start: Any, count: Any) -> Any:
+    """Return the float64 elements from start on in the first count lanes, and 0 in the others."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        vector = context.get_value_type(signature.return_type)
+        address = _get_address(context, builder, signature, arguments, vector)
+        alignment, mask = cgutils.int32_t(1), _create_mask(builder, arguments[2])
+        name = f"llvm.masked.load.v{LANE_COUNT}f64.p0"
+        return _call_llvm(builder, name, vector, address, alignment, mask, vector(None))
+
+    assert array.dtype == types.float64
+    return _VectorType(types.float64)(array, types.int64, types.int64), generate_code
+
+
+@_define_intrinsic
+def load_fields(typing_context: Any, records: Any, index: Any, first_field: Any) -> Any:
+    """Return the fields of records[index] from first_field on, which must have the same type."""
+    dtype = records.dtype.typeof(first_field.literal_value)
+    offset = records.dtype.offset(first_field.literal_value)
+    result = _VectorType(dtype, 8 * (records.dtype.size - offset) // dtype.bitwidth)
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        record = _get_address(context, builder, signature, arguments, cgutils.int8_t)
+        address = builder.gep(record, [cgutils.intp_t(offset)])
+        pointer_type = context.get_value_type(result).as_pointer()
+        return builder.load(builder.bitcast(address, pointer_type), align=1)
+
+    return result(records, types.int64, first_field), generate_code
+
+
+@_define_intrinsic
+def sum_lanes(typing_context: Any, vector: Any) -> Any:
+    """Return the sum of floats, in an order that does not depend on the CPU."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        (sums,) = arguments
+        while count := sums.type.count // 2:
+            halves = range(count), range(count, 2 * count)
+            sums = builder.fadd(*(_shuffle_lanes(builder, sums, sums, half) for half in halves))
+        return builder.extract_element(sums, cgutils.int32_t(0))
+
+    return vector.dtype(vector), generate_code
+
+
+@_define_intrinsic
+def _get_lane(typing_context: Any, vector: Any, lane: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.extract_element(*arguments)
+
+    return vector.dtype(vector, types.int64), generate_code
+
+
+def _define_arithmetic(build: Callable[[Any, Any, Any], Any]) -> Any:
+    def type_operation(typing_context: Any, left: Any, right: Any) -> Any:
+        def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+            first, second = arguments
+            if right != left:
+                second = _broadcast_scalar(builder, second, left.count)
+            return build(builder, first, second)
+
+        return left(left, left if right == left else left.dtype), generate_code
+
+    return _define_intrinsic(type_operation)
+
+
+def _register_operator(function: Any, implementation: Any) -> None:
+    def select_implementation(left, right):  # type: ignore[no-untyped-def]
+        is_vector = isinstance(left, _VectorType)
+        return (lambda left, right: implementation(left, right)) if is_vector else None
+
+    overload(function, jit_options={"forceinline": True})(select_implementation)
+
+
+_register_operator(operator.add, _define_arithmetic(ir.IRBuilder.fadd))
+_register_operator(operator.mul, _define_arithmetic(ir.IRBuilder.fmul))
+_register_operator(operator.getitem, _get_lane)
+
+
+@compile_inline_kernel
+def sum_elements(array: Floats, start: int, count: int) -> float:
+    """Return the sum of array[start : start + count], with the same bits on every CPU."""
+    sums = create_zeros(types.float64, LANE_COUNT)
+    for index in range(0, count, LANE_COUNT):
+        sums = sums + load_lanes(array, start + index, count - index)
+    return float(sum_lanes(sums))
+
+
+@compile_inline_kernel
+def sum_products(
+    left: Floats, left_start: int, right: Floats, right_start: int, count: int
+) -> float:
+    """Return the dot product of count elements, counted in the flattened arrays."""
+    sums = create_zeros(types.float64, LANE_COUNT)
+    for index in range(0, count, LANE_COUNT):
+        factors = load_lanes(left, left_start + index, count - index)
+        sums = sums + factors * load_lanes(right, right_start + index, count - index)
+    return float(sum_lanes(sums))

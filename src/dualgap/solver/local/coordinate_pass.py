@@ -1,0 +1,380 @@
+"""The local solver: coordinate ascent on a worker's duals.
+
+For row i, with each sparse feature's record as in RECORD_TYPE,
+
+    margin    = sum_j x_ij * soft(weight_j + offset_j + progress * slope_j, threshold_j)
+    curvature = sum_j x_ij^2 * gain_j,      gain_j = sigma_j / (l2 + rho_j)
+
+where offset_j grows by gain_j times this worker's own change of v_j, and progress rises from 0 to 1
+during the pass. The dense block adds a linear term in the coordinates T x, in which its gain is a
+scalar. The step is rounded to a multiple of the quantum. The same loads give the base margin.
+
+Threads share the infrequent records. They add to a change atomically, so the sums are exact, but
+not to an offset, which only steers the steps. For the frequent records and the dense block, each
+thread acts as a worker of its own.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.solver.kernels.arrays import Floats, Integers, Records
+from dualgap.solver.kernels.fixed_point import ProductScales, split_product
+from dualgap.solver.kernels.intrinsics import add_element
+from dualgap.solver.kernels.vectors import create_zeros, load_fields, sum_elements
+from dualgap.solver.local.batches import (
+    ADDRESS,
+    BATCH_SIZE,
+    DUAL,
+    DUAL_SCALE,
+    FIELD_COUNT,
+    LABEL,
+    LOWER,
+    MARGIN,
+    NEW_DUAL,
+    POSITION,
+    SCRATCH,
+    UPPER,
+    WEIGHT,
+    Entries,
+    RowSettings,
+    add_row_sums,
+    list_rows,
+    load_batch,
+    prefetch_rows,
+    read_entries,
+    sum_dense_products,
+    transform_dense,
+)
+from dualgap.solver.local.matrix import RowTable
+from dualgap.solver.method.losses import (
+    compute_coordinate_step,
+    compute_dual_slack,
+    compute_matching_margin,
+    estimate_rounding_residual,
+)
+from dualgap.solver.method.penalty import apply_soft_threshold
+from dualgap.solver.parameters import DualRepair
+
+# All that the pass needs for one feature, in half a cache line. weight is that of the base model.
+# change is the exact change of the binary limb of v. An offset starts within +-threshold.
+RECORD_TYPE = np.dtype(
+    [
+        ("weight", "f8"),
+        ("change", "i8"),
+        ("threshold", "f4"),
+        ("slope", "f4"),
+        ("offset", "f4"),
+        ("gain", "f4"),
+    ],
+    align=True,
+)
+# Lanes of load_fields(records, index, "threshold").
+_SLOPE, _OFFSET, _GAIN = 1, 2, 3
+# _STEP is the unrounded step per unit of row weight. The last four are terms of PassMeasures.
+(_MATCHING_MARGIN, _LOCAL_MARGIN, _CURVATURE, _STEP, _MEASURES) = range(
+    SCRATCH, SCRATCH + 5 * BATCH_SIZE, BATCH_SIZE
+)
+MEASURE_COUNT = 4
+
+
+class PassSettings(NamedTuple):
+    """quantum is in units of dual_unit. With is_repair, a row's step is its slack times the product
+    of its dense values and DenseModel.slopes, in place of a coordinate step."""
+
+    rows: RowSettings
+    run_length: int
+    has_thresholds: bool
+    is_repair: bool
+    quantum: float
+    curvature_factor: float
+    scales: ProductScales
+    repair: DualRepair
+
+
+class DenseModel(NamedTuple):
+    """slopes is in the coordinates T x. scales has the ProductScales of each column."""
+
+    weights: Floats
+    transform: Floats
+    slopes: Floats
+    gain: float
+    scales: Floats
+
+
+class SparseState(NamedTuple):
+    """words is records as four int64 each. valued_sums has the two limbs of each slot's change."""
+
+    records: Records
+    words: Integers
+    valued_sums: Integers
+
+
+class ThreadState(NamedTuple):
+    """What one thread changes alone. dense_sums has the two limbs of each column's change."""
+
+    frequent: SparseState
+    dense_offsets: Floats
+    dense_sums: Integers
+    row_sums: Floats
+    measures: Floats
+
+
+class Progress(NamedTuple):
+    """The progress of the shared and of the private slopes before some runs, and its increases."""
+
+    shared: float
+    shared_increase: float
+    private: float
+    private_increase: float
+
+
+@compile_kernel()
+def visit_runs(
+    settings: PassSettings,
+    table: RowTable,
+    runs: Integers,
+    progress: Progress,
+    is_first_visit: bool,
+    duals: Integers,
+    model: DenseModel,
+    shared: SparseState,
+    state: ThreadState,
+) -> int:
+    """Take a step for each row of runs, none of which may repeat, and return their number."""
+    rows, row_count = list_rows(table, runs, settings.run_length)
+    batch = np.empty(FIELD_COUNT * BATCH_SIZE)
+    dense = np.empty((len(model.weights), BATCH_SIZE))
+    transformed = np.empty_like(dense)
+    for start in range(0, row_count, BATCH_SIZE):
+        size = min(BATCH_SIZE, row_count - start)
+        load_batch(settings.rows, table, rows, start, size, duals, model.weights, batch, dense)
+        transform_dense(model.transform, dense, size, transformed)
+        _prepare_steps(settings.rows.loss, model, transformed, size, batch)
+        _take_steps(
+            settings,
+            rows,
+            start,
+            size,
+            progress,
+            1.0 / row_count,
+            batch,
+            transformed,
+            model.gain,
+            duals,
+            shared,
+            state,
+        )
+        for column in range(len(dense)):
+            scales = ProductScales(model.scales[column, 0], model.scales[column, 1])
+            new = sum_dense_products(batch, NEW_DUAL, size, dense[column], scales)
+            old = sum_dense_products(batch, DUAL, size, dense[column], scales)
+            state.dense_sums[0, column] += new[0] - old[0]
+            state.dense_sums[1, column] += new[1] - old[1]
+        if is_first_visit:
+            add_row_sums(settings.rows, settings.repair, size, batch, state.row_sums)
+        _measure_steps(settings, size, batch, state.measures)
+    return row_count
+
+
+@compile_kernel(_nrt=False)
+def _prepare_steps(
+    loss: int, model: DenseModel, transformed: Floats, size: int, batch: Floats
+) -> None:
+    """Set _LOCAL_MARGIN and _CURVATURE to the dense block's slope and curvature."""
+    for index in range(size):
+        dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
+        batch[_MATCHING_MARGIN + index] = compute_matching_margin(loss, dual, batch[LABEL + index])
+        batch[_LOCAL_MARGIN + index] = batch[_CURVATURE + index] = 0.0
+    for column in range(len(transformed)):
+        slope = model.slopes[column]
+        for index in range(size):
+            value = transformed[column, index]
+            batch[_LOCAL_MARGIN + index] += slope * value
+            batch[_CURVATURE + index] += model.gain * value * value
+
+
+@compile_kernel(_nrt=False)
+def _take_steps(
+    settings: PassSettings,
+    rows: Integers,
+    start: int,
+    size: int,
+    progress: Progress,
+    row_share: float,
+    batch: Floats,
+    transformed: Floats,
+    dense_gain: float,
+    duals: Integers,
+    shared: SparseState,
+    state: ThreadState,
+) -> None:
+    loss, offsets = settings.rows.loss, state.dense_offsets
+    inverse_quantum = 1.0 / settings.quantum
+    for index in range(size):
+        entries = read_entries(rows[start + index, ADDRESS], settings.rows.stored_dense_count)
+        share = (start + index + 1) * row_share
+        private = progress.private + share * progress.private_increase
+        common = progress.shared + share * progress.shared_increase
+        if settings.has_thresholds:
+            sums = _sum_thresholded_row(entries, state.frequent, shared, private, common)
+        else:
+            sums = _sum_row(entries, state.frequent, shared, private, common)
+        slope, weight = batch[_LOCAL_MARGIN + index], batch[WEIGHT + index]
+        margin = batch[MARGIN + index] + sums[0]
+        local_margin = margin + sums[1] + private * slope
+        for column in range(len(offsets)):
+            local_margin += offsets[column] * transformed[column, index]
+        curvature = (batch[_CURVATURE + index] + sums[2]) * (weight * settings.curvature_factor)
+        old_dual, label = batch[DUAL + index], batch[LABEL + index]
+        dual, matching_margin = (
+            old_dual * batch[DUAL_SCALE + index],
+            batch[_MATCHING_MARGIN + index],
+        )
+        if settings.is_repair:
+            step = slope * compute_dual_slack(loss, dual, label)
+        else:
+            step = compute_coordinate_step(
+                loss, dual, label, matching_margin, local_margin, curvature
+            )
+        count = np.rint(step * (weight * (inverse_quantum / settings.rows.dual_unit)))
+        # These are exact, because quantum is a power of two: duals stay feasible for any step.
+        min_count = np.ceil((batch[LOWER + index] - old_dual) * inverse_quantum)
+        max_count = np.floor((batch[UPPER + index] - old_dual) * inverse_quantum)
+        change = settings.quantum * (
+            min(max_count, max(min_count, count)) if count == count else 0.0
+        )
+        batch[MARGIN + index], batch[_LOCAL_MARGIN + index] = margin, local_margin
+        batch[_CURVATURE + index], batch[_STEP + index] = curvature, step
+        batch[NEW_DUAL + index] = old_dual + change
+        # These execute during the step's latency, and a misprediction below does not discard them.
+        prefetch_rows(settings.rows, rows, start + index, shared.words)
+        if change != 0.0:
+            duals[np.uint64(rows[start + index, POSITION])] = np.int64(old_dual + change)
+            dense_step = change * (settings.rows.dual_unit * dense_gain)
+            for column in range(len(offsets)):
+                offsets[column] += dense_step * transformed[column, index]
+            _update_records(settings, entries, old_dual, change, state.frequent, shared)
+
+
+@compile_inline_kernel
+def _sum_row(
+    entries: Entries, frequent: SparseState, shared: SparseState, private: float, common: float
+) -> tuple[float, float, float]:
+    """Return the base margin, its local change and the curvature, if all thresholds are 0."""
+    margin = other_margin = 0.0
+    fields = other_fields = create_zeros(np.float32, 4)
+    for entry in range(entries.frequent_count):
+        margin += frequent.records[entries.frequent[entry]].weight
+        fields = fields + load_fields(frequent.records, entries.frequent[entry], "threshold")
+    for entry in range(entries.infrequent_count):
+        number = entries.infrequent[entry]
+        other_margin += shared.records[number].weight
+        other_fields = other_fields + load_fields(shared.records, number, "threshold")
+    change = private * fields[_SLOPE] + common * other_fields[_SLOPE]
+    fields = fields + other_fields
+    margin, change, curvature = (
+        margin + other_margin,
+        change + fields[_OFFSET],
+        np.float64(fields[_GAIN]),
+    )
+    for entry in range(entries.valued_count):
+        number, value = entries.valued[entry], entries.values[entry]
+        is_private = number < len(frequent.records)
+        record = frequent.records[number] if is_private else shared.records[number]
+        margin += value * record.weight
+        change += value * (record.offset + (private if is_private else common) * record.slope)
+        curvature += value * value * record.gain
+    return margin, change, curvature
+
+
+@compile_inline_kernel
+def _sum_thresholded_row(
+    entries: Entries, frequent: SparseState, shared: SparseState, private: float, common: float
+) -> tuple[float, float, float]:
+    sums = 0.0, 0.0, 0.0
+    for entry in range(entries.frequent_count):
+        sums = _add_thresholded(sums, frequent.records[entries.frequent[entry]], 1.0, private)
+    for entry in range(entries.infrequent_count):
+        sums = _add_thresholded(sums, shared.records[entries.infrequent[entry]], 1.0, common)
+    for entry in range(entries.valued_count):
+        number = entries.valued[entry]
+        is_private = number < len(frequent.records)
+        record = frequent.records[number] if is_private else shared.records[number]
+        sums = _add_thresholded(
+            sums, record, entries.values[entry], private if is_private else common
+        )
+    return sums[0], sums[1] - sums[0], sums[2]
+
+
+@compile_inline_kernel
+def _add_thresholded(
+    sums: tuple[float, float, float], record: np.record, value: float, progress: float
+) -> tuple[float, float, float]:
+    point = record.weight + (record.offset + progress * record.slope)
+    return (
+        sums[0] + value * record.weight,
+        sums[1] + value * apply_soft_threshold(point, np.float64(record.threshold)),
+        sums[2] + value * value * record.gain,
+    )
+
+
+@compile_inline_kernel
+def _update_records(
+    settings: PassSettings,
+    entries: Entries,
+    old_dual: float,
+    change: float,
+    frequent: SparseState,
+    shared: SparseState,
+) -> None:
+    step, integer = np.float32(change * settings.rows.dual_unit), np.int64(change)
+    for entry in range(entries.frequent_count):
+        record = frequent.records[entries.frequent[entry]]
+        record.offset += record.gain * step
+        record.change += integer
+    for entry in range(entries.infrequent_count):
+        record = shared.records[entries.infrequent[entry]]
+        record.offset += record.gain * step
+    for entry in range(entries.infrequent_count):
+        index = 4 * np.int64(entries.infrequent[entry]) + 1
+        add_element(shared.words, index, integer, settings.rows.is_shared)
+    for entry in range(entries.valued_count):
+        number, value, slot = (
+            entries.valued[entry],
+            entries.values[entry],
+            np.int64(entries.slots[entry]),
+        )
+        is_private = number < len(frequent.records)
+        record = frequent.records[number] if is_private else shared.records[number]
+        record.offset += np.float32(record.gain * (step * value))
+        sums = frequent.valued_sums if is_private else shared.valued_sums
+        is_shared = settings.rows.is_shared and not is_private
+        old = split_product(old_dual, value, settings.scales)
+        new = split_product(old_dual + change, value, settings.scales)
+        add_element(sums, 2 * slot, new[0] - old[0], is_shared)
+        if settings.scales.fraction_scale:
+            add_element(sums, 2 * slot + 1, new[1] - old[1], is_shared)
+
+
+@compile_kernel(_nrt=False)
+def _measure_steps(settings: PassSettings, size: int, batch: Floats, measures: Floats) -> None:
+    loss = settings.rows.loss
+    for index in range(size):
+        weight, label, scale = (
+            batch[WEIGHT + index],
+            batch[LABEL + index],
+            batch[DUAL_SCALE + index],
+        )
+        dual, curvature = batch[NEW_DUAL + index] * scale, batch[_CURVATURE + index]
+        step = (batch[NEW_DUAL + index] - batch[DUAL + index]) * scale
+        margin, error = batch[_LOCAL_MARGIN + index] + curvature * step, step - batch[_STEP + index]
+        residual = estimate_rounding_residual(loss, dual, label, margin, curvature, error)
+        curvature *= weight / settings.curvature_factor
+        batch[_MEASURES + index] = curvature * step * step
+        batch[_MEASURES + BATCH_SIZE + index] = curvature * compute_dual_slack(loss, dual, label)
+        batch[_MEASURES + 2 * BATCH_SIZE + index] = weight * residual
+        batch[_MEASURES + 3 * BATCH_SIZE + index] = step != 0.0
+    for index in range(MEASURE_COUNT):
+        measures[index] += sum_elements(batch, _MEASURES + index * BATCH_SIZE, size)

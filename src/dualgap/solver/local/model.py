@@ -1,0 +1,253 @@
+"""Maps between a worker's feature numbers and the shards: models arrive, and updates leave."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from dualgap.kernels import compile_kernel
+from dualgap.solver.kernels.arrays import (
+    Buffer,
+    Floats,
+    Indices,
+    Integers,
+    Records,
+    Singles,
+    Words,
+    allocate_aligned,
+)
+from dualgap.solver.kernels.intrinsics import prefetch_element
+from dualgap.solver.kernels.limb_tables import (
+    decode_tables,
+    encode_tables,
+    find_ranks,
+    gather_table,
+)
+from dualgap.solver.kernels.numbering import MISSING, FeatureNumbering
+from dualgap.solver.local.coordinate_pass import RECORD_TYPE
+from dualgap.solver.local.matrix import LocalMatrix
+from dualgap.solver.local.scans import SparseSums
+from dualgap.solver.method.columns import compute_column
+from dualgap.solver.method.model_payloads import ShardModel, decode_columns, decode_model
+from dualgap.solver.problem import Problem
+
+_LOOKAHEAD = 24
+# Subtracting blocks leaves rounding errors in S_kj, which must not make a share 0 or negative.
+_MIN_SHARE = 2.0**-30
+_MAX_SINGLE = 1e37
+_RECORD_HEADROOM = 1.125
+
+
+class ModelPayloads(NamedTuple):
+    """The first two parts of a shard's state."""
+
+    model: Buffer
+    columns: Buffer
+
+
+class ShardLists:
+    """For each shard, the ascending positions of a numbering's sparse features, and their numbers."""
+
+    def __init__(self, matrix: LocalMatrix, numbering: FeatureNumbering, shard_count: int) -> None:
+        self.count = len(matrix.dense_features)
+        self.positions: list[Indices] = [np.zeros(0, np.uint32)] * shard_count
+        self.numbers = list(self.positions)
+        self._threads, self._numbering = matrix.threads, numbering
+
+    def add_new_features(self) -> None:
+        def merge_keys(shard: int) -> None:
+            old = np.stack([self.numbers[shard], self.positions[shard]], axis=1).view(np.uint64)
+            merged = np.concatenate(
+                [old.ravel(), *(keys[ends[shard] : ends[shard + 1]] for keys, ends in groups)]
+            )
+            merged.sort()
+            self.numbers[shard], self.positions[shard] = (
+                merged.view(np.uint32).reshape(-1, 2).T.copy()
+            )
+
+        features, shard_count = self._numbering.get_features(), len(self.positions)
+        if self.count < len(features):
+            starts = (
+                np.linspace(self.count, len(features), self._threads.count + 1).astype(int).tolist()
+            )
+            groups = self._threads.map_items(
+                lambda part: _group_keys(features, starts[part], starts[part + 1], shard_count),
+                range(self._threads.count),
+            )
+            self._threads.map_items(merge_keys, range(shard_count))
+            self.count = len(features)
+
+
+class _Columns(NamedTuple):
+    """A shard's columns, as of payload and of the worker's number of features."""
+
+    payload: Buffer
+    feature_count: int
+    column_count: int
+    ranks: Indices
+    slot_ranks: Indices
+    scales: Singles
+
+
+class LocalModel:
+    """The records of a matrix, which follow from the payloads alone. It outlives a job."""
+
+    def __init__(self, matrix: LocalMatrix, shard_count: int) -> None:
+        self.shard_count = shard_count
+        self.records: Records = np.zeros(0, RECORD_TYPE)
+        self._matrix = matrix
+        self._lists = ShardLists(matrix, matrix.numbering, shard_count)
+        self._slots = ShardLists(matrix, matrix.slots, shard_count)
+        self._columns: dict[int, _Columns] = {}
+        self._applied: tuple[object, ...] = ()
+
+    def get_weights(self, problem: Problem, payloads: Sequence[ModelPayloads]) -> Floats:
+        """Return the sparse_weights of a Scan."""
+        if self._applied != (self._matrix.numbering.count, *payloads):
+            self.apply_payloads(problem, payloads, np.zeros(0), None)
+        return self.records.view(np.float64).reshape(-1, 4)
+
+    def apply_payloads(
+        self,
+        problem: Problem,
+        payloads: Sequence[ModelPayloads],
+        square_sums: Floats,
+        last_updates: Sequence[Buffer] | None,
+    ) -> float:
+        """Set every record for a pass, and return the column movement of last_updates.
+
+        square_sums has S_kj by number. last_updates are the worker's own in the model's step.
+        """
+
+        def apply_payload(shard: int) -> float:
+            columns, model = (
+                self._get_columns(shard, payloads[shard].columns),
+                decode_model(payloads[shard].model),
+            )
+            if not len(model.weight_indices) == len(model.drift_indices) == columns.column_count:
+                raise ValueError(f"the model of shard {shard} is for other columns")
+            changes = np.zeros(columns.column_count)
+            if last_updates and model.proximal.local_momentum:
+                binary, valued = decode_tables(last_updates[shard])
+                changes[binary.indices] = binary.limbs[0]
+                value_scale, fraction_scale = problem.scales.sparse
+                changes[valued.indices] += (
+                    valued.limbs[0] + valued.limbs[1] / max(1.0, fraction_scale)
+                ) / value_scale
+            arrays = self._lists.numbers[shard], columns.ranks, columns.scales, square_sums
+            return _set_records(model, *arrays, changes, problem.scales.dual_unit, self.records)
+
+        self._applied, count = (), self._matrix.numbering.count
+        self._add_new_features()
+        if len(self.records) < count:
+            self.records = self.records[:0].copy()
+            self.records = allocate_aligned((int(_RECORD_HEADROOM * count),), RECORD_TYPE)
+        movements = self._matrix.threads.map_items(apply_payload, range(self.shard_count))
+        self._applied = count, *payloads
+        return sum(movements)
+
+    def encode_updates(self, valued_sums: Integers) -> list[bytes]:
+        """Encode the changes of the records and of the slots since apply_payloads."""
+        words = self.records.view(np.int64).reshape(-1, 4)
+
+        def encode_update(shard: int) -> bytes:
+            columns = self._columns[shard]
+            return encode_tables(
+                gather_table(words, 1, 1, self._lists.numbers[shard], columns.ranks),
+                gather_table(valued_sums, 0, 2, self._slots.numbers[shard], columns.slot_ranks),
+            )
+
+        return self._matrix.threads.map_items(encode_update, range(self.shard_count))
+
+    def encode_statistics(self, sums: SparseSums) -> list[bytes]:
+        def encode_update(shard: int) -> bytes:
+            pairs = zip(sums, (self._lists, self._slots), strict=True)
+            return encode_tables(
+                *(
+                    gather_table(
+                        limbs, 0, limbs.shape[1], lists.numbers[shard], lists.positions[shard]
+                    )
+                    for limbs, lists in pairs
+                )
+            )
+
+        self._add_new_features()
+        return self._matrix.threads.map_items(encode_update, range(self.shard_count))
+
+    def _add_new_features(self) -> None:
+        self._lists.add_new_features()
+        self._slots.add_new_features()
+
+    def _get_columns(self, shard: int, payload: Buffer) -> _Columns:
+        feature_count, cached = self._lists.count + self._slots.count, self._columns.get(shard)
+        if cached is None or cached.payload is not payload or cached.feature_count != feature_count:
+            positions, scales = decode_columns(payload)
+            ranks, slot_ranks = (
+                find_ranks(item.positions[shard], positions) for item in (self._lists, self._slots)
+            )
+            local_scales = scales.take(ranks, axis=1, mode="clip") if len(positions) else scales
+            cached = _Columns(
+                payload, feature_count, len(positions), ranks, slot_ranks, local_scales
+            )
+            self._columns[shard] = cached
+        return cached
+
+
+@compile_kernel()
+def _group_keys(
+    features: Indices, start: int, stop: int, shard_count: int
+) -> tuple[Words, Integers]:
+    """Return position << 32 | number of features[start:stop] by shard, and each shard's offset."""
+    divisor, offsets = np.uint32(shard_count), np.zeros(shard_count + 2, np.int64)
+    for number in range(start, stop):
+        offsets[features[number] % divisor + 2] += 1
+    offsets, keys = np.cumsum(offsets), np.empty(stop - start, np.uint64)
+    for number in range(start, stop):
+        shard = features[number] % divisor + 1
+        keys[offsets[shard]] = np.int64(features[number] // divisor) << 32 | number
+        offsets[shard] += 1
+    return keys, offsets
+
+
+@compile_kernel()
+def _set_records(
+    model: ShardModel,
+    numbers: Indices,
+    ranks: Indices,
+    scales: Singles,
+    square_sums: Floats,
+    changes: Floats,
+    dual_unit: float,
+    records: Records,
+) -> float:
+    proximal, movement = model.proximal, 0.0
+    for index in range(len(numbers)):
+        upcoming = numbers[min(index + _LOOKAHEAD, len(numbers) - 1)]
+        prefetch_element(records, upcoming)
+        prefetch_element(square_sums, upcoming)
+        number, rank = numbers[index], ranks[index]
+        weight = threshold = slope = offset = gain = 0.0
+        if rank != MISSING:
+            column = compute_column(proximal, scales[0, index], scales[1, index])
+            share = square_sums[number] / scales[0, index] if len(square_sums) else 1.0
+            sigma = proximal.sigma or 1.0 / min(1.0, max(_MIN_SHARE, share))
+            weight, change = (
+                model.weight_indices[rank] * column.weight_spacing,
+                changes[rank] * dual_unit,
+            )
+            gain = min(_MAX_SINGLE, sigma / column.strength)
+            threshold = min(_MAX_SINGLE, column.l1 / column.strength)
+            slope = (
+                model.drift_indices[rank] * column.drift_spacing - column.momentum * gain * change
+            )
+            movement += gain * change * change
+            # A weight of 0 starts at the point within its threshold that is nearest to the end.
+            offset = (
+                np.copysign(threshold, weight) if weight else min(threshold, max(-threshold, slope))
+            )
+            slope -= 0.0 if weight else offset
+        record = records[number]
+        record.weight, record.change, record.threshold = weight, 0, threshold
+        record.slope, record.offset = proximal.gain_factor * slope, offset
+        record.gain = proximal.gain_factor * gain
+    return movement

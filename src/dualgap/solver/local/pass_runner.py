@@ -1,0 +1,163 @@
+"""The order in which a worker's threads visit its rows, and how a pass meets its time limit."""
+
+import threading
+from collections.abc import Callable
+
+import numpy as np
+
+from dualgap.solver.certificate.row_sums import SUM_COUNT
+from dualgap.solver.kernels.arrays import Integers, Records, allocate_aligned
+from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
+from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.batches import RUN_SHIFT
+from dualgap.solver.local.coordinate_pass import (
+    MEASURE_COUNT,
+    RECORD_TYPE,
+    DenseModel,
+    PassSettings,
+    Progress,
+    SparseState,
+    ThreadState,
+    visit_runs,
+)
+from dualgap.solver.local.matrix import RowTable
+
+# Returns the share of the time for a pass that has elapsed. At 1 or more, the pass ends.
+Clock = Callable[[], float]
+
+# Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
+# of a block are correlated, and the local model would follow one block at a time.
+_MAX_RUN_LENGTH, _MIN_RUN_COUNT = 64, 8192
+# A kernel call processes at least this many rows, which repays the call, and at most this many.
+MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 512, 16_384, 32
+# However late a pass is, it spreads the rest of its slopes over this share of the rows.
+_MIN_VISITED_SHARE = 0.04
+_MAX_REVISIT_COUNT = 16
+
+
+def choose_run_length(row_count: int) -> int:
+    return min(_MAX_RUN_LENGTH, max(1, row_count // _MIN_RUN_COUNT))
+
+
+def list_runs(first_rows: Integers, run_length: int) -> Integers:
+    """Return the runs of all blocks, in order."""
+    counts = -(-np.diff(first_rows) // run_length)
+    starts = (np.arange(len(counts)) << RUN_SHIFT) - run_length * (np.cumsum(counts) - counts)
+    runs: Integers = np.repeat(starts, counts) + run_length * np.arange(counts.sum())
+    return runs
+
+
+def create_sparse_state(records: Records, slot_count: int) -> SparseState:
+    words = records.view(np.int64).reshape(-1, 4)
+    return SparseState(records, words, np.zeros((slot_count, DUAL_LIMB_COUNT), np.int64))
+
+
+class PassRunner:
+    """The passes of one step. They change duals and shared."""
+
+    def __init__(
+        self,
+        threads: Threads,
+        thread_count: int,
+        settings: PassSettings,
+        table: RowTable,
+        duals: Integers,
+        model: DenseModel,
+        shared: SparseState,
+    ) -> None:
+        self._threads, self._settings, self._table = threads, settings, table
+        self._duals, self._shared = duals, shared
+        self._model = model._replace(gain=thread_count * model.gain)
+        self._states = [self._create_state(thread_count) for _ in range(thread_count)]
+        self._private_progress = [0.0] * thread_count
+        self._progress = 0.0
+
+    def visit_rows(self, runs: Integers, run_length: int, clock: Clock) -> tuple[int, int]:
+        """Visit runs until all are done or the time is up. Return the numbers of runs and rows.
+
+        The slopes of all workers cancel only if each is added completely. So in the first pass, the
+        progress follows the rows or the time, whichever is further.
+        """
+        is_first_visit, thread_count = self._progress == 0, len(self._states)
+        call_rows = len(runs) * run_length // (_CALLS_PER_THREAD * thread_count)
+        call_size = min(_MAX_CALL_ROWS, max(MIN_CALL_ROWS, call_rows)) // run_length
+        settings, lock, run_count = (
+            self._settings._replace(run_length=run_length),
+            threading.Lock(),
+            0,
+        )
+
+        def take_runs(thread: int) -> tuple[Integers, Progress] | None:
+            nonlocal run_count
+            start, before, private = run_count, self._progress, self._private_progress[thread]
+            if start == len(runs) or (before == 1 and (is_first_visit or clock() >= 1)):
+                return None
+            run_count = min(len(runs), start + call_size)
+            if is_first_visit:
+                max_progress = before + (run_count - start) / (_MIN_VISITED_SHARE * len(runs))
+                self._progress = min(
+                    1.0, max(before, run_count / len(runs), min(max_progress, clock()))
+                )
+            increase = self._progress - before
+            self._private_progress[thread] += thread_count * increase
+            return runs[start:run_count], Progress(
+                before, increase, private, thread_count * increase
+            )
+
+        def run_thread(thread: int) -> int:
+            row_count, arrays = 0, (self._duals, self._model, self._shared, self._states[thread])
+            self._states[thread].measures[:] = 0
+            while True:
+                with lock:
+                    task = take_runs(thread)
+                if task is None:
+                    return row_count
+                row_count += visit_runs(settings, self._table, *task, is_first_visit, *arrays)
+
+        row_count = sum(self._threads.run_tasks(run_thread, thread_count))
+        return run_count, row_count
+
+    def revisit_rows(
+        self,
+        is_changed: np.typing.NDArray[np.bool_],
+        share: float,
+        generator: np.random.Generator,
+        clock: Clock,
+    ) -> None:
+        """Most duals of hinge loss stay at a limit, so solving for the others costs little."""
+        positions, measures = (
+            np.flatnonzero(is_changed),
+            [state.measures.copy() for state in self._states],
+        )
+        blocks = self._table.first_rows.searchsorted(positions, "right") - 1
+        runs = blocks << RUN_SHIFT | positions - self._table.first_rows[blocks]
+        for _ in range(min(_MAX_REVISIT_COUNT, int(share * len(is_changed) / max(1, len(runs))))):
+            self.visit_rows(generator.permutation(runs), 1, clock)
+        for state, values in zip(self._states, measures, strict=True):
+            state.measures[:] = values
+
+    def merge_threads(self) -> ThreadState:
+        """Add the changes of the frequent features to shared, and return the other sums."""
+        count, total = self._settings.rows.frequent_count, self._states[0]
+        for state in self._states:
+            self._shared.words[:count, 1] += state.frequent.words[:, 1]
+            self._shared.valued_sums[:count] += state.frequent.valued_sums
+        for state in self._states[1:]:
+            for name in ("dense_sums", "row_sums", "measures"):
+                getattr(total, name)[:] += getattr(state, name)
+        return total
+
+    def _create_state(self, thread_count: int) -> ThreadState:
+        count, dense_count = self._settings.rows.frequent_count, len(self._model.weights)
+        records = allocate_aligned((count,), RECORD_TYPE)
+        records.view(np.int64)[:] = self._shared.words[:count].ravel()
+        records["gain"] *= thread_count
+        # Aligned arrays do not share a cache line with those of another thread.
+        floats, integers = np.dtype(np.float64), np.dtype(np.int64)
+        return ThreadState(
+            create_sparse_state(records, count),
+            allocate_aligned((dense_count,), floats),
+            allocate_aligned((DUAL_LIMB_COUNT, dense_count), integers),
+            allocate_aligned((SUM_COUNT,), floats),
+            allocate_aligned((MEASURE_COUNT,), floats),
+        )

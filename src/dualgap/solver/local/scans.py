@@ -1,0 +1,288 @@
+"""Passes over rows that take no coordinate step: evaluation, statistics and square sums."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.solver.dense.algebra import add_factor_rows
+from dualgap.solver.kernels.arrays import Floats, Integers
+from dualgap.solver.kernels.fixed_point import (
+    BINARY_LIMB_COUNT,
+    DUAL_CHANNEL,
+    LOWER_CHANNEL,
+    SQUARE_CHANNEL,
+    UPPER_CHANNEL,
+    VALUED_LIMB_COUNT,
+    WEIGHT_LIMB,
+    ProductScales,
+    split_product,
+)
+from dualgap.solver.kernels.intrinsics import add_element
+from dualgap.solver.kernels.vectors import sum_products
+from dualgap.solver.local.batches import (
+    ADDRESS,
+    BATCH_SIZE,
+    DUAL,
+    DUAL_SCALE,
+    FIELD_COUNT,
+    LABEL,
+    LOWER,
+    MARGIN,
+    POSITION,
+    SCRATCH,
+    UPPER,
+    WEIGHT,
+    RowSettings,
+    add_row_sums,
+    list_rows,
+    load_batch,
+    prefetch_rows,
+    read_entries,
+    sum_dense_products,
+    transform_dense,
+)
+from dualgap.solver.local.matrix import RowTable
+from dualgap.solver.method.losses import SQUARED, compute_derivatives, compute_dual_slack
+from dualgap.solver.parameters import DualRepair
+
+# The dual of a row that no job has seen.
+UNSET_DUAL = -(2**62)
+# The coefficients of the four channels.
+_COEFFICIENTS = SCRATCH
+
+
+class Scan(NamedTuple):
+    """The rows of runs, and a model. The first column of sparse_weights has the weight of each
+    number. If it is empty, all are 0."""
+
+    settings: RowSettings
+    table: RowTable
+    runs: Integers
+    run_length: int
+    dense_weights: Floats
+    sparse_weights: Floats
+
+
+class StatisticsSettings(NamedTuple):
+    """A stored dual is multiplied by dual_factor, and a new one is a multiple of quantum.
+
+    sign is -1 to subtract the rows. dense_scales has the ProductScales of each dense column.
+    """
+
+    sign: float
+    dual_factor: float
+    quantum: float
+    scales: ProductScales
+    square_scales: ProductScales
+    dense_scales: Floats
+
+
+class SparseSums(NamedTuple):
+    """The limbs of fixed_point.py, with a row for each number and for each slot."""
+
+    binary: Integers
+    valued: Integers
+
+
+@compile_kernel(_nrt=False)
+def _load_margins(
+    scan: Scan, rows: Integers, start: int, size: int, duals: Integers, batch: Floats, dense: Floats
+) -> None:
+    settings, weights = scan.settings, scan.sparse_weights
+    load_batch(settings, scan.table, rows, start, size, duals, scan.dense_weights, batch, dense)
+    for index in range(size if len(weights) else 0):
+        prefetch_rows(settings, rows, start + index, weights)
+        entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
+        margin = other_margin = 0.0
+        for entry in range(entries.frequent_count):
+            margin += weights[entries.frequent[entry], 0]
+        for entry in range(entries.infrequent_count):
+            other_margin += weights[entries.infrequent[entry], 0]
+        margin += other_margin
+        for entry in range(entries.valued_count):
+            margin += entries.values[entry] * weights[entries.valued[entry], 0]
+        batch[MARGIN + index] += margin
+
+
+@compile_kernel(inline="always")
+def _start_scan(scan: Scan) -> tuple[Integers, int, Floats, Floats]:
+    rows, row_count = list_rows(scan.table, scan.runs, scan.run_length)
+    dense = np.empty((len(scan.dense_weights), BATCH_SIZE))
+    return rows, row_count, np.empty(FIELD_COUNT * BATCH_SIZE), dense
+
+
+@compile_kernel()
+def evaluate_rows(scan: Scan, repair: DualRepair, duals: Integers, row_sums: Floats) -> None:
+    rows, row_count, batch, dense = _start_scan(scan)
+    for start in range(0, row_count, BATCH_SIZE):
+        size = min(BATCH_SIZE, row_count - start)
+        _load_margins(scan, rows, start, size, duals, batch, dense)
+        add_row_sums(scan.settings, repair, size, batch, row_sums)
+
+
+@compile_kernel()
+def add_slack_gram(scan: Scan, transform: Floats, duals: Integers, gram: Floats) -> None:
+    """Add weight_i * slack_i * (T x_i)(T x_i)' for the dense values x_i, to the upper triangle."""
+    rows, row_count, batch, dense = _start_scan(scan)
+    transformed = np.empty_like(dense)
+    for start in range(0, row_count, BATCH_SIZE):
+        size = min(BATCH_SIZE, row_count - start)
+        _load_margins(scan, rows, start, size, duals, batch, dense)
+        transform_dense(transform, dense, size, transformed)
+        for index in range(size):
+            dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
+            slack = compute_dual_slack(scan.settings.loss, dual, batch[LABEL + index])
+            batch[SCRATCH + index] = np.sqrt(batch[WEIGHT + index] * slack)
+        _scale_dense_rows(batch, size, transformed)
+        for row in range(len(gram)):
+            for column in range(row, len(gram)):
+                starts = row * BATCH_SIZE, column * BATCH_SIZE
+                gram[row, column] += sum_products(
+                    transformed, starts[0], transformed, starts[1], size
+                )
+
+
+@compile_inline_kernel
+def _scale_dense_rows(batch: Floats, size: int, dense: Floats) -> None:
+    for column in range(len(dense)):
+        for index in range(size):
+            dense[column, index] *= batch[SCRATCH + index]
+
+
+@compile_kernel()
+def add_square_sums(scan: Scan, sign: float, frequent: Floats, shared: Floats) -> float:
+    """Add weight_i * x_ij^2 for each number, and return the sum of the weights."""
+    rows, row_count, batch, dense = _start_scan(scan)
+    settings, no_duals, weight_sum = scan.settings, np.empty(0, np.int64), 0.0
+    for start in range(0, row_count, BATCH_SIZE):
+        size = min(BATCH_SIZE, row_count - start)
+        _load_margins(scan, rows, start, size, no_duals, batch, dense)
+        for index in range(size):
+            prefetch_rows(settings, rows, start + index, shared)
+            entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
+            weight = sign * batch[WEIGHT + index]
+            weight_sum += weight
+            for entry in range(entries.frequent_count):
+                frequent[entries.frequent[entry]] += weight
+            for entry in range(entries.infrequent_count):
+                add_element(shared, entries.infrequent[entry], weight, settings.is_shared)
+            for entry in range(entries.valued_count):
+                number, square = entries.valued[entry], weight * entries.values[entry] ** 2
+                if number < len(frequent):
+                    frequent[number] += square
+                else:
+                    add_element(shared, number, square, settings.is_shared)
+    return weight_sum
+
+
+@compile_kernel()
+def add_statistics(
+    scan: Scan,
+    statistics: StatisticsSettings,
+    duals: Integers,
+    frequent: SparseSums,
+    shared: SparseSums,
+    dense_sums: Integers,
+    factor: Floats,
+    row_sums: Floats,
+) -> None:
+    """Make duals feasible, deriving unset ones from the model, and add the rows to every sum."""
+    rows, row_count, batch, dense = _start_scan(scan)
+    settings = scan.settings
+    for start in range(0, row_count, BATCH_SIZE):
+        size = min(BATCH_SIZE, row_count - start)
+        _load_margins(scan, rows, start, size, duals, batch, dense)
+        _start_duals(settings, statistics, size, batch)
+        for index in range(size):
+            duals[rows[start + index, POSITION]] = np.int64(batch[DUAL + index])
+        _add_sparse_sums(settings, statistics, rows, start, size, batch, frequent, shared)
+        _add_dense_sums(statistics.dense_scales, size, batch, dense, dense_sums)
+        if statistics.sign > 0:
+            add_row_sums(settings, DualRepair(1.0, 0.0, 0.0), size, batch, row_sums)
+            for index in range(size):
+                batch[SCRATCH + index] = np.sqrt(batch[WEIGHT + index])
+            _scale_dense_rows(batch, size, dense)
+            add_factor_rows(factor, dense, size)
+
+
+@compile_kernel(_nrt=False)
+def _start_duals(
+    settings: RowSettings, statistics: StatisticsSettings, size: int, batch: Floats
+) -> None:
+    sign, quantum = statistics.sign, statistics.quantum
+    for index in range(size):
+        lower, upper = batch[LOWER + index], batch[UPPER + index]
+        derivative, _ = compute_derivatives(
+            settings.loss, batch[MARGIN + index], batch[LABEL + index]
+        )
+        derived = -derivative * batch[WEIGHT + index] / settings.dual_unit
+        stored = np.rint(batch[DUAL + index] * statistics.dual_factor)
+        dual = np.rint(derived / quantum) * quantum if batch[DUAL + index] == UNSET_DUAL else stored
+        batch[DUAL + index] = dual = min(upper, max(lower, dual)) if dual == dual else 0.0
+        # The limits of squared loss are symmetric, so the upper one is the row's whole weight.
+        lower *= settings.loss != SQUARED
+        batch[_COEFFICIENTS + DUAL_CHANNEL * BATCH_SIZE + index] = sign * dual
+        batch[_COEFFICIENTS + UPPER_CHANNEL * BATCH_SIZE + index] = sign * upper
+        batch[_COEFFICIENTS + LOWER_CHANNEL * BATCH_SIZE + index] = -sign * lower
+        batch[_COEFFICIENTS + SQUARE_CHANNEL * BATCH_SIZE + index] = sign * (upper - lower)
+
+
+@compile_kernel(_nrt=False)
+def _add_sparse_sums(
+    settings: RowSettings,
+    statistics: StatisticsSettings,
+    rows: Integers,
+    start: int,
+    size: int,
+    batch: Floats,
+    frequent: SparseSums,
+    shared: SparseSums,
+) -> None:
+    for index in range(size):
+        prefetch_rows(settings, rows, start + index, shared.binary)
+        entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
+        for channel in range(BINARY_LIMB_COUNT):
+            integer = np.int64(batch[_COEFFICIENTS + channel * BATCH_SIZE + index])
+            if integer != 0:
+                for entry in range(entries.frequent_count):
+                    frequent.binary[entries.frequent[entry], channel] += integer
+                for entry in range(entries.infrequent_count):
+                    limb = shared.binary.shape[1] * np.int64(entries.infrequent[entry]) + channel
+                    add_element(shared.binary, limb, integer, settings.is_shared)
+        for entry in range(entries.valued_count):
+            slot, value = np.int64(entries.slots[entry]), entries.values[entry]
+            is_private = slot < len(frequent.valued)
+            sums = frequent.valued if is_private else shared.valued
+            is_shared, first_limb = settings.is_shared and not is_private, VALUED_LIMB_COUNT * slot
+            for channel in range(SQUARE_CHANNEL + 1):
+                coefficient = batch[_COEFFICIENTS + channel * BATCH_SIZE + index]
+                if channel == SQUARE_CHANNEL:
+                    high, low = split_product(coefficient, value * value, statistics.square_scales)
+                    add_element(sums, first_limb + WEIGHT_LIMB, np.int64(coefficient), is_shared)
+                else:
+                    high, low = split_product(coefficient, value, statistics.scales)
+                if high != 0:
+                    add_element(sums, first_limb + 2 * channel, high, is_shared)
+                if low != 0:
+                    add_element(sums, first_limb + 2 * channel + 1, low, is_shared)
+
+
+@compile_kernel()
+def _add_dense_sums(
+    scales: Floats, size: int, batch: Floats, dense: Floats, dense_sums: Integers
+) -> None:
+    squares = np.empty(BATCH_SIZE)
+    for column in range(len(dense)):
+        values, value_scale = dense[column], scales[column, 0]
+        for channel in range(SQUARE_CHANNEL + 1):
+            if channel == SQUARE_CHANNEL:
+                for index in range(size):
+                    squares[index] = values[index] * values[index]
+                values, value_scale = squares, value_scale * value_scale
+            field = _COEFFICIENTS + channel * BATCH_SIZE
+            high, low = sum_dense_products(
+                batch, field, size, values, ProductScales(value_scale, scales[column, 1])
+            )
+            dense_sums[2 * channel, column] += high
+            dense_sums[2 * channel + 1, column] += low

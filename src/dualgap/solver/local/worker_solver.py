@@ -1,0 +1,251 @@
+"""A worker's part of each step. Its state is a cache of rows, and carries over from job to job."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from dualgap.solver.dense.block import create_dense_sums, decode_matrix, decode_vector
+from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
+from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
+from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.batches import RowSettings, create_row_settings
+from dualgap.solver.local.block_scanner import NO_WEIGHTS, BlockScanner, create_sparse_sums
+from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
+from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
+from dualgap.solver.local.model import LocalModel, ModelPayloads
+from dualgap.solver.local.pass_runner import (
+    MIN_CALL_ROWS,
+    Clock,
+    PassRunner,
+    choose_run_length,
+    create_sparse_state,
+    list_runs,
+)
+from dualgap.solver.parameters import PassMeasures, StepKind, StepParameters, WorkerReport
+from dualgap.solver.problem import Problem
+
+# A thread is worth its private records and its larger sigma if it gets this many kernel calls.
+_MIN_CALLS_PER_THREAD = 8
+_COPY_ROW_COUNT = 2**18
+
+
+class StepInput(NamedTuple):
+    """duals has the committed ones of each block of selection."""
+
+    problem: Problem
+    parameters: StepParameters
+    payloads: Sequence[ModelPayloads]
+    selection: Sequence[BlockSelection]
+    duals: Sequence[Integers]
+
+
+@dataclass(frozen=True)
+class StepResult:
+    """report.row_sums covers exactly the first completed_count blocks, unless that is 0.
+
+    duals has the new duals of the first blocks, and updates a payload for each shard.
+    """
+
+    report: WorkerReport
+    completed_count: int
+    duals: Sequence[Integers] = ()
+    updates: Sequence[bytes] = ()
+
+
+class WorkerSolver:
+    """No method may run at the same time as another, or as one of matrix."""
+
+    def __init__(self, dense_features: tuple[int, ...], threads: Threads) -> None:
+        self.matrix = LocalMatrix(dense_features, threads)
+        self._model = LocalModel(self.matrix, 1)
+        # S_kj and the sum of the weights over the blocks of _summed, under _summed_labels.
+        self._square_sums: Floats = np.zeros(0)
+        self._weight_sum = 0.0
+        self._summed: set[BlockSelection] = set()
+        self._summed_labels = 0.0, 1.0
+        self._unfinished_pass: tuple[Sequence[BlockSelection], Integers] | None = None
+
+    def remove_blocks(self, keys: Collection[int]) -> None:
+        self.select_blocks(
+            [item for item in self._summed if item.key not in keys], self._summed_labels
+        )
+        self.matrix.remove_blocks(keys)
+
+    def select_blocks(
+        self, selection: Collection[BlockSelection], labels: tuple[float, float]
+    ) -> None:
+        """Prepare for passes over selection, at the cost of the blocks that differ from the last."""
+        if labels != self._summed_labels and any(
+            len({*item.weight_scales}) > 1 for item in self._summed
+        ):
+            self._summed, self._square_sums, self._weight_sum = set(), np.zeros(0), 0.0
+        removed = [
+            item._replace(is_retired=True) for item in sorted(self._summed.difference(selection))
+        ]
+        changes = [*removed, *(item for item in selection if item not in self._summed)]
+        self._summed, self._summed_labels = set(selection), labels
+        self._square_sums = extend_array(self._square_sums, self.matrix.numbering.count)
+        counts = len(self.matrix.dense_features), self.matrix.frequent_count
+        settings = RowSettings(0, labels[0], labels[1] - labels[0], 0.0, 1.0, 1.0, *counts, False)
+        if changes:
+            scanner = BlockScanner(self.matrix, changes, settings, np.zeros(counts[0]))
+            self._weight_sum += scanner.add_square_sums(self._square_sums)
+
+    def compute_statistics(self, step: StepInput, clock: Clock) -> StepResult:
+        problem, scanner = step.problem, self._create_scanner(step, step.problem.is_warm)
+        duals = self._concatenate_duals(step.duals, scanner.table.first_rows)
+        sums = create_sparse_sums(self.matrix.numbering.count, self.matrix.slots.count)
+        factor, quantum = problem.inherited_dual_factor, step.parameters.passes.quantum
+        count, statistics = scanner.add_statistics(problem, factor, quantum, duals, sums, clock)
+        first_rows = scanner.table.first_rows
+        report = WorkerReport(
+            len(duals),
+            int(first_rows[count]),
+            tuple(statistics.row_sums.tolist()),
+            dense_sums=statistics.dense_sums.tobytes(),
+            dense_matrix=statistics.factor.tobytes(),
+        )
+        updates = self._get_model(problem).encode_statistics(sums)
+        return StepResult(report, count, np.split(duals, first_rows[1:])[:count], updates)
+
+    def evaluate_blocks(self, step: StepInput, clock: Clock) -> StepResult:
+        scanner = self._create_scanner(step, True)
+        duals = self._concatenate_duals(step.duals, scanner.table.first_rows)
+        count, row_sums = scanner.evaluate_rows(step.parameters.repair, duals, clock)
+        row_count = int(scanner.table.first_rows[count])
+        return StepResult(WorkerReport(len(duals), row_count, tuple(row_sums.tolist())), count)
+
+    def prepare_step(self, step: StepInput, last: StepResult | None) -> float:
+        """Apply the model for solve_step, and return its column_movement argument.
+
+        last is this worker's result in the step that gave the model, if it was included.
+        """
+        self.select_blocks(step.selection, step.problem.class_labels or (0.0, 1.0))
+        updates = last.updates if last else None
+        return self._get_model(step.problem).apply_payloads(
+            step.problem, step.payloads, self._square_sums, updates
+        )
+
+    def solve_step(
+        self,
+        step: StepInput,
+        last: StepResult | None,
+        column_movement: float,
+        seed: int,
+        clock: Clock,
+    ) -> StepResult:
+        """Run a SOLVE or a REPAIR step. It changes neither step nor last, so it can be repeated."""
+        problem, parameters, passes = step.problem, step.parameters, step.parameters.passes
+        table, generator = self.matrix.create_table(step.selection), np.random.default_rng(seed)
+        duals, run_length = (
+            self._concatenate_duals(step.duals, table.first_rows),
+            choose_run_length(int(table.first_rows[-1])),
+        )
+        thread_count = max(
+            1, min(self.matrix.threads.count, len(duals) // (_MIN_CALLS_PER_THREAD * MIN_CALL_ROWS))
+        )
+        settings = PassSettings(
+            create_row_settings(problem, self.matrix.frequent_count, thread_count > 1),
+            run_length,
+            problem.l1 > 0,
+            parameters.kind == StepKind.REPAIR,
+            float(passes.quantum),
+            passes.curvature_factor,
+            problem.scales.sparse,
+            parameters.repair,
+        )
+        shared = create_sparse_state(self._model.records, self.matrix.slots.count)
+        model = self._create_dense_model(step, last)
+        runner = PassRunner(
+            self.matrix.threads, thread_count, settings, table, duals, model, shared
+        )
+        unfinished, self._unfinished_pass = self._unfinished_pass, None
+        if unfinished is not None and unfinished[0] == step.selection:
+            runs = unfinished[1]
+        else:
+            runs = generator.permutation(list_runs(table.first_rows, run_length))
+        run_count, row_count = runner.visit_rows(runs, run_length, clock)
+        if run_count < len(runs):
+            self._unfinished_pass = step.selection, np.roll(runs, -run_count)
+        for _ in range(1, passes.pass_count):
+            if clock() < 1 and run_count == len(runs):
+                runner.visit_rows(generator.permutation(runs), run_length, clock)
+        if passes.revisit_share and clock() < 1:
+            runner.revisit_rows(
+                duals != np.concatenate(step.duals), passes.revisit_share, generator, clock
+            )
+        totals, gram = runner.merge_threads(), b""
+        if parameters.measures_gram:
+            transform = decode_matrix(parameters.dense.transform)
+            gram = self._create_scanner(step, False).compute_slack_gram(transform, duals).tobytes()
+        report = WorkerReport(
+            len(duals),
+            row_count,
+            tuple(totals.row_sums.tolist()),
+            self._weight_sum,
+            PassMeasures(*totals.measures.tolist()),
+            column_movement,
+            thread_count,
+            totals.dense_sums.tobytes(),
+            gram,
+        )
+        updates = self._model.encode_updates(shared.valued_sums)
+        completed_count = len(step.selection) * (row_count == len(duals))
+        return StepResult(report, completed_count, np.split(duals, table.first_rows[1:-1]), updates)
+
+    def _get_model(self, problem: Problem) -> LocalModel:
+        if self._model.shard_count != problem.shard_count:
+            self._model = LocalModel(self.matrix, problem.shard_count)
+        return self._model
+
+    def _create_scanner(self, step: StepInput, has_sparse_weights: bool) -> BlockScanner:
+        weights = NO_WEIGHTS
+        if has_sparse_weights:
+            weights = self._get_model(step.problem).get_weights(step.problem, step.payloads)
+        settings = create_row_settings(step.problem, self.matrix.frequent_count, False)
+        return BlockScanner(
+            self.matrix,
+            step.selection,
+            settings,
+            decode_vector(step.parameters.dense.weights),
+            weights,
+        )
+
+    def _create_dense_model(self, step: StepInput, last: StepResult | None) -> DenseModel:
+        problem, dense = step.problem, step.parameters.dense
+        gain = step.parameters.proximal.sigma or max(
+            1.0, problem.weight_sum / max(self._weight_sum, 1e-300)
+        )
+        transform, slopes = decode_matrix(dense.transform), decode_vector(dense.drift)
+        if last is not None:
+            limbs = np.frombuffer(last.report.dense_sums, np.int64).reshape(
+                DUAL_LIMB_COUNT, len(slopes)
+            )
+            slopes -= (
+                dense.momentum
+                * gain
+                * (transform @ create_dense_sums(problem, limbs).compute_shared())
+            )
+        factor, scales = (
+            step.parameters.proximal.gain_factor,
+            np.array(problem.scales.dense).reshape(-1, 2),
+        )
+        slopes *= factor
+        if step.parameters.kind == StepKind.REPAIR:
+            transform, slopes = np.eye(len(slopes)), decode_vector(dense.direction)
+        return DenseModel(decode_vector(dense.weights), transform, slopes, factor * gain, scales)
+
+    def _concatenate_duals(self, parts: Sequence[Integers], first_rows: Integers) -> Integers:
+        def copy_parts(index: int) -> None:
+            start, stop = starts[index : index + 2]
+            np.concatenate(parts[start:stop], out=duals[first_rows[start] : first_rows[stop]])
+
+        duals = np.empty(first_rows[-1], np.int64)
+        starts = [
+            *np.flatnonzero(np.diff(first_rows[:-1] // _COPY_ROW_COUNT, prepend=-1)).tolist(),
+            len(parts),
+        ]
+        self.matrix.threads.map_items(copy_parts, range(len(starts) - 1))
+        return duals

@@ -1,0 +1,1 @@
+"""The formulas of the method, for one row or one feature."""

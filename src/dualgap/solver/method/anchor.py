@@ -1,0 +1,112 @@
+"""The anchor step: a proximal point step with momentum that restarts per feature.
+
+Audits replay it, so it uses only IEEE arithmetic.
+"""
+
+import numpy as np
+
+from dualgap.kernels import compile_kernel
+from dualgap.solver.kernels.arrays import Floats, Singles
+from dualgap.solver.method.columns import compute_column
+from dualgap.solver.method.penalty import apply_soft_threshold
+from dualgap.solver.parameters import AnchorRule, ProximalParameters
+
+# The rows of an anchor. CENTER is c of the next step, SOLUTION the last z before its rounding, and
+# AVERAGE the running average of the solutions. STREAK counts the steps since the last restart.
+CENTER, SOLUTION, AVERAGE, STREAK = range(4)
+ANCHOR_ROW_COUNT = 4
+
+
+def create_anchor(weights: Floats) -> Floats:
+    return np.stack([weights, weights, weights, np.zeros(len(weights))])
+
+
+@compile_kernel()
+def solve_columns(
+    proximal: ProximalParameters,
+    scales: Singles,
+    anchor: Floats,
+    base_shared: Floats,
+    shared: Floats,
+    absent_share: float,
+) -> Floats:
+    """Return z for the new v. scales has the rows S_j and M_j.
+
+    Each worker cancels its share of the residual that the step began with. That of an absent worker
+    is omitted, because dividing it by a small rho_j would move a frequent feature far.
+    """
+    solution = np.empty(len(shared))
+    for index in range(len(shared)):
+        column = compute_column(proximal, scales[0, index], scales[1, index])
+        pull, previous = column.rho * anchor[CENTER, index], anchor[SOLUTION, index]
+        residual = base_shared[index] + pull - column.strength * previous
+        if previous == 0.0:
+            residual = apply_soft_threshold(residual, column.l1)
+        else:
+            residual -= np.copysign(column.l1, previous)
+        point = shared[index] + pull - absent_share * residual
+        solution[index] = apply_soft_threshold(point, column.l1) / column.strength
+    return solution
+
+
+@compile_kernel()
+def measure_columns(
+    proximal: ProximalParameters, scales: Singles, anchor: Floats, solution: Floats
+) -> tuple[float, float, float, float, float, float]:
+    """Return the fields of ShardReduction."""
+    square_sum = ratio_sum = margin_norm = movement = slack_cost = 0.0
+    for index in range(len(solution)):
+        column = compute_column(proximal, scales[0, index], scales[1, index])
+        weight = solution[index]
+        square_sum += scales[0, index]
+        ratio_sum += column.hessian * proximal.rho_scale / max(column.rho, 1e-300)
+        margin_norm += np.sqrt(column.hessian) * abs(weight)
+        movement += column.rho * (weight - anchor[SOLUTION, index]) ** 2
+        slack_cost += column.rho * max(0.0, (anchor[CENTER, index] - weight) * weight)
+    return float(len(solution)), square_sum, ratio_sum, margin_norm, movement, slack_cost
+
+
+@compile_kernel()
+def move_anchor(
+    rule: AnchorRule,
+    proximal: ProximalParameters,
+    next_proximal: ProximalParameters,
+    scales: Singles,
+    anchor: Floats,
+    solution: Floats,
+) -> Floats:
+    """Return the next anchor. solution is the result of solve_columns for proximal.
+
+    A momentum rises by streak_momentum over streak_length steps, and restarts when it overshoots.
+    A shrinking weight has the slack l1_j - |v_j|, of which its anchor keeps hold_share. That stops
+    the drift between collinear features, in which those that grow have |v_j| > l1_j.
+    Slow problems rotate around their solution, so the average attracts the anchor by damping.
+    """
+    result = np.empty_like(anchor)
+    for index in range(len(solution)):
+        weight, center = solution[index], anchor[CENTER, index]
+        change = weight - anchor[SOLUTION, index]
+        streak = min(anchor[STREAK, index] + 1, rule.streak_length)
+        streak *= (weight - center) * change > 0
+        momentum = rule.momentum + rule.streak_momentum * streak / rule.streak_length
+        next_center = weight + momentum * change * (streak > 0)
+        next_center += (rule.relaxation - 1.0) * (weight - center)
+        if rule.hold_share and (center - weight) * weight > 0:
+            column = compute_column(proximal, scales[0, index], scales[1, index])
+            next_rho = compute_column(next_proximal, scales[0, index], scales[1, index]).rho
+            slack = min(column.l1, column.rho * abs(center - weight))
+            held = weight + np.copysign(slack / next_rho, weight)
+            next_center += rule.hold_share * (held - next_center)
+        lag = (1.0 - rule.damping) * (anchor[AVERAGE, index] - weight) * (rule.damping > 0)
+        result[CENTER, index] = next_center + rule.damping * lag
+        result[SOLUTION, index], result[AVERAGE, index] = weight, weight + lag
+        result[STREAK, index] = streak
+    return result
+
+
+def move_dense_anchor(rule: AnchorRule, anchor: Floats, solution: Floats) -> Floats:
+    """Like move_anchor. These columns move together, so their momentum has no restart."""
+    center = solution + rule.dense_momentum * (solution - anchor[SOLUTION])
+    center += (rule.relaxation - 1.0) * (solution - anchor[CENTER])
+    lag = (1.0 - rule.damping) * (anchor[AVERAGE] - solution) * (rule.damping > 0)
+    return np.stack([center + rule.damping * lag, solution, solution + lag, anchor[STREAK]])

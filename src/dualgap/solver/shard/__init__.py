@@ -1,0 +1,1 @@
+"""A server's part of a step: the sums and the model of a shard of the sparse features."""

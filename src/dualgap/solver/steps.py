@@ -1,0 +1,310 @@
+"""The leader's part of a job: it plans each step, and decides it from the reports.
+
+state = create_solver_state(...)
+while not certified:
+    parameters = plan_step(problem, state)          # Workers run it, and shards sum the updates.
+    decision = decide_step(problem, state, ...)     # Shards apply decision.step.
+    state = complete_step(problem, decision, the shards' summaries)
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from dualgap.errors import NotCertifiedError
+from dualgap.solver.certificate.bounds import choose_dual_scale, merge_column_summaries
+from dualgap.solver.certificate.row_sums import (
+    CURVATURE_SUM,
+    GRADIENT_SUM,
+    LOSS_SUM,
+    REPAIRED_RESIDUAL,
+    ROW_RESIDUAL,
+    SUM_COUNT,
+    WEIGHT_SUM,
+)
+from dualgap.solver.controller.rules import (
+    Controller,
+    plan_statistics,
+    start_controller,
+    update_controller,
+)
+from dualgap.solver.controller.signals import Residuals, Signals
+from dualgap.solver.dense.block import (
+    DenseBlock,
+    DenseState,
+    choose_dense_repair,
+    create_dense_state,
+    decode_vector,
+    summarize_block,
+)
+from dualgap.solver.kernels.arrays import Floats, Integers
+from dualgap.solver.parameters import (
+    ColumnSummary,
+    DenseParameters,
+    DualRepair,
+    PassMeasures,
+    PassParameters,
+    ProximalParameters,
+    ShardReduction,
+    ShardStep,
+    StepKind,
+    StepParameters,
+    WorkerReport,
+)
+from dualgap.solver.problem import Problem
+
+# The mean prediction of a certified logistic model differs from the mean label by at most this share.
+_MAX_CALIBRATION_ERROR = 0.004
+# Workers prepare a REPAIR step once the rest of the gap is below this multiple of its target.
+_REPAIR_PREPARATION_RATIO = 8.0
+# Starting weights whose loss on the new rows exceeds this multiple of a constant's are discarded.
+_MAX_STARTING_LOSS_RATIO = 1.5
+
+
+class SolverState(msgspec.Struct, frozen=True):
+    """All of a job's state outside its shards and duals. kind, proximal and passes are of the next step.
+
+    sparse_summary covers all shards. residuals are the last two estimates, the newest last.
+    starting_sums are the row sums of the statistics so far.
+    """
+
+    kind: StepKind
+    proximal: ProximalParameters
+    passes: PassParameters
+    controller: Controller
+    dense: DenseState
+    sparse_summary: ColumnSummary | None = None
+    residuals: tuple[Residuals, ...] = ()
+    starting_sums: tuple[float, ...] = (0.0,) * SUM_COUNT
+    repair_direction: bytes = b""
+
+    @property
+    def is_model(self) -> bool:
+        return self.kind != StepKind.STATISTICS
+
+
+class Decision(NamedTuple):
+    """state lacks the summary of the shards."""
+
+    state: SolverState
+    step: ShardStep
+
+
+def create_solver_state(
+    problem: Problem, dense_weights: Floats | None = None, previous: SolverState | None = None
+) -> SolverState:
+    """A warm start has dense_weights, and with problem.keeps_sums also the previous job's state."""
+    choice = plan_statistics(problem)
+    dense = create_dense_state(problem, dense_weights, previous.dense if previous else None)
+    return SolverState(
+        StepKind.STATISTICS, choice.proximal, choice.passes, choice.controller, dense
+    )
+
+
+def get_dense_model(problem: Problem, state: SolverState) -> tuple[float, list[tuple[int, float]]]:
+    """Return the intercept, and the weight of each dense feature."""
+    weights = [0.0, *decode_vector(state.dense.weights).tolist()][problem.objective.fit_intercept :]
+    return weights[0], list(zip(problem.dense_features, weights[1:], strict=True))
+
+
+def select_dense_weights(
+    problem: Problem, intercept: float, features: Integers, weights: Floats
+) -> Floats:
+    """Return the weights of the dense block, given those of a model's features."""
+    is_dense = np.isin(features, problem.dense_features)
+    pairs = dict(zip(features[is_dense].tolist(), weights[is_dense].tolist(), strict=True))
+    values = [pairs.get(feature, 0.0) for feature in problem.dense_features]
+    return np.array([intercept] * problem.objective.fit_intercept + values, np.float64)
+
+
+def summarize_model(problem: Problem, state: SolverState) -> tuple[ColumnSummary, ColumnSummary]:
+    """Return the summary of all columns, and the one that a REPAIR step would give."""
+    assert state.sparse_summary is not None
+    dense = summarize_block(problem, state.dense)
+    true, repaired = (merge_column_summaries([state.sparse_summary, item]) for item in dense)
+    return true, repaired
+
+
+def choose_dual_repair(problem: Problem, state: SolverState) -> DualRepair:
+    """Return both repair steps of certificate/bounds.py combined."""
+    scale, _ = choose_dual_scale(problem, summarize_model(problem, state)[0])
+    return DualRepair(*(scale * field for field in choose_dense_repair(problem, state.dense)))
+
+
+def plan_step(problem: Problem, state: SolverState) -> StepParameters:
+    if not state.is_model:
+        return StepParameters(
+            state.kind, state.proximal, DenseParameters(state.dense.weights), state.passes
+        )
+    repair = choose_dual_repair(problem, state)
+    dense = DenseBlock(problem, state.dense, state.proximal).create_parameters()
+    if state.kind == StepKind.REPAIR:
+        dense = replace(dense, direction=state.repair_direction)
+        return StepParameters(state.kind, state.proximal, dense, PassParameters(), repair, True)
+    residuals = estimate_next_residuals(problem, state)
+    is_near = residuals.row + residuals.feature < _REPAIR_PREPARATION_RATIO * problem.target_gap
+    measures_gram = is_near and residuals.dense > problem.target_gap
+    return StepParameters(state.kind, state.proximal, dense, state.passes, repair, measures_gram)
+
+
+def estimate_residuals(problem: Problem, state: SolverState, row_residual: float) -> Residuals:
+    """row_residual is that of the stored duals, in mean-loss units."""
+    true, repaired = (
+        _estimate_feature_residual(problem, item) for item in summarize_model(problem, state)
+    )
+    return Residuals(row_residual, min(true, repaired), max(0.0, true - repaired))
+
+
+def estimate_next_residuals(problem: Problem, state: SolverState) -> Residuals:
+    """Estimate those of state before any pass, assuming that F falls as in the step before."""
+    rows = [math.inf, math.inf, *(residuals.row for residuals in state.residuals)][-2:]
+    is_falling = 0 < rows[1] < rows[0] < math.inf
+    return estimate_residuals(problem, state, rows[1] ** 2 / rows[0] if is_falling else rows[1])
+
+
+def estimate_gap(problem: Problem, state: SolverState, row_sums: Sequence[float]) -> float:
+    """Estimate the gap from some rows. Only their residuals are extrapolated. They are nonnegative
+    and sum to less than the gap, so the sampling error is relative to the gap."""
+    columns, _ = summarize_model(problem, state)
+    scale, conjugate = choose_dual_scale(problem, columns)
+    feature_residual = (conjugate + columns.penalty - scale * columns.product) / problem.weight_sum
+    return row_sums[REPAIRED_RESIDUAL] / row_sums[WEIGHT_SUM] + feature_residual
+
+
+def compute_absent_share(
+    problem: Problem, parameters: StepParameters, reports: Sequence[WorkerReport]
+) -> float:
+    if parameters.is_statistics or sum(report.row_count for report in reports) == problem.row_count:
+        return 0.0
+    return max(0.0, 1 - math.fsum(report.weight_sum for report in reports) / problem.weight_sum)
+
+
+def decide_step(
+    problem: Problem,
+    state: SolverState,
+    parameters: StepParameters,
+    reports: Sequence[WorkerReport],
+    reductions: Sequence[ShardReduction],
+    is_statistics_complete: bool,
+) -> Decision:
+    block = DenseBlock(problem, state.dense, state.proximal)
+    dense, absent_share = (
+        block.add_reports(reports, state.kind),
+        compute_absent_share(problem, parameters, reports),
+    )
+    row_sums = np.sum([np.zeros(SUM_COUNT), *(report.row_sums for report in reports)], axis=0)
+    step = ShardStep(
+        state.kind,
+        state.proximal,
+        absent_share=absent_share,
+        repair=choose_dense_repair(problem, dense),
+    )
+    if not np.isfinite(row_sums).all():
+        raise NotCertifiedError(
+            f"the objective is not finite (row sums={row_sums.tolist()}); rescale the features or the labels"
+        )
+    choice = None
+    if state.kind == StepKind.STATISTICS:
+        row_sums += state.starting_sums
+        state = replace(state, starting_sums=tuple(row_sums.tolist()))
+        if not is_statistics_complete:
+            return Decision(replace(state, dense=dense), replace(step, proximal=None))
+        choice = start_controller(problem, _sum_reductions(reductions), max(1, len(reports)))
+        max_loss = _MAX_STARTING_LOSS_RATIO * problem.constant_loss * row_sums[WEIGHT_SUM]
+        step = replace(step, resets_weights=problem.is_warm and bool(row_sums[LOSS_SUM] > max_loss))
+    elif state.kind == StepKind.SOLVE:
+        columns = _sum_reductions(
+            [*reductions, block.reduce_updates(block.solve_block(dense, absent_share)[0])]
+        )
+        signals = _create_signals(problem, state, reports, columns, row_sums)
+        choice = update_controller(problem, state.controller, signals, len(reports))
+        state = replace(state, residuals=(*state.residuals[-1:], signals.residuals))
+    if choice is not None:
+        step = replace(step, proximal=choice.proximal, rule=choice.rule)
+        state = replace(
+            state, proximal=choice.proximal, passes=choice.passes, controller=choice.controller
+        )
+    dense, direction = block.apply_step(dense, step), b""
+    if parameters.measures_gram and not absent_share:
+        direction = block.find_repair_direction(dense, reports)
+    return Decision(replace(state, dense=dense, repair_direction=direction), step)
+
+
+def complete_step(
+    problem: Problem, decision: Decision, summaries: Sequence[ColumnSummary | None]
+) -> SolverState:
+    """Return the next state, given the summary of each shard after decision.step."""
+    if decision.step.proximal is None:
+        return decision.state
+    summary = merge_column_summaries([item for item in summaries if item is not None])
+    state = replace(decision.state, kind=StepKind.SOLVE, sparse_summary=summary)
+    if state.repair_direction:
+        row, feature, dense = estimate_next_residuals(problem, state)
+        # A second repair removes the rounding errors of the first, if that made good progress.
+        is_useful = decision.step.kind == StepKind.SOLVE or dense < 1e-3 * state.residuals[-1].dense
+        if is_useful and row + feature < problem.target_gap < row + feature + dense:
+            residuals = *state.residuals[:-1], state.residuals[-1]._replace(dense=dense)
+            return replace(state, kind=StepKind.REPAIR, residuals=residuals)
+    return replace(state, repair_direction=b"")
+
+
+def calibrate_intercept(
+    problem: Problem, state: SolverState, row_sums: Sequence[float]
+) -> Decision | None:
+    """Return the step to the best intercept, unless the model is calibrated. row_sums covers all rows.
+
+    The mean prediction is nearly a logistic function of the intercept, with a known value and slope.
+    """
+    error, label = row_sums[GRADIENT_SUM] / problem.weight_sum, problem.mean_label
+    is_applicable = problem.objective.loss == "logistic" and problem.objective.fit_intercept
+    if (
+        not is_applicable
+        or abs(error) <= _MAX_CALIBRATION_ERROR * label
+        or not 0 < label + error < 1
+    ):
+        return None
+    prediction = label + error
+    change = math.log(label * (1 - prediction) / (prediction * (1 - label)))
+    change *= prediction * (1 - prediction) * problem.weight_sum / row_sums[CURVATURE_SUM]
+    step = ShardStep(
+        StepKind.CALIBRATE,
+        state.proximal,
+        repair=choose_dense_repair(problem, state.dense),
+        intercept_change=change,
+    )
+    dense = DenseBlock(problem, state.dense, state.proximal).apply_step(state.dense, step)
+    return Decision(replace(state, dense=dense), step)
+
+
+def _sum_reductions(reductions: Sequence[ShardReduction]) -> ShardReduction:
+    return ShardReduction(*map(math.fsum, zip(*reductions, strict=True)))
+
+
+def _estimate_feature_residual(problem: Problem, columns: ColumnSummary) -> float:
+    """Include the rise of F that scaling the duals causes."""
+    scale, conjugate = choose_dual_scale(problem, columns)
+    residual = (conjugate + columns.penalty - scale * columns.product) / problem.weight_sum
+    return max(0.0, residual) + (1 - scale) ** 2 * problem.constant_loss
+
+
+def _create_signals(
+    problem: Problem,
+    state: SolverState,
+    reports: Sequence[WorkerReport],
+    columns: ShardReduction,
+    row_sums: Floats,
+) -> Signals:
+    weight_sum = max(float(row_sums[WEIGHT_SUM]), 1e-300)
+    return Signals(
+        estimate_residuals(problem, state, float(row_sums[ROW_RESIDUAL]) / weight_sum),
+        columns,
+        PassMeasures(*map(math.fsum, zip(*(report.measures for report in reports), strict=True))),
+        math.fsum(report.column_movement for report in reports),
+        sum(report.processed_row_count for report in reports) / problem.row_count,
+        float(row_sums[LOSS_SUM]) / weight_sum,
+        problem.l1 > 0 and choose_dual_scale(problem, summarize_model(problem, state)[1])[1] == 0,
+    )
