@@ -8,6 +8,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from tests.helpers import wait_until
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -68,3 +70,25 @@ def test_python_page_runs():
     blocks = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
     assert blocks
     subprocess.run([sys.executable, "-W", "error", "-c", "\n".join(blocks)], check=True)
+
+
+@pytest.mark.parametrize(
+    ("bin_errors", "group_error", "is_released"),
+    [
+        ((0.01, 0.02), 0.04, True),
+        ((0.04, 0.04), 0, False),
+        ((0.1, -0.1), 0, False),
+        ((0, 0), 0.1, False),
+    ],
+)
+def test_release_gate_refuses_a_miscalibrated_total_bin_or_group(
+    bin_errors, group_error, is_released
+):
+    *bins, group = (
+        {"predicted_positives": 1e5 * (1 + error), "observed_positives": 1e5}
+        for error in (*bin_errors, group_error)
+    )
+    metrics = {"auc": 0.8, "calibration_ratio": 1, "calibration_bins": bins, "groups": [group]}
+    command = [sys.executable, EXAMPLES / "release_gate.py", "0.7"]
+    result = subprocess.run(command, input=json.dumps(metrics), capture_output=True, text=True)
+    assert (result.returncode == 0) == is_released == ("validation failed" not in result.stderr)

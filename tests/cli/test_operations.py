@@ -62,6 +62,40 @@ def test_promote_export_and_delete_model(run_on_cluster, dataset):
     run_on_cluster(f"export --model {staging} --output other.npz", exit_status=2)
 
 
+def test_pinned_version_outlives_retention(run_on_cluster, shared_client, dataset):
+    def train_and_list_versions(job_count):
+        for _ in range(job_count):
+            shared_client.train_model(dataset, dataset, gap=0.1)
+        return [version.version for version in shared_client.list_versions(dataset)]
+
+    pinned = shared_client.train_model(dataset, dataset, gap=1e-9).version
+    run_on_cluster(f"version pin --model {dataset} --version {pinned - 1}", exit_status=2)
+    assert run_on_cluster(f"version pin --model {dataset} --json").fields["pinned"]
+    assert pinned in train_and_list_versions(6)
+    assert not shared_client.promote_version(f"{dataset}-copy", dataset, pinned).pinned
+    assert "unpin" in run_on_cluster(f"model delete {dataset}", exit_status=2).stderr
+    run_on_cluster(f"version unpin --model {dataset} --version {pinned}")
+    assert pinned not in train_and_list_versions(1)
+
+
+def test_penalty_lists_report_every_candidate(run_on_cluster, shared_client, dataset):
+    shared_client.import_matrix(f"{dataset}-holdout", *create_problem(seed=9))
+    command = (
+        f"train --dataset {dataset} --model {dataset} --l1 0,9/n --l2 1/n,1 --job-id {dataset}"
+    )
+    run_on_cluster(f"{command} --validation-dataset missing", exit_status=2)
+    command += f" --validation-dataset {dataset}-holdout"
+    result = run_on_cluster(f"{command} --json").fields
+    pairs = [(item["l1"], item["l2"]) for item in result["candidates"]]
+    assert pairs == [("9/n", "1"), ("9/n", "1/n"), ("0", "1/n"), ("0", "1")]
+    loss = shared_client.evaluate_version(dataset, f"{dataset}-holdout")["log_loss"]
+    assert loss == pytest.approx(min(item["holdout_loss"] for item in result["candidates"]))
+    assert result["version"] == 1
+    assert all(
+        "HOLDOUT_LOSS" in run_on_cluster(line).stdout for line in (command, f"job show {dataset}")
+    )
+
+
 @pytest.mark.parametrize("negative_label", [0, -1])
 def test_evaluation_on_workers_equals_evaluation_of_files(
     run_on_cluster, dataset, tmp_path, negative_label

@@ -54,7 +54,8 @@ def test_unreachable_gap_for_prices_suggests_one_that_certifies(
 ):
     matrix, labels = create_problem()
     write_libsvm(tmp_path / "rows", matrix, 1e7 * labels)
-    command = f"train rows --model {unique_name} --loss squared --max-rounds 30"
+    train_model("rows --loss squared --max-rounds 30")
+    command = f"train rows --model {unique_name} --loss squared --max-rounds 30 --gap 1e-4"
     suggested_gap = run_on_cluster(command, exit_status=3).stderr.split("so try gap=")[1].strip()
     train_model(f"rows --loss squared --gap {suggested_gap}")
 

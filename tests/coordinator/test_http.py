@@ -132,6 +132,21 @@ def test_a_body_that_cannot_be_decompressed_is_refused(url, encoding):
     assert response.status == 400
 
 
+def test_a_list_of_penalties_is_selected_and_its_version_pinned(url, client, unique_name):
+    client.import_matrix(unique_name, *create_problem(seed=1))
+    body = {"id": unique_name, "model": unique_name, "dataset": DATASET, "priority": 2}
+    body |= {"l2": ["1/n", 10], "validation_dataset": unique_name}
+    send_request("POST", f"{url}/v1/jobs", body).parse_json()
+    client.wait_for_job(unique_name)
+    job = get_json(f"{url}/v1/jobs/{unique_name}")
+    assert job["candidates"][0]["holdout_loss"] > job["candidates"][1]["holdout_loss"]
+    assert send_request("POST", f"{url}/v1/jobs", job["options"]).parse_json() == job
+    version_url = f"{url}/v1/models/{unique_name}/versions/1"
+    for method, expected in ("PUT", True), ("DELETE", False):
+        assert send_request(method, f"{version_url}/pin").parse_json()["pinned"] == expected
+        assert get_json(version_url)["pinned"] == expected
+
+
 def test_a_repeated_submission_attaches_to_the_job(cluster, url, unique_name):
     fields = {"model": unique_name, "l2": "10/n"}
     bodies = [

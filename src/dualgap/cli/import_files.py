@@ -2,7 +2,6 @@
 
 import argparse
 import time
-from pathlib import Path
 
 from dualgap.cli.client_options import add_client_arguments, create_client
 from dualgap.cli.dataset import describe_dataset
@@ -15,7 +14,9 @@ from dualgap.client.parser_pool import fork_server
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("files", nargs="+", type=Path, metavar="FILE", help="a partition, or a directory of them")
+    add(
+        "files", nargs="+", metavar="FILE", help="a partition or a directory of them; a path or URI"
+    )
     add("--dataset", required=True, metavar="NAME", help="created if it does not exist")
     add("--replace", action="store_true", help="delete the dataset's other partitions too")
     add(
@@ -58,6 +59,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     fields |= {
         "added_partition_count": len(result.added),
         "added_row_count": sum(partition.summary.row_count for partition in result.added),
+        "invalid_row_count": sum(partition.invalid_row_count for partition in result.added),
         "skipped_partition_count": len(result.skipped),
         "deleted_partition_count": len(result.deleted),
         "import_seconds": import_seconds,

@@ -5,7 +5,7 @@ import statistics
 from collections import defaultdict
 
 from dualgap.cli.client_options import add_actions, create_client
-from dualgap.cli.output import print_json, print_record, print_records, print_table
+from dualgap.cli.output import format_field, print_json, print_record, print_records
 from dualgap.protocol.api import JobStatus
 from dualgap.protocol.views import describe_job, describe_job_status
 
@@ -45,15 +45,17 @@ def _print_status(status: JobStatus) -> None:
     fields = describe_job_status(status)
     del fields["gap_history"], fields["round_history"]
     fields["options"] = " ".join(
-        f"{name}={','.join(value) if name == 'datasets' else value}"
+        f"{name}={format_field(name, value) if isinstance(value, tuple) else value}"
         for name, value in fields["options"].items()
-        if value is not None and name not in ("job_id", "model")
+        if value not in (None, ()) and name not in ("job_id", "model")
     )
-    print_record(fields, is_json=False)
-    for table in (_list_rounds(status), _list_phases(status), _list_slowest_workers(status)):
-        if table:
-            print()
-            print_table(table, list(table[0]))
+    tables = {
+        "candidates": fields.pop("candidates"),
+        "round_history": _list_rounds(status),
+        "phases": _list_phases(status),
+        "slowest_workers": _list_slowest_workers(status),
+    }
+    print_record(fields | {name: table for name, table in tables.items() if table}, is_json=False)
 
 
 def _list_rounds(status: JobStatus) -> list[dict[str, object]]:

@@ -14,10 +14,16 @@ def print_json(value: Any) -> None:
 
 
 def print_record(fields: Mapping[str, Any], is_json: bool) -> None:
+    """As text, the fields that are lists of records follow the others as tables."""
     if is_json:
         print_json(fields)
-    else:
-        _print_columns([[name, format_field(name, value)] for name, value in fields.items()])
+        return
+    tables = {name: value for name, value in fields.items() if _is_table(value)}
+    names = (name for name in fields if name not in tables)
+    _print_columns([[name, format_field(name, fields[name])] for name in names])
+    for table in tables.values():
+        print()
+        print_table(table, list(table[0]))
 
 
 def print_records(
@@ -39,7 +45,7 @@ def format_field(name: str, value: Any) -> str:
     """Format value for people. The field's name determines its unit."""
     if value is None:
         return "-"
-    if isinstance(value, tuple):
+    if isinstance(value, list | tuple):
         return ",".join(format_field(name, item) for item in value) or "-"
     if isinstance(value, bool):
         return "yes" if value else "no"
@@ -56,6 +62,10 @@ def format_field(name: str, value: Any) -> str:
         return f"{value:.8g}"
     # A file name must not send control sequences to the terminal.
     return str(value) if str(value).isprintable() else ascii(value)
+
+
+def _is_table(value: Any) -> bool:
+    return isinstance(value, list | tuple) and bool(value) and isinstance(value[0], Mapping)
 
 
 def _print_columns(rows: Sequence[Sequence[str]]) -> None:

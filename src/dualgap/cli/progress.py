@@ -19,7 +19,8 @@ class JobProgress:
     def __init__(self) -> None:
         self.completed_fraction = 0.0
         self._gaps: list[tuple[float, float]] = []
-        self._evaluated_number = 0
+        self._evaluated_manifest = ""
+        self._candidate_index = 0
         self._included_workers = 0
         self.idle_poll_count = 0
 
@@ -28,11 +29,13 @@ class JobProgress:
         self.idle_poll_count = 0 if status.rounds or not job.is_active else self.idle_poll_count + 1
         if status.rounds:
             self._included_workers = status.rounds[-1].included_workers
+        if job.is_active and job.candidate_index != self._candidate_index:
+            self._candidate_index, self._gaps = job.candidate_index, []
         gap_text = "-"
         if version is not None and version.gap is not None:
             gap_text = f"{version.gap:.2e}"
-            if version.version > self._evaluated_number:
-                self._evaluated_number = version.version
+            if version.manifest != self._evaluated_manifest:
+                self._evaluated_manifest = version.manifest
                 self._add_gap(job.elapsed_seconds, version.gap, job.target_gap)
         seconds_left = estimate_seconds_left(self._gaps, job.target_gap)
         parts = [
@@ -42,6 +45,8 @@ class JobProgress:
             f"elapsed {job.elapsed_seconds:.1f} s",
             "left -" if seconds_left is None else f"left {seconds_left:.1f} s",
         ]
+        if job.candidates:
+            parts.append(f"validated {job.candidate_index}/{len(job.candidates)}")
         if self.idle_poll_count:
             parts.append(_explain_wait(status))
         return "  ".join(parts).rstrip()

@@ -5,6 +5,7 @@ Exit status: 0 certified, 2 invalid input, 3 not certified, 4 cluster unavailabl
 
 import argparse
 import os
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -20,6 +21,7 @@ from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.parser_pool import fork_server
 from dualgap.client.temporary_cluster import TemporaryClient, choose_worker_count
 from dualgap.client.temporary_job import start_temporary_job
+from dualgap.data.locations import parse_location
 from dualgap.data.objective import LOSSES
 from dualgap.data.sampling import validate_sampling_rate
 from dualgap.errors import InvalidInputError
@@ -28,11 +30,17 @@ from dualgap.protocol.views import describe_job
 
 DEFAULT_MODEL = "default"
 DEFAULT_OUTPUT = Path("model.npz")
+JOB_OPTION_NAMES = (
+    *("loss", "l1", "l2", "validation_dataset", "half_life", "gap", "method"),
+    *("max_rounds", "timeout", "priority", "expected_partitions"),
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("files", nargs="*", type=Path, metavar="FILE", help="a partition, or a directory of them")
+    add(
+        "files", nargs="*", metavar="FILE", help="a partition or a directory of them; a path or URI"
+    )
     add("--dataset", action="append", default=[], metavar="NAME", help="an imported dataset")
     add("--model", default=DEFAULT_MODEL, metavar="NAME", help="default: %(default)s")
     add(
@@ -54,8 +62,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "objective", "mean loss + l1 * |w|_1 + (l2 / 2) * |w|^2. X is a number, or one like 10/n."
     ).add_argument
     add("--loss", choices=LOSSES, help="default: logistic")
-    add("--l1", metavar="X", help="default: 0")
-    add("--l2", metavar="X", help="default: 1/n, or 0 if --l1 is given")
+    add("--l1", type=_parse_penalties, metavar="X[,X...]", help="default: 0")
+    add("--l2", type=_parse_penalties, metavar="X[,X...]", help="default: 1/n, or 0 with --l1")
+    add(
+        "--validation-dataset",
+        metavar="NAME",
+        help="train every pair of penalties, and publish the model with the smallest loss on NAME",
+    )
+    add(
+        "--half-life",
+        type=float,
+        metavar="PARTITIONS",
+        help="halve the weight of a partition for every so many newer ones in its dataset",
+    )
     add("--no-intercept", action="store_true", help="omit the unpenalized intercept")
 
     add = parser.add_argument_group("job").add_argument
@@ -70,6 +89,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--timeout", type=float, metavar="SECONDS", help="end the job this long after submission")
     add("--method", choices=("anchored", "cocoa+"), help="default: anchored")
     add("--warm-start", action="store_true", help="start from the model's certified version")
+    add("--priority", type=int, metavar="N", help="suspend jobs of a lower priority (default: 0)")
     add("--job-id", metavar="ID", help="repeat it with the same options to attach to the job")
     add(
         "--expected-partitions",
@@ -120,7 +140,12 @@ def describe_result(job: Job, import_seconds: float, output: Path | None) -> dic
         "import_seconds": import_seconds,
         "bytes_sent": fields["bytes_sent"],
         "output": None if output is None else str(output),
+        **({"candidates": fields["candidates"]} if job.candidates else {}),
     }
+
+
+def _parse_penalties(text: str) -> str | list[str]:
+    return text.split(",") if "," in text else text
 
 
 def _validate_arguments(
@@ -130,8 +155,10 @@ def _validate_arguments(
         raise InvalidInputError("--workers starts a temporary cluster and excludes --cluster")
     if arguments.threads is not None and not is_temporary:
         raise InvalidInputError("--threads applies to a temporary cluster and excludes --cluster")
-    if is_temporary and (arguments.dataset or arguments.warm_start):
-        raise InvalidInputError("--dataset and --warm-start require --cluster")
+    if is_temporary and (arguments.dataset or arguments.validation_dataset or arguments.warm_start):
+        raise InvalidInputError(
+            "--dataset, --validation-dataset and --warm-start require --cluster"
+        )
     if not arguments.files:
         if not arguments.dataset:
             raise InvalidInputError("no input: pass FILE arguments or --dataset")
@@ -141,17 +168,20 @@ def _validate_arguments(
         _validate_output(output, arguments.files)
 
 
-def _validate_output(output: Path, input_paths: Sequence[Path]) -> None:
+def _validate_output(output: Path, files: Sequence[str]) -> None:
     # The model of a temporary cluster would be lost if the write failed after training.
     if os.path.isdir(output) or not os.access(f"{output.parent}/.", os.W_OK):
         raise InvalidInputError(f"--output {output} is not a file in a writable directory")
-    is_inside = Path(os.path.realpath(output)).is_relative_to
-    if os.path.exists(output) and any(is_inside(os.path.realpath(path)) for path in input_paths):
-        raise InvalidInputError(f"--output {output} would overwrite one of the input files")
+    for path in filter(lambda path: isinstance(path, Path), map(parse_location, files)):
+        parts = Path(os.path.relpath(os.path.realpath(output), os.path.realpath(str(path)))).parts
+        if not any(part.startswith(("_", ".")) for part in parts):  # ".." leads out of path.
+            raise InvalidInputError(
+                f"--output {output} would overwrite or become one of the input files; "
+                "write it elsewhere, or start its name with '_'"
+            )
 
 
 def _create_options(arguments: argparse.Namespace) -> JobOptions:
-    names = ("loss", "l1", "l2", "gap", "max_rounds", "timeout", "method", "expected_partitions")
     return create_job_options(
         arguments.model,
         arguments.dataset,
@@ -159,7 +189,11 @@ def _create_options(arguments: argparse.Namespace) -> JobOptions:
         fit_intercept=not arguments.no_intercept,
         features=arguments.feature_count,
         warm_start=arguments.warm_start,
-        **{name: value for name in names if (value := getattr(arguments, name)) is not None},
+        **{
+            name: value
+            for name in JOB_OPTION_NAMES
+            if (value := getattr(arguments, name)) is not None
+        },
     )
 
 
@@ -190,6 +224,10 @@ def _submit_job(
         yield client
 
 
-def _count_file_bytes(paths: Sequence[Path]) -> int:
+def _count_file_bytes(names: Sequence[str]) -> int:
+    """Remote files count as large, because their sizes are not known yet."""
+    paths = [path for path in map(parse_location, names) if isinstance(path, Path)]
+    if len(paths) < len(names):
+        return sys.maxsize
     files = (file for path in paths for file in (path, *path.rglob("*")))
     return sum(file.stat().st_size for file in files if os.path.isfile(file))

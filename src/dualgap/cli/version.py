@@ -1,25 +1,48 @@
-"""List the retained versions of models."""
+"""List, pin or unpin the retained versions of models."""
 
 import argparse
 
 from msgspec.structs import asdict
 
-from dualgap.cli.client_options import add_actions, create_client
+from dualgap.cli.client_options import add_actions, add_version_arguments, create_client
 from dualgap.cli.output import print_record, print_records
 from dualgap.protocol.records import Version
 
-COLUMNS = ("model", "version", "certified", "gap", "primal", "job", "round", "committed_at")
+ACTIONS = {
+    "list": "list the retained versions",
+    "pin": "keep a certified version, and its rows, until it is unpinned",
+    "unpin": "let retention remove a version again",
+}
+COLUMNS = (
+    "model",
+    "version",
+    "certified",
+    "gap",
+    "primal",
+    "job",
+    "round",
+    "committed_at",
+    "pinned",
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    actions = add_actions(parser, {"list": "list the retained versions"})
+    actions = add_actions(parser, ACTIONS)
     actions["list"].add_argument("--model", metavar="NAME", help="default: every model")
+    for action in ("pin", "unpin"):
+        add_version_arguments(actions[action], default_version="certified")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     with create_client(arguments) as client:
-        versions = client.list_versions(arguments.model)
-    print_records("versions", list(map(asdict, versions)), COLUMNS, arguments.json)
+        if arguments.action == "list":
+            versions = client.list_versions(arguments.model)
+            print_records("versions", list(map(asdict, versions)), COLUMNS, arguments.json)
+        else:
+            version = client.pin_version(
+                arguments.model, arguments.version, arguments.action == "pin"
+            )
+            print_version(version, arguments.json)
     return 0
 
 

@@ -4,13 +4,14 @@ Methods import the modules that need Numba when they are called, so that a progr
 status or versions starts quickly.
 """
 
-from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
+from msgspec import structs
 
 from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
 from dualgap.client.imports import (
@@ -24,7 +25,9 @@ from dualgap.client.imports import (
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
+from dualgap.data.locations import AnyLocation
 from dualgap.data.specification import ReadOptions
+from dualgap.errors import NotFoundError
 from dualgap.protocol import api
 from dualgap.protocol.records import Dataset, Job, JobOptions, Version
 from dualgap.transport.calls import Reply, Request
@@ -85,7 +88,7 @@ class Client:
     def import_files(
         self,
         dataset: str,
-        files: AnyPath | Sequence[AnyPath],
+        files: AnyLocation | Sequence[AnyLocation],
         read_options: ReadOptions = DEFAULT_READ_OPTIONS,
         *,
         negative_sampling_rate: float = 1.0,
@@ -99,6 +102,7 @@ class Client:
         on_workers, files are paths in the workers' import directories. With replace, the same
         commit deletes the dataset's other partitions, except those of absent workers.
         """
+        read_options = self._add_specification(read_options, [dataset])
         with self._open_files(files, read_options, on_workers) as (sources, is_replaceable):
             return self._run_coroutine(
                 import_sources(
@@ -108,6 +112,7 @@ class Client:
                     negative_sampling_rate,
                     expected_partitions,
                     is_replaceable if replace else None,
+                    read_options.max_invalid_rows,
                 )
             )
 
@@ -119,11 +124,12 @@ class Client:
         sample_weight: Any = None,
         *,
         name: str = "matrix",
+        offsets: Any = None,
     ) -> ImportResult:
         """Add a NumPy or SciPy matrix as the partition called name, unless dataset contains it."""
         from dualgap.data.matrices import create_rows
 
-        rows = create_rows(matrix, labels, sample_weight)
+        rows = create_rows(matrix, labels, sample_weight, offsets)
         return self.import_rows(dataset, {name: rows}, np.shape(matrix)[1])
 
     def import_rows(
@@ -151,7 +157,7 @@ class Client:
     def submit_job(
         self,
         options: JobOptions,
-        files: AnyPath | Sequence[AnyPath] = (),
+        files: AnyLocation | Sequence[AnyLocation] = (),
         read_options: ReadOptions = DEFAULT_READ_OPTIONS,
         *,
         negative_sampling_rate: float = 1.0,
@@ -159,9 +165,19 @@ class Client:
         """Queue a job on options.datasets and files, or return the job with the same options."""
         if not files:
             return self._send_write(api.SubmitJob(options))
+        datasets = filter(None, (*options.datasets, options.validation_dataset))
+        read_options = self._add_specification(
+            read_options, datasets, options.model if options.warm_start else None
+        )
         with self._open_files(files, read_options, on_workers=False) as (sources, _):
             return self._run_coroutine(
-                submit_with_sources(self._connection, options, sources, negative_sampling_rate)
+                submit_with_sources(
+                    self._connection,
+                    options,
+                    sources,
+                    negative_sampling_rate,
+                    read_options.max_invalid_rows,
+                )
             )
 
     def wait_for_job(self, job_id: str, on_progress: ProgressCallback | None = None) -> Job:
@@ -213,6 +229,17 @@ class Client:
         """Publish a certified version of source_model as the next version of model."""
         source = self.get_version(source_model, version)
         return self._send_write(api.PromoteVersion(model, source_model, str(source.version)))
+
+    def pin_version(self, model: str, version: int | str, is_pinned: bool = True) -> Version:
+        """Exempt a certified version from retention, or with is_pinned=False subject it again."""
+        return self._send_write(api.PinVersion(model, str(version), is_pinned))
+
+    def upload_model(self, model: str, path: AnyPath) -> Version:
+        """Publish an exported model.npz as the next version of model, without rows or duals."""
+        from dualgap.client.uploads import upload_model
+        from dualgap.data.model_file import load_model
+
+        return self._run_coroutine(upload_model(self._connection, model, load_model(Path(path))))
 
     def delete_model(self, model: str, *, is_temporary: bool = False) -> None:
         """Delete all versions. Later versions of the same name continue their numbering.
@@ -271,12 +298,33 @@ class Client:
 
         return self._run_coroutine(download_version(self._connection, model, str(version)))
 
+    def _add_specification(
+        self, options: ReadOptions, datasets: Iterable[str], model: str | None = None
+    ) -> ReadOptions:
+        """Read files like the first of datasets that exists, or else like model's rows."""
+        for name in datasets:
+            with suppress(NotFoundError):
+                return structs.replace(
+                    options, dataset_specification=self.get_dataset(name).specification
+                )
+        if model is not None:
+            from dualgap.node.stored_models import read_weight_index
+
+            with suppress(NotFoundError):
+                version = self.get_version(model)
+                self._run_coroutine(self._connection.get_status())  # Finds the servers.
+                index = self._run_coroutine(read_weight_index(self._connection.blobs, version))
+                return structs.replace(options, dataset_specification=index.specification)
+        return options
+
     @contextmanager
     def _open_files(
-        self, files: AnyPath | Sequence[AnyPath], options: ReadOptions, on_workers: bool
+        self, files: AnyLocation | Sequence[AnyLocation], options: ReadOptions, on_workers: bool
     ) -> Iterator[tuple[list[Source], PartitionFilter]]:
         """Yield the sources, and a test for the stored partitions that they may replace."""
-        paths = [Path(files)] if isinstance(files, str | PathLike) else list(map(Path, files))
+        paths = (
+            [files] if isinstance(files, str) or not isinstance(files, Iterable) else list(files)
+        )
         if on_workers:
             from dualgap.client.worker_sources import open_worker_files
 

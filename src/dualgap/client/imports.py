@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import filterfalse
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -43,6 +44,7 @@ MAX_LEASE_COUNT = 3
 MAX_CONFLICT_COUNT = 3
 HINT_TIMEOUT = 1.0
 TEMPORARY_DATASET_PREFIX = "train-input"
+Result = TypeVar("Result")
 PartitionFilter = Callable[[Partition], bool]
 
 
@@ -74,6 +76,7 @@ async def import_sources(
     negative_sampling_rate: float,
     expected_partitions: int | None,
     is_replaceable: PartitionFilter | None = None,
+    max_invalid_rows: int = 0,
 ) -> ImportResult:
     """The commit also deletes the stored partitions that are replaceable and not among sources."""
     validate_name("dataset", dataset)
@@ -102,6 +105,12 @@ async def import_sources(
         identities = set(compute_identities(descriptions, negative_sampling_rate))
         known = [part for part in stored.partitions if part.identity in identities]
         written = number_copies(await gather_results(writes), known)
+        if (invalid_count := sum(part.invalid_row_count for part in written)) > max_invalid_rows:
+            worst = max(written, key=lambda part: part.invalid_row_count)
+            raise InvalidInputError(
+                f"{invalid_count} rows are invalid, more than --max-invalid-rows "
+                f"{max_invalid_rows}; {worst.name} has {worst.invalid_row_count}"
+            )
         added = remove_duplicates([*stored.partitions, *written])[len(stored.partitions) :]
         identities.update(*map(list_identities, written))
         skipped: list[Partition] = []
@@ -124,8 +133,8 @@ async def import_sources(
 
     for _ in range(MAX_CONFLICT_COUNT):
         with suppress(NotFoundError):  # A concurrent change has deleted a skipped partition.
-            return await _run_with_lease(connection, write_and_commit)
-    return await _run_with_lease(connection, write_and_commit)
+            return await run_with_lease(connection, write_and_commit)
+    return await run_with_lease(connection, write_and_commit)
 
 
 async def submit_with_sources(
@@ -133,6 +142,7 @@ async def submit_with_sources(
     options: JobOptions,
     sources: Sequence[Source],
     negative_sampling_rate: float,
+    max_invalid_rows: int,
 ) -> Job:
     """Submit a job on options.datasets and on sources, through a temporary dataset.
 
@@ -151,7 +161,12 @@ async def submit_with_sources(
         with suppress(NotFoundError):
             return await connection.send_write(SubmitJob(options))
         await import_sources(
-            connection, dataset, sources, negative_sampling_rate, options.expected_partitions
+            connection,
+            dataset,
+            sources,
+            negative_sampling_rate,
+            options.expected_partitions,
+            max_invalid_rows=max_invalid_rows,
         )
         return await connection.send_write(SubmitJob(options))
 
@@ -188,9 +203,9 @@ async def _get_compatible_dataset(
     return dataset
 
 
-async def _run_with_lease(
-    connection: Connection, operation: Callable[[ImportLease], Awaitable[ImportResult]]
-) -> ImportResult:
+async def run_with_lease(
+    connection: Connection, operation: Callable[[ImportLease], Awaitable[Result]]
+) -> Result:
     """Run operation while a lease protects its blobs, and start it again if the lease expires."""
     lease_id = secrets.token_hex(8)
 

@@ -9,7 +9,7 @@ import msgspec
 
 from dualgap.errors import InvalidInputError, NotCertifiedError
 from dualgap.protocol.records import Job, JobOptions, Version
-from dualgap.protocol.validation import validate_options
+from dualgap.protocol.validation import parse_options
 
 MIN_RELATIVE_GAP, SUGGESTED_RELATIVE_GAP = 1e-6, 1e-4
 
@@ -21,18 +21,15 @@ def create_job_options(
     if job_id is None:
         job_id = f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(4)}"
     names = [datasets] if isinstance(datasets, str) else list(datasets)
-    # NumPy scalars, as in a grid of penalties, convert to Python numbers through item().
-    fields = {
-        name: value.item() if hasattr(value, "item") else value for name, value in options.items()
-    }
-    try:
-        result = msgspec.convert(
-            {"job_id": job_id, "model": model, "datasets": names, **fields}, JobOptions
-        )
-    except msgspec.ValidationError as error:
-        raise InvalidInputError(f"invalid job options: {error}") from error
-    validate_options(result)
-    return result
+    # NumPy scalars and arrays, as in a grid of penalties, convert to Python's numbers and lists.
+    fields = msgspec.to_builtins(options, enc_hook=_convert_numpy_value)
+    return parse_options({"job_id": job_id, "model": model, "datasets": names, **fields})
+
+
+def _convert_numpy_value(value: Any) -> Any:
+    if not hasattr(value, "tolist"):
+        raise InvalidInputError(f"invalid job options: {value!r} is not a number, text or list")
+    return value.tolist()
 
 
 def get_certified_version(job: Job) -> Version:
@@ -42,7 +39,8 @@ def get_certified_version(job: Job) -> Version:
         return version
     last_gap = "no gap was computed"
     if version is not None:
-        last_gap = f"last gap={version.gap:.6g} at version {version.version}"
+        last_gap = f"last gap={version.gap:.6g}"
+        last_gap += f" at version {version.version}" if version.version else " of a candidate"
     raise NotCertifiedError(
         f"job {job.options.job_id!r} is not certified ({job.state}: {job.reason}); "
         f"{last_gap}, target gap={job.target_gap:g}{_suggest_gap(job)}"

@@ -3,7 +3,6 @@
 import importlib
 from collections.abc import Sequence
 from contextlib import ExitStack
-from pathlib import Path
 
 from dualgap.client.connection import Connection
 from dualgap.client.imports import submit_with_sources
@@ -23,7 +22,7 @@ def start_temporary_job(
     worker_count: int,
     thread_count: int | None,
     options: JobOptions,
-    paths: Sequence[Path],
+    paths: Sequence[str],
     read_options: ReadOptions,
     sampling_rate: float,
     retry_timeout: float,
@@ -51,7 +50,9 @@ def start_temporary_job(
     async def submit_job(connection: Connection) -> None:
         try:
             sources = files.create_sources(connection.blobs)
-            await submit_with_sources(connection, options, sources, sampling_rate)
+            await submit_with_sources(
+                connection, options, sources, sampling_rate, read_options.max_invalid_rows
+            )
         finally:
             await connection.network.close()
 

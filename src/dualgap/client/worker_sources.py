@@ -3,16 +3,17 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from pathlib import Path
 
 from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
 from dualgap.client.imports import PartitionFilter, Source
-from dualgap.client.worker_calls import create_operation_id, run_operation
+from dualgap.client.source_columns import unify_descriptions
 from dualgap.concurrency import gather_results
+from dualgap.data.locations import AnyLocation, format_location, sort_naturally
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.node.worker_calls import create_operation_id, run_operation
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.import_planning import PartitionPlan, SourceFile
 from dualgap.protocol.records import Partition
@@ -27,7 +28,7 @@ MAX_RECORDED_WORKERS = 8
 
 
 async def open_worker_files(
-    connection: Connection, paths: Sequence[Path], options: ReadOptions
+    connection: Connection, paths: Sequence[AnyLocation], options: ReadOptions
 ) -> tuple[list[Source], PartitionFilter]:
     """Return the files under paths on all workers, ordered by name, and a test for the stored
     partitions whose files would have been found.
@@ -36,7 +37,9 @@ async def open_worker_files(
     """
     known = [node for node in (await connection.get_status()).nodes if node.role == "worker"]
     listed = {node.node_id: node for node in known if node.is_live or not node.is_draining}
-    holders = await _find_holders(connection, list(listed.values()), tuple(map(str, paths)))
+    holders = await _find_holders(
+        connection, list(listed.values()), tuple(map(format_location, paths))
+    )
     # A worker reads one file at a time, with all its cores.
     locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
     file_counts = Counter[str]()
@@ -49,8 +52,10 @@ async def open_worker_files(
 
         async def write_partition(plan: PartitionPlan) -> Partition:
             async with lock:
-                request = ImportWorkerFile(create_operation_id(), file, options, plan)
-                partition: Partition = await run_operation(connection, workers, request)
+                request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
+                partition: Partition = await run_operation(
+                    connection.network, workers, request, connection.retry_timeout
+                )
             node_ids = sorted(worker.node_id for worker in workers)
             return replace(
                 partition, workers=tuple(node_ids) if len(node_ids) <= MAX_RECORDED_WORKERS else ()
@@ -58,7 +63,10 @@ async def open_worker_files(
 
         async with lock:
             request = DescribeWorkerFile(create_operation_id(), file, options)
-            return Source(await run_operation(connection, workers, request), write_partition)
+            return Source(
+                await run_operation(connection.network, workers, request, connection.retry_timeout),
+                write_partition,
+            )
 
     def is_replaceable(partition: Partition) -> bool:
         if partition.workers is None:
@@ -67,7 +75,13 @@ async def open_worker_files(
 
     sources = await gather_results(open_file(*item) for item in holders.items())
     unique = {(item.description.name, item.description.content_digest): item for item in sources}
-    return [unique[key] for key in sorted(unique)], is_replaceable
+    sources = sort_naturally(
+        map(unique.__getitem__, sorted(unique)), lambda item: item.description.name
+    )
+    descriptions, unified_options = unify_descriptions(
+        [item.description for item in sources], options
+    )
+    return [*map(Source, descriptions, (item.write_partition for item in sources))], is_replaceable
 
 
 async def _find_holders(
@@ -79,7 +93,8 @@ async def _find_holders(
     request = ListWorkerFiles(create_operation_id(), paths)
     try:
         listings = await gather_results(
-            run_operation(connection, [worker], request) for worker in workers
+            run_operation(connection.network, [worker], request, connection.retry_timeout)
+            for worker in workers
         )
     except UnavailableError as error:
         raise UnavailableError(f"{error}; drain the worker to import without its files") from error

@@ -14,7 +14,7 @@ from dualgap.coordinator.node import Coordinator
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions, Version
-from dualgap.protocol.validation import validate_options
+from dualgap.protocol.validation import parse_options
 from dualgap.protocol.views import describe_job, describe_job_status
 from dualgap.transport.calls import CLUSTER_PARAMETER, Access
 from dualgap.transport.http import require_access
@@ -32,11 +32,9 @@ def parse_job_options(body: bytes) -> JobOptions:
     """Decode the body of POST /v1/jobs. Without an id, a unique one is generated."""
     try:
         fields = msgspec.json.decode(body, type=dict[str, Any])
-        options = msgspec.convert(_normalize_job_fields(fields), JobOptions)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"invalid job: {error}") from error
-    validate_options(options)
-    return options
+    return parse_options(_normalize_job_fields(fields))
 
 
 def _normalize_job_fields(fields: dict[str, Any]) -> dict[str, Any]:
@@ -69,6 +67,12 @@ class HttpApi:
         query = f"{CLUSTER_PARAMETER}={await self._coordinator.get_cluster_tag()}"
         location = f"{self._coordinator.context.scheme}://{address}{path}?{query}"
         return web.Response(status=307, headers={"Location": location})
+
+    async def pin_version(self, request: web.Request) -> web.Response:
+        require_access(request, Access.OPERATOR)
+        path = request.match_info
+        change = api.PinVersion(path["name"], path["selector"], request.method == "PUT")
+        return create_json_response(await self._coordinator.call_leader(change))
 
     async def submit_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.OPERATOR)
@@ -129,6 +133,8 @@ def add_routes(application: web.Application, coordinator: Coordinator) -> None:
         [
             web.get("/v1/models/{name}/versions/{selector}", handlers.get_version),
             web.get("/v1/models/{name}/versions/{selector}/weights", handlers.get_weights),
+            web.put("/v1/models/{name}/versions/{selector}/pin", handlers.pin_version),
+            web.delete("/v1/models/{name}/versions/{selector}/pin", handlers.pin_version),
             web.post("/v1/jobs", handlers.submit_job),
             web.get("/v1/jobs", handlers.list_jobs),
             web.get("/v1/jobs/{id}", handlers.get_job),

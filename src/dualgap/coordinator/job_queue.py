@@ -1,17 +1,22 @@
-"""Runs active jobs one at a time, in submission order, and enforces their timeouts."""
+"""Runs one job at a time, by priority and then in submission order, and enforces timeouts."""
 
 import asyncio
 import logging
+import math
 
 from dualgap.concurrency import get_loop_time
 from dualgap.coordinator.job_runner import JobRunner, create_job_runner
+from dualgap.coordinator.model_selection import validate_candidate
 from dualgap.coordinator.term import Term
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.protocol.api import MAX_WAIT_SECONDS, GetJob, JobStatus
 from dualgap.protocol.records import Job
+from dualgap.protocol.transitions import find_job, suspend_other_jobs
 
 logger = logging.getLogger(__name__)
 POLL_SECONDS = 0.25
+# A job that commits nothing is suspended this long after one with a higher priority was submitted.
+SUSPENSION_TIMEOUT = 30.0
 
 
 class JobQueue:
@@ -20,7 +25,9 @@ class JobQueue:
         self._term = term
 
     def list_active_jobs(self) -> tuple[Job, ...]:
-        return tuple(job for job in self._term.writer.root.jobs if job.is_active)
+        """Return the jobs in the order in which they run."""
+        jobs = (job for job in self._term.writer.root.jobs if job.is_active)
+        return tuple(sorted(jobs, key=lambda job: -job.options.priority))
 
     async def run(self) -> None:
         while True:
@@ -47,13 +54,22 @@ class JobQueue:
         return JobStatus(job, rounds, pool.scheduler.count_unowned_blocks(), last_error)
 
     async def _supervise_job(self, job: Job) -> None:
-        """Run job until a commit ends it."""
+        """Run one stage of job: until a commit ends the stage, or suspends the job."""
         task = asyncio.create_task(self._run_job(job))
+        writer, head, suspension_time = self._term.writer, job.head, math.inf
         try:
-            while (jobs := self.list_active_jobs()) and jobs[0].options == job.options:
+            while (current := find_job(writer.root, job.options.job_id)) and _get_stage(
+                current
+            ) == _get_stage(job):
                 if task.done():
                     return task.result()
-                await self._term.writer.commits.wait_for_notification(POLL_SECONDS)
+                if self.list_active_jobs()[0] is current:
+                    head, suspension_time = current.head, math.inf
+                elif current.head != head or get_loop_time() > suspension_time:
+                    return
+                else:
+                    suspension_time = min(suspension_time, get_loop_time() + SUSPENSION_TIMEOUT)
+                await writer.commits.wait_for_notification(POLL_SECONDS)
                 await self._enforce_timeouts()
         finally:
             task.cancel()
@@ -62,6 +78,15 @@ class JobQueue:
 
     async def _run_job(self, job: Job) -> None:
         try:
+            # This also waits for the last commit of a cancelled runner, which may have moved head.
+            job_id = job.options.job_id
+            root = await self._term.writer.commit_change(
+                lambda root: suspend_other_jobs(root, job_id)
+            )
+            if find_job(root, job_id) != job:
+                return None
+            if job.is_validating:
+                return await validate_candidate(self._term, job)
             self.runner = await create_job_runner(self._term, job)
             await self.runner.run_job()
         except DualgapError as error:
@@ -85,3 +110,7 @@ class JobQueue:
             await self._term.finish_job(job, "failed", reason)
         except UnavailableError as error:
             logger.warning("job_finish_delayed job=%s error=%r", job.options.job_id, str(error))
+
+
+def _get_stage(job: Job) -> tuple[bool, int, bool]:
+    return job.is_active, job.candidate_index, job.is_validating

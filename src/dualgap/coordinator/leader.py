@@ -31,6 +31,8 @@ LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     api.SubmitJob: Access.OPERATOR,
     api.CancelJob: Access.OPERATOR,
     api.PromoteVersion: Access.OPERATOR,
+    api.AddVersion: Access.OPERATOR,
+    api.PinVersion: Access.OPERATOR,
     api.DeleteModel: Access.OPERATOR,
     api.DrainNode: Access.OPERATOR,
 }
@@ -55,6 +57,8 @@ class Leader:
             api.SubmitJob: operations.submit_job,
             api.CancelJob: operations.cancel_job,
             api.PromoteVersion: operations.promote_version,
+            api.AddVersion: operations.add_version,
+            api.PinVersion: operations.pin_version,
             api.DeleteModel: operations.delete_model,
             api.DrainNode: operations.drain_node,
         }

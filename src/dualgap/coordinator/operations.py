@@ -1,6 +1,7 @@
 """The leader's changes to datasets, jobs, models and nodes."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
@@ -8,17 +9,19 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from dualgap.concurrency import run_blocking, start_shared_task
+from dualgap.concurrency import start_shared_task
+from dualgap.coordinator.job_planning import write_initial_manifest
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
 from dualgap.data.specification import require_same_specification
 from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
-from dualgap.node.committed_state import RECORD_TIMEOUT, read_manifest
+from dualgap.node.committed_state import RECORD_TIMEOUT
+from dualgap.node.dataset_evaluation import validate_dataset
 from dualgap.protocol import api, transitions
+from dualgap.protocol.candidates import get_candidate_options, list_candidates
 from dualgap.protocol.duplicates import remove_duplicates
-from dualgap.protocol.manifest import Manifest
-from dualgap.protocol.planning import create_plan
 from dualgap.protocol.records import (
+    Candidate,
     Dataset,
     Job,
     JobArchive,
@@ -28,7 +31,6 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.protocol.validation import validate_name, validate_options
-from dualgap.solver.controller_state import ControllerState
 from dualgap.storage.digests import Digest
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import decode_response, encode_error
@@ -131,18 +133,36 @@ class Operations:
             await self._commit_request(request, lambda root: root)
             return job
         transitions.require_idle_model(root, options.model)
-        source = (
-            transitions.find_certified_version(root, options.model) if options.warm_start else None
-        )
+        source = transitions.find_certified_version(root, options.model)
+        if not (options.warm_start and source and source.manifest):
+            source = None
+        datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
+        first_options = options
+        candidates: tuple[Candidate, ...] = ()
+        held_datasets = {}
+        if (name := options.validation_dataset) is not None:
+            specification = datasets[options.datasets[0]].specification
+            holdout = await self._reader.read_dataset(root, name)
+            validate_dataset(name, holdout, specification, options.loss)
+            partitions = (part for dataset in datasets.values() for part in dataset.partitions)
+            candidates = list_candidates(
+                options, sum(part.summary.weight_sum for part in partitions)
+            )
+            first_options = get_candidate_options(options, candidates[0])
+            held_datasets = {key: root.datasets[key] for key in (*datasets, name)}
         with self._writer.hold_stamp() as stamp:
-            head, gap = await self._write_initial_manifest(root, options, source, stamp)
+            head, gap = await write_initial_manifest(
+                self._term, first_options, datasets, source, stamp
+            )
             new_job = Job(
                 replace(options, gap=gap),
                 head=head,
-                has_default_gap=options.gap is None,
                 submitted_at=self._term.context.get_wall_time(),
                 first_version=transitions.get_model(root, options.model).next_version,
                 warm_start_version=source.version if source else None,
+                has_default_gap=options.gap is None,
+                candidates=candidates,
+                datasets=held_datasets,
             )
             self._term.submission_times[options.job_id] = start_time
             await self._commit_request(
@@ -159,17 +179,27 @@ class Operations:
         return await self._reader.read_job(self._writer.root, request.job_id)
 
     async def promote_version(self, request: api.PromoteVersion) -> Version:
-        now = self._term.context.get_wall_time()
+        source = request.source_model, request.selector, self._term.context.get_wall_time()
+        return await self._commit_version(
+            request,
+            lambda root: transitions.promote_version(root, request.model, *source),
+            request.model,
+        )
 
-        def promote_source(root: Root) -> Root:
-            return transitions.promote_version(
-                root, request.model, request.source_model, request.selector, now
-            )
+    async def add_version(self, request: api.AddVersion) -> Version:
+        version, now = request.version, self._term.context.get_wall_time()
+        return await self._commit_version(
+            request,
+            lambda root: transitions.add_version(root, version.model, version, now),
+            version.model,
+            stamp=request.stamp,
+        )
 
-        def get_reply(root: Root) -> Version:
-            return transitions.get_version(root, request.model, "latest")
-
-        return get_reply(await self._commit_request(request, promote_source, get_reply=get_reply))
+    async def pin_version(self, request: api.PinVersion) -> Version:
+        key = request.model, request.selector
+        return await self._commit_version(
+            request, lambda root: transitions.pin_version(root, *key, request.is_pinned), *key
+        )
 
     async def delete_model(self, request: api.DeleteModel) -> None:
         await self._commit_request(
@@ -219,31 +249,6 @@ class Operations:
                 stamp,
             )
 
-    async def _write_initial_manifest(
-        self, root: Root, options: JobOptions, source: Version | None, stamp: int
-    ) -> tuple[Digest, float]:
-        """Return the manifest and the target gap."""
-        blobs = self._term.blobs
-        datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
-        servers = self._term.membership.list_available_nodes("server").values()
-        previous, previous_plan = None, None
-        if source is not None:
-            previous, previous_plan = await read_manifest(blobs, source.manifest)
-        plan = await run_blocking(create_plan, options, datasets, servers, previous_plan)
-        if plan.previous_problem is None:
-            previous = previous_plan = None
-        table = await self._term.read_block_table(plan)
-        previous_table = await self._term.read_block_table(previous_plan or plan)
-        manifest = Manifest(
-            plan=await self._put_record(plan, stamp),
-            round=0,
-            groups=table.inherit_groups(previous.groups if previous else (), previous_table),
-            shards=previous.shards if previous else ((),) * plan.problem.shard_count,
-            # The previous job's rho suits only its last steps.
-            controller=ControllerState(),
-        )
-        return await self._put_record(manifest, stamp), plan.problem.target_gap
-
     async def _store_dataset(
         self, request: api.AddPartitions | api.DeleteDataset, dataset: Dataset, stamp: int
     ) -> None:
@@ -254,6 +259,18 @@ class Operations:
         else:
             del datasets[name]
         await self._commit_request(request, lambda root: replace(root, datasets=datasets), stamp)
+
+    async def _commit_version(
+        self,
+        request: api.Change[Version],
+        transition: Transition,
+        model: str,
+        selector: str = "latest",
+        stamp: int | None = None,
+    ) -> Version:
+        """Commit transition, and reply with the version that selector then names."""
+        get_reply = functools.partial(transitions.get_version, model=model, selector=selector)
+        return get_reply(await self._commit_request(request, transition, stamp, get_reply))
 
     async def _commit_request(
         self,

@@ -121,6 +121,7 @@ class StateReader:
     async def _find_in_history(self, root: Root, model: str, number: int) -> Version | None:
         for job in reversed(await self.read_archived_jobs(root) + root.jobs):
             if job.options.model == model and job.first_version <= number:
-                versions = (record.version for record in await self.read_rounds(job))
+                rounds = await self.read_rounds(job)
+                versions = (job.evaluated_version, *(record.version for record in rounds))
                 return next((item for item in versions if item and item.version == number), None)
         return None

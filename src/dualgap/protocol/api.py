@@ -193,6 +193,21 @@ class PromoteVersion(Change[Version], frozen=True):
     selector: str
 
 
+class AddVersion(Change[Version], frozen=True):
+    """Publish version under its model's next number. Its weights were put with stamp."""
+
+    version: Version
+    stamp: int
+
+
+class PinVersion(Change[Version], frozen=True):
+    """Exempt a certified version from retention, or with is_pinned=False subject it again."""
+
+    model: str
+    selector: str
+    is_pinned: bool = True
+
+
 class DeleteModel(Change[None], frozen=True):
     """Release all versions of a model. Its version counter is kept unless is_temporary."""
 

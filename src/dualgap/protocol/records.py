@@ -45,6 +45,7 @@ class Partition(msgspec.Struct, frozen=True):
     negative_sampling_rate: float = 1.0
     rows_identity: str = ""
     workers: tuple[str, ...] | None = None
+    invalid_row_count: int = 0
 
 
 class Dataset(msgspec.Struct, frozen=True):
@@ -54,10 +55,12 @@ class Dataset(msgspec.Struct, frozen=True):
     partitions: tuple[Partition, ...]
 
 
-class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """What a user submits; also the JSON body of POST /v1/jobs. A penalty may be "10/n".
 
-    A gap of None is that of default_gap.py. half_life is a number of partitions.
+    A gap of None is that of default_gap.py. half_life is a number of partitions. The paths are
+    lists of penalties in place of l1 and l2. Defaults are not stored, so they must never change;
+    in return, the previous release can read a job that uses no new option.
     """
 
     job_id: str
@@ -76,6 +79,9 @@ class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     expected_partitions: int | None = None
     half_life: float | None = None
     priority: int = 0
+    l1_path: tuple[str | float, ...] = ()
+    l2_path: tuple[str | float, ...] = ()
+    validation_dataset: str | None = None
 
 
 class Version(msgspec.Struct, frozen=True):
@@ -83,6 +89,7 @@ class Version(msgspec.Struct, frozen=True):
 
     dual is the best bound of the job so far, and dual_manifest holds the duals that attain it.
     weights is the index of the stored weights, which versions of release 0.1.0 lack.
+    A version that was loaded from a file has an empty manifest. A job's candidate has version=0.
     """
 
     model: str
@@ -165,6 +172,10 @@ class Job(msgspec.Struct, frozen=True):
     datasets: dict[str, Digest] = {}
     best_version: Version | None = None
     is_validating: bool = False
+
+    @property
+    def candidate_index(self) -> int:
+        return sum(candidate.holdout_loss is not None for candidate in self.candidates)
 
     def list_held_versions(self) -> list[Version]:
         versions = (self.evaluated_version, self.best_version) if self.is_active else ()

@@ -132,13 +132,21 @@ def replace_job(root: Root, job: Job) -> Root:
 def finish_job(
     root: Root, job_id: str, state: JobState, reason: str, elapsed_seconds: float
 ) -> Root:
-    """End a job. A job that has already ended keeps its result."""
+    """End a job, or the training of its candidate. A job that has ended keeps its result."""
     job = find_job(root, job_id)
     if job is None or not job.is_active:
         return root
-    return replace_job(
-        root, replace(job, state=state, reason=reason, elapsed_seconds=elapsed_seconds)
-    )
+    if state == "certified" and job.candidate_index < len(job.candidates):
+        return replace_job(root, replace(job, is_validating=True))
+    job = replace(job, state=state, reason=reason, elapsed_seconds=elapsed_seconds)
+    return replace_job(root, replace(job, datasets={}, best_version=None, is_validating=False))
+
+
+def suspend_other_jobs(root: Root, job_id: str) -> Root:
+    for job in root.jobs:
+        if job.state == "running" and job.options.job_id != job_id:
+            root = replace_job(root, replace(job, state="queued"))
+    return root
 
 
 def sample_rounds(rounds: Iterable[RoundRecord], last_round: int) -> tuple[RoundRecord, ...]:
@@ -160,10 +168,10 @@ def set_history(root: Root, job_id: str, history: Digest, last_round: int) -> Ro
     return replace_job(root, replace(job, history=history, recent_rounds=rounds))
 
 
-def get_job_at(root: Root, job_id: str, head: Digest) -> Job:
+def get_job_at(root: Root, job_id: str, head: Digest, is_validating: bool = False) -> Job:
     """Return the job, provided that it is active and has not advanced beyond head."""
     job = find_job(root, job_id)
-    if job is None or not job.is_active or job.head != head:
+    if job is None or not job.is_active or (job.head, job.is_validating) != (head, is_validating):
         raise ConflictError(f"job {job_id!r} is not active at manifest {head}")
     return job
 
@@ -177,7 +185,7 @@ def record_evaluation(
         return root
     record = job.recent_rounds[-1]
     record = replace(record, phase_seconds={**record.phase_seconds, "commit": commit_seconds})
-    if bounds is not None and record.version is not None:
+    if bounds is not None and record.version is not None and record.version.manifest == head:
         version = _add_bounds(record.version, bounds, job.evaluated_version)
         record = replace(record, version=version)
         job = replace(job, evaluated_version=version)
@@ -194,6 +202,9 @@ def record_sent_bytes(root: Root, job_id: str, head: Digest, sent_byte_count: in
 def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: RoundRecord) -> Root:
     """Advance a job from manifest base to head, and publish the round's version."""
     job = get_job_at(root, job_id, base)
+    if job.candidates:
+        version = record.version and replace(record.version, version=0)
+        record = replace(record, round=job.round_count + 1, version=version)
     if record.version is not None:
         root = _store_version(root, record.version)
     job = replace(
@@ -211,24 +222,42 @@ def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: Ro
 def promote_version(
     root: Root, model: str, source_model: str, selector: str, committed_at: float
 ) -> Root:
-    """Publish a certified version as model's next version, unless that is already its head."""
+    return add_version(
+        root, model, _get_certified_version(root, source_model, selector), committed_at
+    )
+
+
+def add_version(root: Root, model: str, source: Version, committed_at: float) -> Root:
+    """Publish source as model's next version, unless that is already its head."""
     validate_name("model", model)
     require_idle_model(root, model)
-    source = get_version(root, source_model, selector)
-    if not source.certified:
-        raise ConflictError(f"version {source.version} of model {source_model!r} is not certified")
-    record = get_model(root, model)
-    if record.versions and record.versions[-1].manifest == source.manifest:
-        return root
+    for head in get_model(root, model).versions[-1:]:
+        if (head.manifest or head.weights) == (source.manifest or source.weights):
+            return root
+    return publish_version(root, model, source, committed_at)
+
+
+def publish_version(root: Root, model: str, source: Version, committed_at: float) -> Root:
+    number = get_model(root, model).next_version
     return _store_version(
-        root, replace(source, model=model, version=record.next_version, committed_at=committed_at)
+        root, replace(source, model=model, version=number, committed_at=committed_at, pinned=False)
     )
+
+
+def pin_version(root: Root, model: str, selector: str, is_pinned: bool) -> Root:
+    """An unpinned version stays until the model's next version applies retention."""
+    version = replace(_get_certified_version(root, model, selector), pinned=is_pinned)
+    record = root.models[model]
+    versions = (version if other.version == version.version else other for other in record.versions)
+    return replace(root, models={**root.models, model: replace(record, versions=tuple(versions))})
 
 
 def delete_model(root: Root, model: str, is_temporary: bool = False) -> Root:
     if model not in root.models:
         raise NotFoundError(f"model {model!r} does not exist")
     require_idle_model(root, model)
+    if pinned := [version.version for version in root.models[model].versions if version.pinned]:
+        raise ConflictError(f"model {model!r} has the pinned versions {pinned}; unpin them first")
     models = {**root.models, model: replace(root.models[model], versions=())}
     if is_temporary:
         del models[model]
@@ -245,6 +274,13 @@ def get_best_dual(version: Version | None) -> float:
     return -math.inf if version is None or version.dual is None else version.dual
 
 
+def _get_certified_version(root: Root, model: str, selector: str) -> Version:
+    version = get_version(root, model, selector)
+    if not version.certified:
+        raise ConflictError(f"version {version.version} of model {model!r} is not certified")
+    return version
+
+
 def _add_bounds(version: Version, bounds: Bounds, previous: Version | None) -> Version:
     gap = compute_gap(bounds, previous)
     version = replace(version, gap=gap, primal=bounds.primal, certified=gap <= version.target_gap)
@@ -254,11 +290,14 @@ def _add_bounds(version: Version, bounds: Bounds, previous: Version | None) -> V
 
 
 def _store_version(root: Root, version: Version) -> Root:
-    """Append a version or replace the latest one, and apply retention."""
+    """Unless it is a candidate, append a version or replace the latest, and apply retention."""
+    if version.version == 0:
+        return root
     record = get_model(root, version.model)
     assert version.version in (record.next_version - 1, record.next_version)
     versions = [other for other in record.versions if other.version < version.version] + [version]
     certified = [other for other in versions if other.certified]
     retained = versions[-RETAINED_RECENT_VERSIONS:] + certified[-RETAINED_CERTIFIED_VERSIONS:]
+    retained += [other for other in versions if other.pinned]
     record = ModelRecord(version.version + 1, tuple(filter(retained.__contains__, versions)))
     return replace(root, models={**root.models, version.model: record})

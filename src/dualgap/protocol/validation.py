@@ -2,15 +2,21 @@
 
 import math
 import re
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
 
 from dualgap.data.limits import MAX_FEATURE_COUNT
-from dualgap.data.objective import resolve_objective
 from dualgap.errors import InvalidInputError
+from dualgap.protocol.candidates import list_candidates
 from dualgap.protocol.records import JobOptions
 
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+=@-]{0,127}")
 # The integers of Python and JSON are unbounded, but those of messages and records are not.
 MAX_COUNT = 2**63 - 1
+# Every round rewrites a job's candidates with the root.
+MAX_CANDIDATE_COUNT = 100
 
 
 def validate_name(kind: str, name: str) -> None:
@@ -39,4 +45,30 @@ def validate_options(options: JobOptions) -> None:
         value = getattr(options, name)
         if value is not None and not 0 < value < math.inf:
             raise InvalidInputError(f"{name}={value} must be positive and finite")
-    resolve_objective(options.loss, options.l1, options.l2, options.fit_intercept, weight_sum=1.0)
+    for name in ("l1", "l2"):
+        if getattr(options, f"{name}_path") and getattr(options, name) is not None:
+            raise InvalidInputError(f"give either {name} or {name}_path, not both")
+    candidate_count = max(1, len(options.l1_path)) * max(1, len(options.l2_path))
+    validate_count("the number of pairs of penalties", candidate_count, MAX_CANDIDATE_COUNT)
+    list_candidates(options, weight_sum=1.0)
+    if options.validation_dataset is None:
+        if options.l1_path or options.l2_path:
+            raise InvalidInputError("a list of penalties needs a validation dataset")
+    elif options.validation_dataset in options.datasets:
+        raise InvalidInputError(
+            f"dataset {options.validation_dataset!r} cannot both train and validate"
+        )
+
+
+def parse_options(fields: Mapping[str, Any]) -> JobOptions:
+    """Convert and validate the fields of JobOptions. A list for l1 or l2 is its path."""
+    fields = dict(fields)
+    for name in ("l1", "l2"):
+        if isinstance(fields.get(name), list | tuple) and fields[name]:
+            fields[f"{name}_path"] = fields.pop(name)
+    try:
+        options = msgspec.convert(fields, JobOptions)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid job options: {error}") from error
+    validate_options(options)
+    return options

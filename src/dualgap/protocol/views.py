@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import asdict
 
 from dualgap.protocol.api import JobStatus, NodeStatus
 from dualgap.protocol.records import Job, RoundRecord
@@ -34,7 +35,7 @@ def describe_job(job: Job) -> dict[str, Any]:
         "state": job.state,
         "reason": job.reason,
         "rounds": job.round_count,
-        "version": version.version if version else None,
+        "version": (version.version or None) if version else None,
         "gap": version.gap if version else None,
         "primal": version.primal if version else None,
         "dual": version.dual if version else None,
@@ -42,15 +43,16 @@ def describe_job(job: Job) -> dict[str, Any]:
         "submitted_at": job.submitted_at,
         "train_seconds": job.elapsed_seconds,
         "bytes_sent": job.sent_byte_count,
-        "options": msgspec.to_builtins(job.options),
+        "options": msgspec.to_builtins(asdict(job.options)),
+        "candidates": msgspec.to_builtins(job.candidates),
     }
 
 
-def list_gap_history(rounds: Sequence[RoundRecord]) -> list[dict[str, float]]:
+def list_gap_history(rounds: Sequence[RoundRecord]) -> list[dict[str, Any]]:
     return [
         {
             "round": record.round,
-            "version": record.version.version,
+            "version": record.version.version or None,
             "seconds": record.elapsed_seconds,
             "gap": record.version.gap,
         }

@@ -1,0 +1,69 @@
+"""Evaluates a model version on a stored dataset, divided among the workers."""
+
+import math
+from collections.abc import Sequence
+
+from dualgap.concurrency import gather_results
+from dualgap.data.metrics import merge_metric_sums
+from dualgap.data.objective import Loss
+from dualgap.data.specification import FeatureSpecification, require_same_specification
+from dualgap.data.summary import merge_summaries
+from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.node.block_batches import SCAN_BATCH_SIZE, batch_blocks, measure_block
+from dualgap.node.committed_state import read_blocks
+from dualgap.node.stored_models import read_weight_index
+from dualgap.node.worker_calls import Worker, create_operation_id, run_operation
+from dualgap.protocol.records import Dataset, Version
+from dualgap.protocol.worker_operations import BlockMetrics, EvaluateVersion
+from dualgap.storage.blob_client import BlobClient
+
+# Each worker reads the whole model, which must not cost more than its share of the rows does.
+MIN_SHARE_SIZE_PER_FEATURE = 20
+
+
+def validate_dataset(
+    name: str, dataset: Dataset, specification: FeatureSpecification, loss: Loss
+) -> None:
+    """Refuse a dataset on which a model with specification and loss cannot be evaluated."""
+    require_same_specification(
+        dataset.specification, specification, f"dataset {name!r}", "the model"
+    )
+    if not any(partition.summary.row_count for partition in dataset.partitions):
+        raise InvalidInputError(f"dataset {name!r} has no rows")
+    if loss == "squared" and any(part.negative_sampling_rate != 1 for part in dataset.partitions):
+        raise InvalidInputError("a negative sampling rate needs loss=logistic or loss=hinge")
+
+
+async def evaluate_dataset(
+    blobs: BlobClient,
+    workers: Sequence[Worker],
+    version: Version,
+    name: str,
+    dataset: Dataset,
+    retry_timeout: float,
+) -> BlockMetrics:
+    if not workers:
+        raise UnavailableError("the cluster has no live worker")
+    index = await read_weight_index(blobs, version)
+    validate_dataset(name, dataset, index.specification, index.objective.loss)
+    class_labels = index.class_labels
+    # Sampling rates apply to the dataset's negative label: 0 in place of a model's -1, for example.
+    min_label = merge_summaries(partition.summary for partition in dataset.partitions).min_label
+    if class_labels is not None and min_label < class_labels[1]:
+        class_labels = min_label, class_labels[1]
+    blocks = await read_blocks(blobs, dataset.partitions)
+    share_size = max(
+        math.ceil(sum(map(measure_block, blocks)) / len(workers)),
+        MIN_SHARE_SIZE_PER_FEATURE * index.feature_count,
+        SCAN_BATCH_SIZE,
+    )
+    results = await gather_results(
+        run_operation(
+            blobs.network,
+            [*workers[start:], *workers[:start]],
+            EvaluateVersion(create_operation_id(), version, tuple(share), class_labels),
+            retry_timeout,
+        )
+        for start, share in enumerate(batch_blocks(blocks, share_size))
+    )
+    return BlockMetrics(results[0].metadata, merge_metric_sums(part.sums for part in results))
