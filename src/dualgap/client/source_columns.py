@@ -19,7 +19,8 @@ def unify_descriptions(
     specifications = [file.specification for file in descriptions if file.estimated_row_count]
     default = specifications[0] if specifications else options.dataset_specification
     if default is None:
-        raise InvalidInputError("the files have no rows")
+        name = descriptions[0].name if descriptions else "the input"
+        raise InvalidInputError(f"{name}: neither this file nor another has rows")
     hashings = [item.hashing for item in specifications if item.hashing]
     numeric = {name for hashing in hashings for name in hashing.numeric_columns}
 

@@ -7,9 +7,9 @@ from datetime import date, time
 from decimal import Decimal
 from typing import Any, NamedTuple
 
-import mmh3
 import numpy as np
 import pyarrow as pa
+from mmh3 import mmh3_32_uintdigest
 
 from dualgap.data.categories import CROSS_SEPARATOR, format_category
 from dualgap.data.formats.cells import MISSING_NUMBERS, convert_numbers, encode_categories
@@ -22,22 +22,23 @@ from dualgap.errors import InvalidInputError
 
 # format_category gives their str() the text that it gives their Arrow type.
 PRINTABLE_TYPES = (int, float, Decimal, date, time, np.integer, np.floating, np.bool_)
+BOOLEAN_LENGTH = len("false")
 
 
 class _RowLayout(NamedTuple):
-    """Each column's name and key in the row, and its feature index or whether it is a feature."""
+    """Each column's name and key in the row, and a numeric column's feature index."""
 
     numeric: list[tuple[str, Any, int]]
-    categorical: list[tuple[str, Any, bool]]
+    categorical: list[tuple[str, Any]]
     offset_key: Any
 
 
 def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     """Score a mapping from column names to cells, as predict_table scores a table of that row."""
-    specification, weights = model.metadata.specification, model.weights
+    specification, get_weight = model.metadata.specification, model.weights.data.__getitem__
     hashing = get_hashing(specification)
     layout = _find_layout(specification, tuple(row))
-    margin, entries = model.intercept, []
+    margin, version = model.intercept, hashing.version
     if name := specification.offset_column:
         margin += _convert_number(row[layout.offset_key], name)
         if math.isnan(margin):
@@ -45,23 +46,24 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     is_logarithmic = hashing.numeric_transform == "log"
     for name, key, index in layout.numeric:
         value = _convert_number(row[key], name)
-        if value == value:
-            value = math.copysign(math.log1p(abs(value)), value) if is_logarithmic else value
-            entries.append((index, value))
-    keys, column_keys = [], {}
-    for name, key, is_feature in layout.categorical:
-        if text := _convert_category(row[key], name, hashing.version):
-            column_keys[name] = feature_key = f"{name}={text}"
-            if is_feature:
-                keys.append(feature_key)
+        if value > 0:
+            margin += get_weight(index) * (math.log1p(value) if is_logarithmic else value)
+        elif value < 0:
+            margin += get_weight(index) * (-math.log1p(-value) if is_logarithmic else value)
+    column_keys = {}
+    for name, key in layout.categorical:
+        text = row[key]
+        # Most cells are identifiers, which need no conversion unless they could spell a boolean.
+        if not (type(text) is str and text.isalnum() and len(text) > BOOLEAN_LENGTH):
+            text = _convert_category(text, name, version)
+        column_keys[name] = text and f"{name}={text}"
+    keys = list(filter(None, map(column_keys.__getitem__, hashing.categorical_columns)))
     for cross in hashing.crosses:
-        if all(map(column_keys.__contains__, cross)):
-            keys.append(CROSS_SEPARATOR.join(map(column_keys.__getitem__, cross)))
-    seed, modulus, get_weight = hashing.seed, hashing.modulus, weights.item
-    for index, value in entries:
-        margin += get_weight(index) * value
-    for feature_key in keys:
-        margin += get_weight(mmh3.mmh3_32_uintdigest(feature_key.encode(), seed) % modulus)
+        if all(parts := [column_keys[name] for name in cross]):
+            keys.append(CROSS_SEPARATOR.join(parts))
+    seed, modulus = hashing.seed, hashing.modulus
+    indices = [mmh3_32_uintdigest(key.encode(), seed) % modulus for key in keys]
+    margin += sum(map(get_weight, indices))
     if model.metadata.objective.loss != "logistic":
         return margin
     odds = math.exp(-abs(margin))
@@ -75,23 +77,25 @@ def _find_layout(specification: FeatureSpecification, row_keys: tuple[Any, ...])
     categorical = dict.fromkeys([*hashing.categorical_columns, *list_crossed_columns(hashing)])
     return _RowLayout(
         [
-            (name, keys[name], mmh3.hash(name, hashing.seed, signed=False) % hashing.modulus)
+            (name, keys[name], mmh3_32_uintdigest(name.encode(), hashing.seed) % hashing.modulus)
             for name in hashing.numeric_columns
         ],
-        [(name, keys[name], name in hashing.categorical_columns) for name in categorical],
+        [(name, keys[name]) for name in categorical],
         keys.get(specification.offset_column or ""),
     )
 
 
 def _convert_number(cell: Any, name: str) -> float:
     """Return NaN for a missing cell."""
-    if cell is None or (isinstance(cell, str) and cell.lower() in MISSING_NUMBERS):
+    if cell is None or (type(cell) is str and not cell):
         return math.nan
     try:
         number = float(cell)
     except (TypeError, ValueError, OverflowError):
+        if str(cell).lower() in MISSING_NUMBERS:
+            return math.nan
         number = float(convert_numbers(_create_array(cell, name), name)[0])
-    if abs(number) > MAX_MAGNITUDE:
+    if number > MAX_MAGNITUDE or number < -MAX_MAGNITUDE:
         raise InvalidInputError(f"column {name!r} has {number}; the limit is {MAX_MAGNITUDE}")
     return number
 

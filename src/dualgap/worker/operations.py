@@ -6,31 +6,23 @@ from functools import partial
 from typing import Any
 
 from dualgap.concurrency import has_task_failed, map_concurrently, run_blocking, start_shared_task
-from dualgap.data.listing import list_partition_files, translate_errors
-from dualgap.data.locations import AnyLocation, Location, RemotePath, parse_location
 from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_sums
-from dualgap.data.parallel import count_cores
-from dualgap.errors import InvalidInputError, PermissionDeniedError
 from dualgap.node.block_batches import batch_blocks, decode_batch
 from dualgap.node.committed_state import read_model
 from dualgap.node.context import NodeContext
-from dualgap.node.importer import write_segments
-from dualgap.node.source_files import describe_file, encode_file, inspect_file
-from dualgap.protocol.import_planning import SourceDescription
 from dualgap.protocol.manifest import Block
-from dualgap.protocol.records import Partition
 from dualgap.protocol.worker_operations import (
     POLL_SECONDS,
     BlockMetrics,
     DescribeWorkerFile,
     EvaluateVersion,
-    FileListing,
     ImportWorkerFile,
     ListWorkerFiles,
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
 from dualgap.transport.calls import Access
+from dualgap.worker.import_directory import ImportDirectory
 
 # An operation is cancelled, and its result dropped, when no request has named it for this long.
 EXPIRY_SECONDS = 30.0
@@ -44,7 +36,7 @@ _Handler = Callable[[Any], Coroutine[Any, Any, Any]]
 def add_operation_handlers(
     context: NodeContext, blobs: BlobClient, block_cache: BlockCache
 ) -> None:
-    files = _ImportDirectory(context.import_directory, blobs)
+    files = ImportDirectory(context.import_directory, blobs)
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,
         DescribeWorkerFile: files.describe_file,
@@ -83,62 +75,6 @@ class _PolledOperations:
     def _expire_operation(self, operation_id: str) -> None:
         self._expiry_timers.pop(operation_id).cancel()
         self._tasks.pop(operation_id).cancel()
-
-
-class _ImportDirectory:
-    def __init__(self, directory: AnyLocation | None, blobs: BlobClient) -> None:
-        self._directory = None if directory is None else parse_location(directory)
-        self._blobs = blobs
-
-    async def list_files(self, request: ListWorkerFiles) -> FileListing:
-        if self._directory is None:
-            return FileListing((), request.paths)
-        return await run_blocking(self._create_listing, self._directory.resolve(), request.paths)
-
-    async def describe_file(self, request: DescribeWorkerFile) -> SourceDescription:
-        name = request.file.name
-        return await run_blocking(describe_file, self._locate_path(name), name, request.options)
-
-    async def import_file(self, request: ImportWorkerFile) -> Partition:
-        file, plan = request.file, request.plan
-        path = self._locate_path(file.name)
-        segments = encode_file(path, file, request.options, plan.rows_per_block, count_cores())
-        return await write_segments(self._blobs, segments, plan)
-
-    def _create_listing(self, root: Any, names: tuple[str, ...]) -> FileListing:
-        files, missing_paths = {}, []
-        for name in names:
-            path = self._locate_path(name)
-            with translate_errors(path):
-                is_missing = not path.exists() or (path.is_dir() and not any(path.iterdir()))
-            if is_missing:
-                missing_paths.append(name)
-                continue
-            for file in list_partition_files([path.resolve()]):
-                if not file.resolve().is_relative_to(root):
-                    raise PermissionDeniedError(f"{name!r} has a link out of the import directory")
-                files[file.resolve()] = inspect_file(file, str(file.relative_to(root)))
-        return FileListing(tuple(files.values()), tuple(missing_paths))
-
-    def _locate_path(self, name: str) -> Location:
-        """Refuse a name that leads out of the directory, through ".." or a symbolic link."""
-        if self._directory is None:
-            raise PermissionDeniedError("the worker was started without --import-directory")
-        root: Any = self._directory
-        path = parse_location(name)
-        if isinstance(path, RemotePath):
-            if not (isinstance(root, RemotePath) and path.origin == root.origin):
-                raise PermissionDeniedError(f"'{path}' is outside the import directory {root}")
-            path = root / str(path.path)  # With the worker's options, never the caller's.
-        else:
-            path = root / str(path)
-        try:
-            is_inside = path.resolve().is_relative_to(root.resolve())
-        except (OSError, RuntimeError, ValueError) as error:
-            raise InvalidInputError(f"cannot resolve path {name!r}: {error}") from error
-        if not is_inside:
-            raise PermissionDeniedError(f"{name!r} is outside the import directory")
-        return path
 
 
 async def _evaluate_version(
