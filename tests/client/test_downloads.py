@@ -74,8 +74,9 @@ def test_reader_notices_a_restored_cluster(tmp_path):
     with LocalCluster.start(directory, None) as cluster, Client(cluster.urls) as client:
         client.promote_version("served", "discarded")
         reader = ModelReader(cluster.urls, "served", poll_seconds=None, retry_timeout=TIMEOUT)
-    for path in directory.iterdir():  # Another directory would be another cluster.
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    for path in list(directory.rglob("*")):  # A new SQLite file would be another cluster's.
+        if path.is_file() and path.name != "metadata.sqlite3":
+            path.unlink()
     shutil.copytree(backup, directory, dirs_exist_ok=True)
     with reader, LocalCluster.start(directory, None) as cluster, Client(cluster.urls) as client:
         assert not reader.refresh_model() and reader.version == 2

@@ -52,6 +52,7 @@ def test_reader_scores_raw_columns_like_files(
         ({1: [None], 2: [None], 3: [""]}, slice(1, 2)),
     ):
         np.testing.assert_array_equal(reader.predict_table(table), expected[selection])
+    assert reader.predict_row({1: "3", 2: 7, 3: "news"}) == pytest.approx(expected[0], rel=1e-12)
     with pytest.raises(InvalidInputError, match="0 columns named '3'"):
         reader.predict_table(frame[[1, 2]])
     with pytest.raises(InvalidInputError, match="row index 1"):
@@ -72,6 +73,24 @@ def test_reader_scores_matrices_of_any_width(shared_cluster, model_name):
     np.testing.assert_allclose(reader.predict(matrix[:, :5]), expected)
     with pytest.raises(InvalidInputError, match="row index 1"):
         reader.predict([[1.0], [np.nan]])
+
+
+def test_reader_requires_the_offsets_of_a_model(
+    shared_cluster, shared_client, unique_name, tmp_path
+):
+    path = tmp_path / "log.csv"
+    path.write_text("label,site,prior\n1,news,0.5\n0,sport,-1.5\n")
+    shared_client.import_files(
+        unique_name, path, ReadOptions(feature_count=8, offset_column="prior")
+    )
+    shared_client.train_model(unique_name, unique_name)
+    with ModelReader(shared_cluster.url, unique_name) as reader:
+        matrix, offsets = np.eye(8), np.linspace(-1, 1, 8)
+        margins = reader.model.weights + reader.model.intercept + offsets
+    np.testing.assert_allclose(reader.predict(matrix, offsets), scipy.special.expit(margins))
+    for invalid_offsets in (None, offsets[:1]):
+        with pytest.raises(InvalidInputError, match="offsets"):
+            reader.predict(matrix, invalid_offsets)
 
 
 def test_reader_keeps_model_after_failures(shared_cluster, shared_client, model_name, monkeypatch):

@@ -18,6 +18,7 @@ from tests.compatibility.fixed_ports import lock_fixed_ports
 from tests.helpers import wait_until
 
 FIXTURE_DIRECTORIES = sorted((Path(__file__).parent / "fixtures").iterdir())
+RELEASE_DIRECTORY = Path(__file__).parent / "fixtures" / "0.1.0"
 ETCD_DIRECTORIES = [path for path in FIXTURE_DIRECTORIES if path.name.endswith("-etcd")]
 ROUNDING_TOLERANCE = 1e-13
 ACTIVE_MODELS = ("unfinished", "queued")
@@ -29,14 +30,16 @@ def fixture_directory(request):
 
 
 @contextlib.contextmanager
-def open_copy(fixture_directory, tmp_path, *omitted_patterns):
+def start_copy(fixture_directory, tmp_path, *omitted_patterns):
     ignore = shutil.ignore_patterns(*omitted_patterns)
     directory = shutil.copytree(fixture_directory / "cluster", tmp_path / "cluster", ignore=ignore)
-    with (
-        lock_fixed_ports(read_layout(directory)),
-        LocalCluster.start(directory, None) as cluster,
-        Client(cluster.urls, retry_timeout=60) as client,
-    ):
+    with lock_fixed_ports(read_layout(directory)), LocalCluster.start(directory, None) as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def open_copy(*arguments):
+    with start_copy(*arguments) as cluster, Client(cluster.urls, retry_timeout=60) as client:
         yield client
 
 

@@ -1,8 +1,9 @@
 """Keeps a serving process supplied with a model's newest version."""
 
+import functools
 import logging
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import Any, Literal, Self
@@ -82,10 +83,11 @@ class ModelReader:
     def version(self) -> int:
         return self._model.metadata.version
 
-    def predict(self, matrix: Any) -> NDArray[np.float64]:
+    def predict(self, matrix: Any, offsets: Any = None) -> NDArray[np.float64]:
         """Score a SciPy or NumPy matrix: probabilities for the logistic loss, otherwise margins.
 
-        Column j has the weight weights[j], and 0 if the model has no such feature.
+        Column j has the weight weights[j], and 0 if the model has no such feature. offsets has a
+        term of each row's margin.
         """
         model = self._model
         hashing = model.metadata.specification.hashing
@@ -101,6 +103,14 @@ class ModelReader:
         if matrix.shape[1] > len(model.weights):
             matrix = matrix[:, : len(model.weights)]
         margins = np.asarray(matrix @ model.weights[: matrix.shape[1]] + model.intercept)
+        if offsets is not None:
+            if np.shape(offsets) != margins.shape:
+                raise InvalidInputError(
+                    f"offsets has shape {np.shape(offsets)}; expected {margins.shape}"
+                )
+            margins = margins + np.asarray(offsets, np.float64)
+        elif column := model.metadata.specification.offset_column:
+            raise InvalidInputError(f"the model needs offsets, which column {column!r} had")
         if not np.isfinite(margins).all():
             row_index = np.argmin(np.isfinite(margins))
             raise InvalidInputError(f"row index {row_index} has a value that is not finite")
@@ -111,6 +121,16 @@ class ModelReader:
         from dualgap.data.tables import predict_table  # Matrices need neither Numba nor pyarrow.
 
         return predict_table(table, self._model)
+
+    def predict_row(self, row: Mapping[Any, Any]) -> float:
+        """Like predict_table for one row of raw cells, in microseconds."""
+        return self._row_scorer(row, self._model)
+
+    @functools.cached_property
+    def _row_scorer(self) -> Callable[[Mapping[Any, Any], Model], float]:
+        from dualgap.data.row_scoring import predict_row
+
+        return predict_row
 
     def refresh_model(self) -> bool:
         """Return whether another version was loaded. A failure is kept in last_error."""

@@ -12,7 +12,7 @@ from dualgap.coordinator.term import Term
 from dualgap.errors import NotFoundError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT, PlanRows
 from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
-from dualgap.protocol.records import BlockList, Dataset, JobArchive, Root
+from dualgap.protocol.records import BlockList, Dataset, JobArchive, Partition, Root
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
@@ -36,7 +36,16 @@ class ManifestReferences(msgspec.Struct, frozen=True):
     plan: Digest
     groups: tuple[GroupReferences, ...]
     shards: tuple[tuple[Digest, ...], ...]
+    round: int
     base_shards: tuple[tuple[Digest, ...], ...] = ()
+    pending_block_ids: tuple[int, ...] = ()
+
+
+class StartingPlan(PlanRows, frozen=True):
+    """A job needs the rows and weights of its warm start's source only until its first version."""
+
+    retired_partitions: tuple[Partition, ...] = ()
+    starting_weights: Digest | None = None
 
 
 Record = Root | Dataset | BlockList | JobArchive | PlanRows | ManifestReferences | WeightIndex
@@ -71,6 +80,10 @@ def list_references(record: Record) -> References:
                     references[manifest] = ManifestReferences
         case WeightIndex():
             references = dict.fromkeys(record.parts)
+        case StartingPlan():
+            partitions = record.partitions + record.retired_partitions
+            references = {partition.block_list: BlockList for partition in partitions}
+            references[record.starting_weights] = WeightIndex
         case Dataset() | PlanRows():
             references = {partition.block_list: BlockList for partition in record.partitions}
         case BlockList():
@@ -81,7 +94,8 @@ def list_references(record: Record) -> References:
             references = dict.fromkeys(link.blob for group in record.groups for link in group.chain)
             for parts in record.shards + record.base_shards:
                 references.update(dict.fromkeys(parts))
-            references[record.plan] = PlanRows
+            is_starting = record.round == 0 or record.pending_block_ids
+            references[record.plan] = StartingPlan if is_starting else PlanRows
     return {digest: kind for digest, kind in references.items() if digest}
 
 
@@ -89,7 +103,7 @@ class GarbageCollector:
     def __init__(self, term: Term) -> None:
         self._report: tuple[ServerStates, MaintenanceReport] | None = None
         self._term = term
-        self._references: dict[Digest, References | None] = {}
+        self._references: dict[tuple[Digest, type[Record] | None], References | None] = {}
         self._recent_stamps: deque[tuple[float, int]] = deque()
         self._horizon_limit = 0
         self._repaired_states: ServerStates | None = None
@@ -188,14 +202,14 @@ class GarbageCollector:
                 for references in filter(None, children.values())
                 for key, kind in references.items()
             }
-        self._references = visited
+        self._references = {(key, referenced[key]): value for key, value in visited.items()}
         return list(referenced), None not in visited.values()
 
     async def _read_references(
         self, records: dict[Digest, type[Record]]
     ) -> dict[Digest, References | None]:
         """Return the references of each record, or None if it is unreadable."""
-        children = {digest: self._references.get(digest) for digest in records}
+        children = {item[0]: self._references.get(item) for item in records.items()}
         digests = [digest for digest, references in children.items() if references is None]
         contents = await self._read_records(digests)
 
