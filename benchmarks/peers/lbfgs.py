@@ -5,7 +5,7 @@ from scipy import optimize, sparse
 from threadpoolctl import threadpool_limits
 
 from benchmarks.peers.objective import Objective
-from benchmarks.peers.task import L2_SUM, TARGET_ERROR, Part
+from benchmarks.peers.task import TARGET_ERROR, Part
 
 # The settings that needed the fewest evaluations on the main job (journal/peers.md).
 HISTORY_SIZE = 30
@@ -18,7 +18,7 @@ def run_lbfgs(
     """Start at the best constant model, as dualgap does, and scale by its Hessian diagonal."""
     rate = sum((labels > 0).sum() for _, labels in objective.parts) / objective.row_count
     diagonal = rate * (1 - rate) * sum(objective.executor.map(_sum_squares, objective.parts))
-    scales = (objective.row_count / (diagonal + L2_SUM)) ** (DIAGONAL_EXPONENT / 2)
+    scales = (objective.row_count / (diagonal + objective.l2_sum)) ** (DIAGONAL_EXPONENT / 2)
     start = np.zeros(len(scales))
     start[0] = np.log(rate / (1 - rate)) / scales[0]
     gap = np.inf

@@ -19,7 +19,10 @@ def compute_loss(part: Part, weights: np.ndarray) -> tuple[float, np.ndarray]:
 
 
 class Objective:
-    def __init__(self, parts: list[Part], loss_function: LossFunction = compute_loss) -> None:
+    def __init__(
+        self, parts: list[Part], loss_function: LossFunction = compute_loss, l2_sum: float = L2_SUM
+    ) -> None:
+        self.l2_sum = l2_sum
         self.parts = parts
         self.row_count = sum(len(labels) for _, labels in parts)
         self.executor = ThreadPoolExecutor(CORE_COUNT)
@@ -36,15 +39,15 @@ class Objective:
         """
         results = self.executor.map(lambda part: self._loss_function(part, weights), self.parts)
         loss, loss_gradient = map(sum, zip(*results, strict=True))
-        penalty_gradient = L2_SUM * np.append(0, weights[1:])
+        penalty_gradient = self.l2_sum * np.append(0, weights[1:])
         value = loss + (penalty_gradient * weights).sum() / 2
         gradient = loss_gradient + penalty_gradient
         direction = loss_gradient + self._class_sums[int(loss_gradient[0] > 0)]
         residuals = (
             gradient - gradient[0] / direction[0] * direction,
-            loss_gradient + L2_SUM * weights,
+            loss_gradient + self.l2_sum * weights,
         )
-        gap = min(np.square(residual).sum() for residual in residuals) / (2 * L2_SUM)
+        gap = min(np.square(residual).sum() for residual in residuals) / (2 * self.l2_sum)
         return value / self.row_count, gradient / self.row_count, gap / self.row_count
 
 
