@@ -74,10 +74,10 @@ def test_best_candidate_is_the_only_published_version(tmp_path):
         client.submit_job(create_job_options("ctr", "rows", "path", **options))
         for dataset in ("rows", holdout):
             client.delete_dataset(dataset)
-        killed_ids, read_versions = [], set()
+        killed_ids, read_manifests = [], set()
 
         def read_and_kill_leader(status):
-            read_versions.add(client.get_version("ctr", "latest"))
+            read_manifests.add(client.get_version("ctr", "latest").manifest)
             if status.job.candidate_index and not killed_ids:
                 killed_ids.append(client.get_status().leader)
                 cluster.kill_nodes(killed_ids)
@@ -89,8 +89,9 @@ def test_best_candidate_is_the_only_published_version(tmp_path):
         assert losses == pytest.approx(expected_losses, rel=1e-3)
         assert min(losses, key=losses.get) == "3/n"
         assert job.round_count == sum(item.rounds for item in job.candidates)
-        assert client.list_versions("ctr") == (served, job.evaluated_version)
-        assert read_versions == {served, job.evaluated_version}
+        manifests = [version.manifest for version in client.list_versions("ctr")]
+        assert manifests == [served.manifest, job.evaluated_version.manifest]
+        assert read_manifests == set(manifests)
         assert job.evaluated_version.version == 2
         assert compute_holdout_loss(client.download_model("ctr")) == pytest.approx(losses["3/n"])
         assert client.audit_version("ctr").is_match

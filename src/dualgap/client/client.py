@@ -30,6 +30,7 @@ from dualgap.data.specification import ReadOptions
 from dualgap.errors import NotFoundError
 from dualgap.protocol import api
 from dualgap.protocol.records import Dataset, Job, JobOptions, Version
+from dualgap.storage.placement import GetServerSet
 from dualgap.transport.calls import Reply, Request
 
 if TYPE_CHECKING:
@@ -250,16 +251,14 @@ class Client:
         self._send_write(api.DeleteModel(model, is_temporary))
 
     def download_model(self, model: str, version: int | str = "certified") -> "Model":
-        from dualgap.data.model_file import decode_model
-
-        return decode_model(self._download_version(model, version)[1])
+        return self._download_version(model, version)[1]
 
     def export_model(self, model: str, path: AnyPath, version: int | str = "certified") -> Version:
         """Atomically write model.npz, or the nonzero weights if path ends with .parquet."""
-        from dualgap.data.model_file import save_model
+        from dualgap.data.model_file import encode_model, save_model
 
-        exported, content = self._download_version(model, version)
-        save_model(Path(path), content)
+        exported, downloaded = self._download_version(model, version)
+        save_model(Path(path), encode_model(downloaded))
         return exported
 
     def audit_version(self, model: str, version: int | str = "latest") -> "AuditReport":
@@ -293,10 +292,10 @@ class Client:
     def _send_write(self, request: Request[Reply]) -> Reply:
         return self._run_coroutine(self._connection.send_write(request))
 
-    def _download_version(self, model: str, version: int | str) -> tuple[Version, bytes]:
-        from dualgap.client.downloads import download_version
+    def _download_version(self, model: str, version: int | str) -> tuple[Version, "Model"]:
+        from dualgap.client.downloads import download_model
 
-        return self._run_coroutine(download_version(self._connection, model, str(version)))
+        return self._run_coroutine(download_model(self._connection, model, str(version)))
 
     def _add_specification(
         self, options: ReadOptions, datasets: Iterable[str], model: str | None = None
@@ -312,7 +311,7 @@ class Client:
 
             with suppress(NotFoundError):
                 version = self.get_version(model)
-                self._run_coroutine(self._connection.get_status())  # Finds the servers.
+                self._connection.blobs.server_set = self._send_read(GetServerSet())
                 index = self._run_coroutine(read_weight_index(self._connection.blobs, version))
                 return structs.replace(options, dataset_specification=index.specification)
         return options

@@ -1,5 +1,6 @@
 """The HTTP API, served by every coordinator."""
 
+import contextlib
 import itertools
 import re
 import uuid
@@ -13,12 +14,14 @@ from dualgap.coordinator.metrics import Metrics
 from dualgap.coordinator.node import Coordinator
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api
+from dualgap.protocol.heartbeats import GetIdentity
 from dualgap.protocol.records import JobOptions, Version
 from dualgap.protocol.validation import parse_options
 from dualgap.protocol.views import describe_job, describe_job_status
 from dualgap.transport.calls import CLUSTER_PARAMETER, Access
 from dualgap.transport.http import require_access
 
+PROBE_TIMEOUT, MAX_PROBE_COUNT = 0.25, 3
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # Responses call the job id "id", and the CLI's option is --dataset.
 JOB_FIELD_ALIASES = {"id": "job_id", "dataset": "datasets"}
@@ -59,10 +62,7 @@ class HttpApi:
     async def get_weights(self, request: web.Request) -> web.Response:
         """Redirect to the servers in turn, so that no model passes through a coordinator."""
         version = await self._read_version(request)
-        servers = [item for item in self._coordinator.blobs.server_set.servers if item.is_live]
-        if not servers:
-            raise UnavailableError("no server is available")
-        address = servers[next(self._redirect_counter) % len(servers)].address
+        address = await self._choose_server()
         path = f"/v1/models/{version.model}/versions/{version.version}/weights"
         query = f"{CLUSTER_PARAMETER}={await self._coordinator.get_cluster_tag()}"
         location = f"{self._coordinator.context.scheme}://{address}{path}?{query}"
@@ -108,6 +108,19 @@ class HttpApi:
         require_access(request, Access.READER)
         body = await self._metrics.encode_metrics()
         return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
+
+    async def _choose_server(self) -> str:
+        """Skip a server that has just failed, although its heartbeat has not timed out yet."""
+        servers = [item for item in self._coordinator.blobs.server_set.servers if item.is_live]
+        if not servers:
+            raise UnavailableError("no server is available")
+        start = next(self._redirect_counter)
+        for index in range(start, start + MAX_PROBE_COUNT):
+            address = servers[index % len(servers)].address
+            with contextlib.suppress(UnavailableError):
+                await self._coordinator.context.network.call(address, GetIdentity(), PROBE_TIMEOUT)
+                break
+        return address
 
     async def _read_version(self, request: web.Request) -> Version:
         require_access(request, Access.READER)
