@@ -10,6 +10,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import xxhash
 
 from dualgap import predict_files, predict_row, predict_table
 from dualgap.data.model_file import decode_model, encode_model
@@ -35,6 +36,8 @@ SPELLINGS = {
     "0.1": ["0.10", 0.1, np.float32(0.1), Decimal("0.100")],
     "0.0000001": ["1e-07", "1.0E-7", 1e-7],
     "12e4": ["12e4"],
+    "Z\u00fcrich": ["Z\u00fcrich", "Zu\u0308rich"],
+    "\ud55c" * 3: ["\u1112\u1161\u11ab" * 3],
     "007": ["007"],
     "2024-01-02": [
         "2024-01-02",
@@ -139,13 +142,15 @@ def test_released_reader_refuses_a_model_of_hashing_version_2(path):
     assert decode_model(encode_model(model)).metadata == model.metadata
 
 
-def test_log_transform_is_accurate_and_needs_no_math_library(path, monkeypatch):
+def test_log_transform_is_accurate_and_has_the_same_bits_everywhere(path):
     numbers = np.concatenate([10 ** np.linspace(-300, 30, 3000), np.arange(1, 3000) / 7])
     expected = np.log1p(numbers)
-    monkeypatch.delattr(np, "log1p")
     pq.write_table(pa.table({"label": numbers, "a": -numbers}), path)
     values = read_file(path, numeric_transform="log").values
     np.testing.assert_array_max_ulp(-values, expected, 2)
+    pq.write_table(pa.table({"label": range(3000), "a": np.arange(3000) / 7}), path)
+    values = read_file(path, numeric_transform="log").values
+    assert xxhash.xxh3_64_hexdigest(values.data) == "93a73d9f7aa96d90"
     write_file(path, "label,a\n1,0.5\n1,inf\n")
     with pytest.raises(InvalidInputError, match="line 3: feature value"):
         read_file(path, numeric_transform="log")

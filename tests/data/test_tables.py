@@ -162,6 +162,7 @@ def test_quoted_line_breaks_span_chunks(path, monkeypatch, chunk_byte_count):
     [
         (b"1,abc,x,1", "column 'price' has 'abc'"),
         (b'1,"1,234.5",x,1', "column 'price' has '1,234.5'"),
+        ("1,1\u202f234.5,x,1".encode(), "column 'price' has '1"),
         (b"1,inf,x,1", "feature value inf"),
         (b",1,x,1", "column 'label' has no value"),
         (b"1,1,x", "expected 4 cells separated by ',', found 3"),

@@ -1,6 +1,7 @@
 """The text of a category in hashing version 2, alike for every way to write one value."""
 
 import re
+import unicodedata
 from datetime import UTC, datetime
 from decimal import Decimal
 
@@ -20,7 +21,7 @@ def format_category(text: str) -> str:
     """Return the canonical form of trimmed text, which docs/input.md defines."""
     match = TYPED_TEXT.fullmatch(text)
     if match is None:
-        return text
+        return unicodedata.normalize("NFC", text)
     boolean, number, date, time, fraction, zone = match.groups("")
     if boolean:
         return text.lower()

@@ -54,7 +54,8 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     for name, key in layout.categorical:
         text = row[key]
         # Most cells are identifiers, which need no conversion unless they could spell a boolean.
-        if not (type(text) is str and text.isalnum() and len(text) > BOOLEAN_LENGTH):
+        is_identifier = type(text) is str and text.isascii() and text.isalnum()
+        if not (is_identifier and len(text) > BOOLEAN_LENGTH):
             text = _convert_category(text, name, version)
         column_keys[name] = text and f"{name}={text}"
     keys = list(filter(None, map(column_keys.__getitem__, hashing.categorical_columns)))

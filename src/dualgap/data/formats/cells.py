@@ -88,6 +88,7 @@ def encode_categories(
             categories = pc.replace_substring_regex(categories, rf"^(-?\d+)[{separator}]0+$", r"\1")
     if version > 1:
         is_typed = pc.match_substring_regex(categories, f"^(?:{TYPED_TEXT.pattern})$")
+        is_typed = pc.or_(is_typed, pc.invert(pc.string_is_ascii(categories)))
         if is_typed.true_count:
             texts = list(map(format_category, categories.filter(is_typed).to_pylist()))
             categories = pc.replace_with_mask(categories, is_typed, pa.array(texts, pa.string()))

@@ -13,8 +13,9 @@ ColumnKind = Literal["real", "whole_float", "integer", "empty", "other"]
 NUMBER = re.compile(r"[-+]?(\d[\d.,]*|[.,]\d+)(e[-+]?\d{1,3})?", re.IGNORECASE)
 # Units and digit grouping match too: such a column is refused, not silently read as categories.
 REAL_NUMBER = re.compile(
-    r"[-+\u2212($€£ ]*(\d*\.0*[1-9]\d*|[\d,' ]+\.0*[1-9]\d*|[\d. ]*,0*[1-9]\d*|\d(\.0+)?(?=e-))"
-    r"(e[-+]?\d+)?[%)$€£ ]*",
+    r"[-+\u2212($€£\s]*"
+    r"(\d*\.0*[1-9]\d*|[\d,'\u2019\s]+\.0*[1-9]\d*|[\d.\s]*,0*[1-9]\d*|\d(\.0+)?(?=e-))"
+    r"(e[-+]?\d+)?[%)$€£\s]*",
     re.IGNORECASE,
 )
 MAX_NUMBER_LENGTH = 64
