@@ -7,6 +7,8 @@ from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from contextlib import aclosing
 from functools import partial
 
+from msgspec.structs import replace
+
 from dualgap.client.imports import Source
 from dualgap.client.parser_messages import DescribeFiles, ListFiles, OpenFile, ReadSegments
 from dualgap.client.parser_pool import ParserPool
@@ -34,6 +36,7 @@ class LocalFiles:
         self._options = options
         self._pool = ParserPool(count_cores())
         self._files: list[SourceFile] = []
+        self._invalid_row_counts: dict[int, int] = {}
         self._bytes_per_core = 1.0
         self._file_semaphore = asyncio.Semaphore(OPEN_FILES_PER_PARSER * self._pool.process_count)
         self._prefetch_semaphore = asyncio.Semaphore(2 * self._pool.process_count)
@@ -100,6 +103,12 @@ class LocalFiles:
         self._pool.close()
 
     async def _write_file(self, blobs: BlobClient, index: int, plan: PartitionPlan) -> Partition:
+        partition = await self._write_segments(blobs, index, plan)
+        return replace(partition, invalid_row_count=self._invalid_row_counts[index])
+
+    async def _write_segments(
+        self, blobs: BlobClient, index: int, plan: PartitionPlan
+    ) -> Partition:
         for task in self._prefetch_loops:
             task.cancel()
         if prefetch := self._prefetches.pop((index, plan.rows_per_block), None):
@@ -126,5 +135,6 @@ class LocalFiles:
                 for segment in batch.segments:
                     yield segment
                 batch = await parser.send_request(ReadSegments())
+        self._invalid_row_counts[index] = batch.invalid_row_count
         for segment in batch.segments:
             yield segment

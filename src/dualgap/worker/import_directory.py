@@ -2,6 +2,8 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from dualgap.concurrency import run_blocking
 from dualgap.data.listing import list_partition_files, translate_errors
 from dualgap.data.locations import AnyLocation, Location, RemotePath, parse_location
@@ -37,8 +39,12 @@ class ImportDirectory:
     async def import_file(self, request: ImportWorkerFile) -> Partition:
         file, plan = request.file, request.plan
         path = self._locate_path(file.name)
-        segments = encode_file(path, file, request.options, plan.rows_per_block, count_cores())
-        return await write_segments(self._blobs, segments, plan)
+        invalid_counts: list[int] = []
+        segments = encode_file(
+            path, file, request.options, plan.rows_per_block, count_cores(), invalid_counts.append
+        )
+        partition = await write_segments(self._blobs, segments, plan)
+        return replace(partition, invalid_row_count=sum(invalid_counts))
 
     def _create_listing(self, root: Any, names: tuple[str, ...]) -> FileListing:
         files, missing_paths = {}, []
