@@ -1,5 +1,6 @@
 """The HTTP API, served by every coordinator."""
 
+import contextlib
 import itertools
 import re
 import uuid
@@ -13,12 +14,14 @@ from dualgap.coordinator.metrics import Metrics
 from dualgap.coordinator.node import Coordinator
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api
+from dualgap.protocol.heartbeats import GetIdentity
 from dualgap.protocol.records import JobOptions, Version
-from dualgap.protocol.validation import validate_options
+from dualgap.protocol.validation import parse_options
 from dualgap.protocol.views import describe_job, describe_job_status
 from dualgap.transport.calls import CLUSTER_PARAMETER, Access
 from dualgap.transport.http import require_access
 
+PROBE_TIMEOUT, MAX_PROBE_COUNT = 0.25, 3
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # Responses call the job id "id", and the CLI's option is --dataset.
 JOB_FIELD_ALIASES = {"id": "job_id", "dataset": "datasets"}
@@ -32,11 +35,9 @@ def parse_job_options(body: bytes) -> JobOptions:
     """Decode the body of POST /v1/jobs. Without an id, a unique one is generated."""
     try:
         fields = msgspec.json.decode(body, type=dict[str, Any])
-        options = msgspec.convert(_normalize_job_fields(fields), JobOptions)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"invalid job: {error}") from error
-    validate_options(options)
-    return options
+    return parse_options(_normalize_job_fields(fields))
 
 
 def _normalize_job_fields(fields: dict[str, Any]) -> dict[str, Any]:
@@ -61,14 +62,17 @@ class HttpApi:
     async def get_weights(self, request: web.Request) -> web.Response:
         """Redirect to the servers in turn, so that no model passes through a coordinator."""
         version = await self._read_version(request)
-        servers = [item for item in self._coordinator.blobs.server_set.servers if item.is_live]
-        if not servers:
-            raise UnavailableError("no server is available")
-        address = servers[next(self._redirect_counter) % len(servers)].address
+        address = await self._choose_server()
         path = f"/v1/models/{version.model}/versions/{version.version}/weights"
         query = f"{CLUSTER_PARAMETER}={await self._coordinator.get_cluster_tag()}"
         location = f"{self._coordinator.context.scheme}://{address}{path}?{query}"
         return web.Response(status=307, headers={"Location": location})
+
+    async def pin_version(self, request: web.Request) -> web.Response:
+        require_access(request, Access.OPERATOR)
+        path = request.match_info
+        change = api.PinVersion(path["name"], path["selector"], request.method == "PUT")
+        return create_json_response(await self._coordinator.call_leader(change))
 
     async def submit_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.OPERATOR)
@@ -105,6 +109,19 @@ class HttpApi:
         body = await self._metrics.encode_metrics()
         return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
+    async def _choose_server(self) -> str:
+        """Skip a server that has just failed, although its heartbeat has not timed out yet."""
+        servers = [item for item in self._coordinator.blobs.server_set.servers if item.is_live]
+        if not servers:
+            raise UnavailableError("no server is available")
+        start = next(self._redirect_counter)
+        for index in range(start, start + MAX_PROBE_COUNT):
+            address = servers[index % len(servers)].address
+            with contextlib.suppress(UnavailableError):
+                await self._coordinator.context.network.call(address, GetIdentity(), PROBE_TIMEOUT)
+                break
+        return address
+
     async def _read_version(self, request: web.Request) -> Version:
         require_access(request, Access.READER)
         path = request.match_info
@@ -129,6 +146,8 @@ def add_routes(application: web.Application, coordinator: Coordinator) -> None:
         [
             web.get("/v1/models/{name}/versions/{selector}", handlers.get_version),
             web.get("/v1/models/{name}/versions/{selector}/weights", handlers.get_weights),
+            web.put("/v1/models/{name}/versions/{selector}/pin", handlers.pin_version),
+            web.delete("/v1/models/{name}/versions/{selector}/pin", handlers.pin_version),
             web.post("/v1/jobs", handlers.submit_job),
             web.get("/v1/jobs", handlers.list_jobs),
             web.get("/v1/jobs/{id}", handlers.get_job),
