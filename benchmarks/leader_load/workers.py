@@ -17,7 +17,7 @@ from dualgap.protocol.manifest import DualGroup
 from dualgap.protocol.messages import (
     FeatureListReference,
     LoadBlocks,
-    ProbeServer,
+    LoadReport,
     PushUpdate,
     Ready,
     RunAttempt,
@@ -48,14 +48,12 @@ class FakeWorker:
         context = NodeContext(
             self._node_id, address, "", "0", self._network, self._router, metadata
         )
-        self.link = LeaderLink(context, "worker", lambda: self._load)
+        self.link = LeaderLink(context, "worker", NodeLoad)
         self._index = index
-        self._load = NodeLoad()
         self._pass_seconds = pass_seconds
 
     async def run(self, blobs: BlobClient) -> None:
         self._router.add_handler(LoadBlocks, self._load_blocks)
-        self._router.add_handler(ProbeServer, lambda _: asyncio.sleep(0))
         self._router.add_handler(RunAttempt, lambda request: self._run_attempt(request, blobs))
         async with open_listener(self._socket, self._network, self._router):
             await self.link.run()
@@ -63,12 +61,12 @@ class FakeWorker:
     async def _wait_for_pass(self) -> None:
         await asyncio.sleep(self._pass_seconds * random.uniform(0.8, 1))
 
-    async def _load_blocks(self, request: LoadBlocks) -> float:
+    async def _load_blocks(self, request: LoadBlocks) -> LoadReport:
         words = np.zeros(count_shard_words(request.problem), np.int64)
         self._features = FeatureListReference(self._node_id, "", encode_feature_list(words))
         if any(group.worker_id != self._node_id for group in request.groups):
             await self._wait_for_pass()
-        return 0.0
+        return LoadReport(0, 0.0)
 
     async def _open_attempt(self, request: RunAttempt) -> None:
         """A shard learns of an attempt from its first update. The leader does not include it."""
@@ -77,7 +75,6 @@ class FakeWorker:
         await self._network.call(address, update, request.timeout)
 
     async def _run_attempt(self, request: RunAttempt, blobs: BlobClient) -> Ready:
-        self._load = NodeLoad(running_attempt=request.attempt_id)
         content = f"{self._node_id}/{time.time()}".encode()
         digest, *_ = await asyncio.gather(
             blobs.put_blob(content, request.stamp, request.timeout),
@@ -97,11 +94,10 @@ class FakeWorker:
             list_states(request.groups),
             DualGroup(self._node_id, chain, block_ids),
             WorkerReport(1, 1, 0.0, 1.0, 1.0, 1),
-            evaluated_ids,
+            block_ids,
             block_sums.tobytes(),
-            BLOCK_NONZERO_COUNT * len(block_ids),
+            1.0,
             dict.fromkeys(PHASES, 0.0) | {"pass": self._pass_seconds},
-            (0.0,) * len(request.shards),
             TRAFFIC,
         )
 

@@ -29,31 +29,26 @@ def count_rows(client, dataset):
 
 
 @pytest.mark.parametrize(
-    ("row_counts", "expected_partitions", "worker_count", "expected_block_count"),
+    ("row_counts", "expected_partitions", "expected_block_counts"),
     [
-        ([10**7] * 400, None, 400, 160_000),
-        ([10**7], 400, 400, 400),
-        ([10**7] * 1000, None, 1000, 200_000),
-        ([10**6] * 400, None, 100, 20_200),
-        ([10**4] * 400, None, 400, 25_600),
-        ([10**6, 10**5] * 20, None, 8, 1280),
-        ([10**6, 10**5] * 20, None, 40, 2560),
-        ([10**4, 10**3] * 20, None, 8, 512),
-        ([6400], None, 8, 100),
-        ([270], None, 32, 34),
-        ([3], None, 8, 3),
+        ([18 * 10**6, 4 * 10**6] * 200, None, [400, 400]),
+        ([10**7], 400, [400]),
+        ([10**7] * 1000, None, [160]),
+        ([10**6, 10**5] * 20, None, [1024, 171]),
+        ([10**4] * 400, None, [40]),
+        ([6400], None, [640]),
+        ([3], None, [3]),
     ],
 )
-def test_block_count(row_counts, expected_partitions, worker_count, expected_block_count):
+def test_block_count(row_counts, expected_partitions, expected_block_counts):
     sources = [
         SourceDescription("file", str(index), FeatureSpecification(), row_count, 0)
         for index, row_count in enumerate(row_counts)
     ]
-    plans = plan_partitions(sources, [], 1.0, expected_partitions, worker_count, stamp=0)
+    plans = plan_partitions(sources, [], 1.0, expected_partitions, stamp=0)
     sizes = [plan.rows_per_block for plan in plans.values()]
-    block_count = sum(math.ceil(rows / size) for rows, size in zip(row_counts, sizes, strict=True))
-    assert block_count == pytest.approx(expected_block_count, rel=0.05)
-    assert max(sizes) <= 1.5 * min(sizes)
+    counts = [math.ceil(rows / size) for rows, size in zip(row_counts, sizes, strict=True)]
+    assert counts[: len(expected_block_counts)] == pytest.approx(expected_block_counts, rel=0.01)
 
 
 def test_known_files_are_skipped_without_parsing(shared_client, tmp_path, unique_name, monkeypatch):

@@ -7,7 +7,6 @@ import pytest
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from dualgap.worker.block_set import BlockSet
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -30,60 +29,48 @@ async def run_job(simulation, name, is_finished=lambda job: job.state == "certif
     return states[-1].find_job(name)
 
 
-@pytest.mark.parametrize(("new_count", "expected_count"), [(1, 4), (2, 5)])
-def test_job_starts_without_a_few_uncached_workers(monkeypatch, new_count, expected_count):
-    """One of 5 workers stands for the 2%, which need more blocks than the simulator has."""
-    simulation, load_batch = create_simulation(WORKER_COUNT), BlockSet._load_batch
-    machines = simulation.cluster.list_machines("worker")[:new_count]
-    states = simulation.history.states
+def delay_loads(simulation, get_seconds):
+    simulation.cluster.bus.rules.append(
+        lambda source, target, name: get_seconds(target) if name == "LoadBlocks" else 0
+    )
 
-    async def load_batch_slowly(self, blocks):
-        await asyncio.sleep(LOAD_SECONDS)
-        await load_batch(self, blocks)
+
+def test_job_starts_without_an_uncached_worker_which_then_gets_its_share():
+    simulation = create_simulation(WORKER_COUNT)
+    machine, states = simulation.cluster.machines["worker-0"], simulation.history.states
 
     def has_all_workers():
         return states[-1].find_job("second").recent_rounds[-1].included_workers == WORKER_COUNT
 
     async def run_jobs():
-        for machine in machines:
-            machine.begin_outage(loses_power=False)
+        machine.begin_outage(loses_power=False)
         await run_job(simulation, "first", gap=0.01)
-        for machine in machines:
-            machine.end_outage()
+        machine.end_outage()
+        delay_loads(simulation, lambda address: LOAD_SECONDS * (address == machine.address))
         await asyncio.sleep(10.0)
         options = {"loss": "hinge", "gap": 1e-12}
         job = await run_job(simulation, "second", lambda job: job.round_count, **options)
-        sweep = job.recent_rounds[0]
-        assert sweep.included_workers == expected_count
-        assert (sweep.elapsed_seconds > LOAD_SECONDS) == (expected_count == WORKER_COUNT)
+        assert job.recent_rounds[0].included_workers == WORKER_COUNT - 1
+        assert job.recent_rounds[0].elapsed_seconds < LOAD_SECONDS
         await wait_until(has_all_workers)
         await simulation.client.send_change(api.CancelJob("second"))
 
-    monkeypatch.setattr("dualgap.protocol.scheduler.DISPENSABLE_WORKER_SHARE", 1 / WORKER_COUNT)
-    monkeypatch.setattr(BlockSet, "_load_batch", load_batch_slowly)
     simulation.run_scenario(run_jobs)
 
 
 @pytest.mark.parametrize(("slowdown", "expected_count"), [(1.5, 8), (10, 7)])
-def test_job_waits_only_for_a_load_that_will_end_in_time(monkeypatch, slowdown, expected_count):
-    """Each worker loads five blocks, one at a time. The timeout of the last is 2.2 loads."""
-    simulation, load_batch = create_simulation(8), BlockSet._load_batch
+def test_load_misses_the_deadline_only_if_the_others_were_twice_as_fast(slowdown, expected_count):
+    """Every load takes longer than the first deadline."""
+    simulation = create_simulation(8)
 
-    async def load_batch_slowly(self, blocks):
-        is_slow = asyncio.get_running_loop().name == "worker-0"
-        await asyncio.sleep(LOAD_SECONDS / 5 * (slowdown if is_slow else 1))
-        await load_batch(self, blocks)
-
-    async def check_sweep():
+    async def check_first_round():
         await asyncio.sleep(5.0)
-        sweep = (await run_job(simulation, "job", gap=0.01)).recent_rounds[0]
-        assert sweep.included_workers == expected_count
-        assert sweep.elapsed_seconds < 2 * LOAD_SECONDS
+        record = (await run_job(simulation, "job", gap=0.01)).recent_rounds[0]
+        assert record.included_workers == expected_count
+        assert record.elapsed_seconds < 4 * 5.0
 
-    for name in ("MAX_READ_BATCH_BYTES", "CONCURRENT_READ_BATCHES"):
-        monkeypatch.setattr(f"dualgap.worker.block_set.{name}", 1)
-    monkeypatch.setattr(BlockSet, "_load_batch", load_batch_slowly)
-    simulation.run_scenario(check_sweep)
+    delay_loads(simulation, lambda address: 5.0 * (slowdown if address == "worker-0" else 1))
+    simulation.run_scenario(check_first_round)
 
 
 def test_load_may_overtake_the_first_heartbeat_reply_of_a_restarted_worker(monkeypatch):
@@ -109,5 +96,7 @@ def test_load_may_overtake_the_first_heartbeat_reply_of_a_restarted_worker(monke
         assert (server_counts, errors) == ([0], [])
         assert job.recent_rounds[0].included_workers == 3
 
-    monkeypatch.setattr(WorkerPool, "record_error", lambda _, node_id, error: errors.append(error))
+    monkeypatch.setattr(
+        WorkerPool, "record_error", lambda _, node_id, error, *__: errors.append(error)
+    )
     simulation.run_scenario(restart_worker)

@@ -95,7 +95,8 @@ def test_new_leader_does_not_mistake_other_workers_for_the_previous_owners():
             stopped_machine.end_outage()
             pause_machine(owner, 1.0)
         await wait_until(cluster.list_leaders)
-        assert await count_included_workers(simulation, 1) == [WORKER_COUNT]
+        counts = await count_included_workers(simulation, 2)
+        assert counts == [WORKER_COUNT - 3, WORKER_COUNT]
 
     run_during_job(delay_three_owners)
 
@@ -105,7 +106,6 @@ def test_workers_neither_poll_nor_read_the_store_during_an_election():
         cluster = simulation.cluster
         restart_machines(cluster.list_machines("worker"))  # They now know every coordinator.
         await asyncio.sleep(4.0)
-        # The last worker to restart may get its blocks only by rebalancing, within 30 rounds.
         await wait_until(
             lambda: get_job(simulation).recent_rounds[-1].included_workers == WORKER_COUNT
         )

@@ -1,120 +1,164 @@
-"""Revised budgets and the backup evaluation, in the simulator."""
+"""Slow workers and servers in the simulator, which audits every version. All times are virtual."""
 
 import asyncio
-import math
 
 import pytest
-from msgspec.structs import replace
 
-from dualgap.errors import UnavailableError
-from dualgap.protocol.evaluation import Evaluation
-from dualgap.protocol.messages import EvaluateBlocks, Ready, RunAttempt
-from dualgap.worker.node import Worker
+from dualgap.coordinator.worker_pool import WorkerPool
+from dualgap.protocol import api
+from dualgap.protocol.messages import ResendUpdate, RunAttempt
+from dualgap.protocol.records import JobOptions
+from dualgap.scheduling.timing import MIN_DEADLINE_SECONDS
+from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
 pytestmark = pytest.mark.usefixtures("single_pass")
 
-WORKER_COUNT = 10
-DELAY_SECONDS = 0.3
-run_attempt, evaluate_blocks = Worker._run_attempt, Worker._evaluate_blocks
+WORKER_COUNT = 8
+CONSTANTS = {
+    "solver.local_problem._NONZEROS_PER_POLL": 4,
+    "protocol.planning.MIN_SHARD_FEATURES": 4,
+}
 
 
-def run_job(**options):
-    """Return the requests and reports until the certificate, which the simulator audits."""
-    simulation = Simulation(
-        Scenario(
-            0,
-            worker_count=WORKER_COUNT,
-            initial_partitions=("large",),
-            constants={"solver.local_problem._NONZEROS_PER_POLL": 4},
-            **options,
-        )
-    )
-    calls, states = [], simulation.history.states
+class Experiment:
+    """calls holds (address, request, reply) for each answered call."""
 
-    def has_job_ended():
-        return any(state.jobs for state in states) and not any(
-            job.is_active for job in states[-1].jobs
-        )
+    def __init__(self, monkeypatch):
+        options = {"activities": (), "initial_partitions": ("large",), "read_seconds": 50.0}
+        scenario = Scenario(0, worker_count=WORKER_COUNT, constants=CONSTANTS, **options)
+        self.simulation = Simulation(scenario)
+        self.cluster, self.states = self.simulation.cluster, self.simulation.history.states
+        self.calls, self.evicted_ids = [], []
+        self.cluster.bus.reply_observers.append(lambda *call: self.calls.append(call))
+        evict_worker = WorkerPool._evict_worker
 
-    def record_reply(address, request, reply):
-        if isinstance(reply, Ready) and not has_job_ended():
-            calls.append((request, reply))
+        def record_eviction(pool, worker_id, reason):
+            self.evicted_ids.append(worker_id)
+            evict_worker(pool, worker_id, reason)
 
-    simulation.cluster.bus.reply_observers.append(record_reply)
-    simulation.run_scenario(lambda: wait_until(has_job_ended))
-    return calls
+        monkeypatch.setattr(WorkerPool, "_evict_worker", record_eviction)
 
+    async def run_job(self, name, gap=0.002):
+        await wait_until(lambda: self.states[-1].datasets)
+        await asyncio.sleep(3.0)
+        self.calls.clear()
+        options = JobOptions(name, name, ("window",), gap=gap)
+        await self.simulation.client.send_change(api.SubmitJob(options))
+        await wait_until(lambda: self.states[-1].find_job(name).state == "certified")
+        return self.states[-1].find_job(name)
 
-async def interrupt_one_worker(worker, request):
-    """Another worker exhausts its budget in each round, and evaluates its own blocks late."""
-    if request.is_evaluation:
-        await asyncio.sleep(DELAY_SECONDS)
-    elif worker._context.node_id == f"worker-{request.round % WORKER_COUNT}" and request.round > 2:
-        request = replace(request, budget_seconds=-1.0)
-    return await run_attempt(worker, request)
+    def list_attempts(self, worker_id):
+        return [
+            (request, reply)
+            for address, request, reply in self.calls
+            if address == worker_id and isinstance(request, RunAttempt)
+        ]
 
+    def slow_down_worker(self, is_slow, factor=25):
+        """is_slow receives the number of committed rounds."""
 
-async def refuse_evaluation(worker, request):
-    raise UnavailableError("injected failure")
+        def set_speed(source, target, name):
+            if (target, name) == ("worker-0", "RunAttempt"):
+                round_count = self.states[-1].jobs[-1].round_count
+                self.cluster.machines[target].loop.slowdown_factor = (
+                    factor if is_slow(round_count) else 1
+                )
 
-
-async def report_other_duals(worker, request):
-    ready = await evaluate_blocks(worker, request)
-    return replace(ready, starting_states=(), block_sums=bytes(len(ready.block_sums)))
-
-
-def count_owner_evaluations(calls):
-    return sum(isinstance(request, RunAttempt) and request.is_evaluation for request, _ in calls)
+        self.cluster.bus.send_observers.append(set_speed)
 
 
-def test_certificate_does_not_wait_for_a_straggler(monkeypatch):
-    monkeypatch.setattr(Worker, "_run_attempt", interrupt_one_worker)
-    calls = run_job()
-    assert any(isinstance(request, EvaluateBlocks) for request, _ in calls)
-    assert count_owner_evaluations(calls) == 0
+@pytest.fixture
+def experiment(monkeypatch):
+    return Experiment(monkeypatch)
 
 
-@pytest.mark.parametrize("handler", [refuse_evaluation, report_other_duals])
-def test_owner_completes_the_certificate_if_the_backup_fails(monkeypatch, handler):
-    monkeypatch.setattr(Worker, "_run_attempt", interrupt_one_worker)
-    monkeypatch.setattr(Worker, "_evaluate_blocks", handler)
-    assert count_owner_evaluations(run_job()) > 0
+def test_slow_worker_loses_its_share_for_later_jobs_too(experiment):
+    async def run_jobs():
+        await experiment.run_job("first")
+        (request, ready), *_ = experiment.list_attempts("worker-0")
+        assert request.phase == "statistics"
+        assert 0 < len(ready.evaluated_block_ids) < len(request.selected_block_ids)
+        job = await experiment.run_job("second", gap=0.05)
+        assert {record.included_workers for record in job.recent_rounds} == {WORKER_COUNT - 1}
+
+    experiment.slow_down_worker(lambda _: True, factor=60)
+    experiment.simulation.run_scenario(run_jobs)
+    assert not experiment.evicted_ids
 
 
-def test_first_pass_of_a_late_worker_gets_the_revised_budget(monkeypatch):
-    async def delay_first_pass(worker, request):
-        if (worker._context.node_id, request.round) != ("worker-0", 2):
-            return await run_attempt(worker, request)
-        async with worker._job._lock:
-            task = asyncio.create_task(
-                run_attempt(worker, replace(request, budget_seconds=math.inf))
-            )
-            await asyncio.sleep(DELAY_SECONDS)
-        reports.append((await task).report)
-        return task.result()
+def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experiment):
+    async def run_job():
+        await experiment.run_job("job", gap=1e-6)
+        attempts = {
+            request.round: (request, ready)
+            for request, ready in experiment.list_attempts("worker-0")
+        }
+        assert 0 < attempts[4][1].completed_fraction < 1 == attempts[5][1].completed_fraction
+        assert attempts[3][1].evaluated_block_ids == attempts[5][1].evaluated_block_ids
 
-    reports = []
-    monkeypatch.setattr(Worker, "_run_attempt", delay_first_pass)
-    monkeypatch.setattr("dualgap.protocol.pacing.REVISED_PASS_BUDGET_FACTOR", -1e6)
-    run_job()
-    assert 0 < reports[0].processed_row_count < reports[0].row_count
+    experiment.slow_down_worker(lambda round_count: round_count == 3)
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids
 
 
-def test_evaluation_that_ends_an_opening_does_not_wait_for_a_straggler(monkeypatch):
-    async def evaluate_slowly(worker, request):
-        is_slow = request.is_evaluation and worker._context.node_id == "worker-0"
-        asyncio.get_running_loop().slowdown_factor = 20 if is_slow else 1
-        if not is_slow:
-            return await run_attempt(worker, request)
-        slow_reports.append(await run_attempt(worker, request))
-        return slow_reports[-1]
+def test_certificate_does_not_wait_for_a_straggler(experiment):
+    async def run_jobs():
+        last_round = (await experiment.run_job("first")).round_count
+        experiment.slow_down_worker(lambda round_count: round_count >= last_round)
+        await experiment.run_job("second")
+        assert experiment.list_attempts("worker-0")[-1][0].phase == "pass"
+        assert experiment.list_attempts("worker-1")[-1][0].phase == "evaluation"
 
-    slow_reports = []
-    monkeypatch.setattr(Worker, "_run_attempt", evaluate_slowly)
-    monkeypatch.setattr("dualgap.solver.opening.MIN_OPENING_BLOCKS_PER_WORKER", 0)
-    monkeypatch.setattr(Evaluation, "is_next_probably_certified", lambda *_: True)
-    calls = run_job(target_gap=0.1)
-    assert any(isinstance(request, EvaluateBlocks) for request, _ in calls)
-    assert not any(reply in slow_reports for _, reply in calls)
+    experiment.simulation.run_scenario(run_jobs)
+
+
+def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
+    def slow_down_workers(source, target, name):
+        if name == "RunAttempt" and experiment.states[-1].jobs[-1].round_count == 3:
+            experiment.cluster.machines[target].loop.slowdown_factor = 100
+
+    async def run_job():
+        *_, previous, last = (await experiment.run_job("job", gap=0.01)).recent_rounds
+        assert last.elapsed_seconds - previous.elapsed_seconds > 3 * MIN_DEADLINE_SECONDS
+
+    experiment.cluster.bus.send_observers.append(slow_down_workers)
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids
+
+
+@pytest.mark.parametrize("message", ["PullModel", "PushUpdate", "SumUpdates", "ApplyStep"])
+def test_shard_of_a_paused_server_moves_within_the_attempt(experiment, message):
+    paused = []
+
+    def pause_server(source, target, name):
+        if name == message and not paused and experiment.states[-1].jobs[-1].round_count == 2:
+            paused.append(experiment.cluster.machines[target].loop)
+            paused[0].pause_count += 1
+
+    async def run_job():
+        job = await experiment.run_job("job")
+        paused[0].resume_process()
+        assert {record.included_workers for record in job.recent_rounds} == {WORKER_COUNT}
+        assert [request.round for request, _ in experiment.list_attempts("worker-0")].count(3) == 1
+        assert any(isinstance(request, ResendUpdate) for _, request, _ in experiment.calls)
+
+    experiment.cluster.bus.send_observers.append(pause_server)
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids
+
+
+def test_worker_that_misses_one_attempt_is_not_evicted(experiment):
+    def drop_announcement(source, target, name):
+        is_dropped = (target, name) == ("worker-0", "RunAttempt")
+        return LOST if is_dropped and experiment.states[-1].jobs[-1].round_count == 3 else 0
+
+    async def run_job():
+        job = await experiment.run_job("job", gap=1e-6)
+        counts = [record.included_workers for record in job.recent_rounds]
+        assert counts[2:5] == [WORKER_COUNT, WORKER_COUNT - 1, WORKER_COUNT]
+
+    experiment.cluster.bus.rules.append(drop_announcement)
+    experiment.simulation.run_scenario(run_job)
+    assert not experiment.evicted_ids

@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import pytest
 
 from dualgap.protocol.attempt import Attempt
@@ -23,46 +25,26 @@ INVALID_REPORTS = {
 
 @pytest.fixture
 def attempt():
-    return Attempt(ATTEMPT_ID, BASE, GROUPS, deadline_seconds=1.0)
+    return Attempt(SimpleNamespace(attempt_id=ATTEMPT_ID, base=BASE), GROUPS)
 
 
 def test_attempt_closes_after_all_reports(attempt):
     for worker_id, report in REPORTS.items():
         assert attempt.pending_workers
-        assert attempt.accept_report(worker_id, report, 0.1)
+        assert attempt.accept_report(worker_id, report)
     assert not attempt.pending_workers
     assert attempt.included == REPORTS
 
 
 @pytest.mark.parametrize("case_name", INVALID_REPORTS)
 def test_invalid_report_is_rejected(attempt, case_name):
-    assert not attempt.accept_report("a", INVALID_REPORTS[case_name], 0.1)
+    assert not attempt.accept_report("a", INVALID_REPORTS[case_name])
     assert attempt.included == {}
 
 
 def test_duplicate_late_and_unknown_workers_are_rejected(attempt):
-    attempt.accept_report("a", REPORTS["a"], 0.1)
+    attempt.accept_report("a", REPORTS["a"])
     attempt.exclude_worker("b")
     for worker_id, report in [("a", REPORTS["a"]), ("b", REPORTS["b"]), ("d", REPORTS["c"])]:
-        assert not attempt.accept_report(worker_id, report, 0.1)
+        assert not attempt.accept_report(worker_id, report)
     assert list(attempt.included) == ["a"]
-
-
-# The time of each report, the elapsed time, the attempt in the heartbeat, and the expected result.
-DEADLINE_CASES = {
-    "before_deadline": ({"a": 0.1, "b": 0.1}, 0.9, None, False),
-    "slower_than_majority": ({"a": 0.1, "b": 0.1}, 1.1, ATTEMPT_ID, True),
-    "majority_is_still_running": ({"a": 0.1}, 9.0, ATTEMPT_ID, False),
-    "announcement_was_lost": ({}, 1.1, None, True),
-    "running_an_earlier_attempt": ({}, 1.1, (2, 4), True),
-    "slow_majority_extends_deadline": ({"a": 3.0, "b": 4.0}, 7.9, ATTEMPT_ID, False),
-    "after_extended_deadline": ({"a": 3.0, "b": 4.0}, 8.1, ATTEMPT_ID, True),
-}
-
-
-@pytest.mark.parametrize("case_name", DEADLINE_CASES)
-def test_deadline(attempt, case_name):
-    report_times, elapsed_seconds, running_attempt, expected = DEADLINE_CASES[case_name]
-    for worker_id, seconds in report_times.items():
-        attempt.accept_report(worker_id, REPORTS[worker_id], seconds)
-    assert attempt.is_worker_late(elapsed_seconds, running_attempt) == expected

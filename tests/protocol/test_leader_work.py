@@ -9,9 +9,10 @@ from dualgap.concurrency import SLICE_WORK
 from dualgap.protocol.block_table import create_block_table
 from dualgap.protocol.manifest import Block, replace_groups, select_groups
 from dualgap.protocol.records import BlockReference
-from dualgap.protocol.scheduler import BlockScheduler
+from dualgap.scheduling.assignment import BlockAssignment
 from dualgap.storage.blob_client import BlobRange
 from tests.protocol.builders import create_group
+from tests.scheduling import model
 
 WORKER_IDS = [f"worker-{index}" for index in range(40)]
 
@@ -19,17 +20,6 @@ WORKER_IDS = [f"worker-{index}" for index in range(40)]
 def distribute_blocks(block_count, worker_ids):
     step = len(worker_ids)
     return {key: range(index, block_count, step) for index, key in enumerate(worker_ids)}
-
-
-def create_scheduler(block_count, cached_ids=(), owner_ids=()):
-    scheduler = BlockScheduler(
-        [10] * block_count, distribute_blocks(block_count, cached_ids).items(), {}
-    )
-    for worker_id in WORKER_IDS:
-        scheduler.add_worker(worker_id)
-    for load in distribute_blocks(block_count, owner_ids).items():
-        scheduler.confirm_load(*load)
-    return scheduler
 
 
 def create_table(block_count):
@@ -45,12 +35,17 @@ def commit_groups(block_count):
     yield 0
 
 
+def assign_blocks(block_count):
+    """Plan a job's first loads and a rebalancing, in a single step."""
+    assignment = BlockAssignment(model.create_table([100] * (block_count // 100), 2000), ())
+    for worker_count in (30, 40):
+        model.load_targets(assignment, model.create_shares(worker_count))
+    yield 0
+
+
 COMPUTATIONS = {
     "table": create_table,
-    "uncached": lambda count: create_scheduler(count).plan_unowned_blocks(),
-    "cached": lambda count: create_scheduler(count, WORKER_IDS).plan_unowned_blocks(),
-    "more_workers": lambda count: create_scheduler(count, WORKER_IDS[:30]).plan_unowned_blocks(),
-    "rebalance": lambda count: create_scheduler(count, (), WORKER_IDS[:20]).plan_rebalance(),
+    "assignment": assign_blocks,
     "round": commit_groups,
 }
 

@@ -45,6 +45,16 @@ def test_node_that_receives_no_replies_is_absent(membership, unanswered_count, e
     assert membership.is_live(membership.members["a"]) == expected
 
 
+@pytest.mark.parametrize(("interval_seconds", "expected"), [(0.15, False), (0.4, True)])
+def test_absence_timeout_grows_when_all_heartbeats_are_late(membership, interval_seconds, expected):
+    membership.absence_seconds = 0.5
+    for _ in range(10):
+        membership.time += interval_seconds
+        send_heartbeats(membership, "abcd")
+    membership.time += 1.5
+    assert membership.is_live(membership.members["a"]) == expected
+
+
 def test_backoff_doubles_up_to_a_limit_and_resets(membership):
     member = membership.members["a"]
     for failure_index in range(MAX_BACKOFF_EXPONENT + 3):

@@ -98,7 +98,6 @@ async def import_sources(
             stored.partitions,
             negative_sampling_rate,
             expected_partitions,
-            lease.worker_count,
             lease.stamp,
         )
         writes = (write_partition(sources[index], plan) for index, plan in plans.items())

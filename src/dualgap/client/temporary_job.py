@@ -34,9 +34,7 @@ def start_temporary_job(
     async def prefetch_files() -> None:
         await files.describe_files(paths)
         files.start_prefetch(
-            plan_partitions(
-                files.descriptions, (), sampling_rate, options.expected_partitions, worker_count, 0
-            )
+            plan_partitions(files.descriptions, (), sampling_rate, options.expected_partitions, 0)
         )
 
     def start_parsing() -> None:

@@ -1,34 +1,28 @@
-"""Announces an attempt to the workers and collects their reports until it closes."""
+"""Runs one attempt of a phase on the workers, and collects their reports until it closes."""
 
-import asyncio
-import contextlib
 import math
+import statistics
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import Steps, gather_results, run_in_slices
+from dualgap.concurrency import Steps, run_in_slices
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
-from dualgap.errors import DualgapError, UnavailableError
+from dualgap.errors import CallTimeoutError, DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt
-from dualgap.protocol.heartbeats import AttemptId, NodeIdentity
+from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import DualGroup, GroupIndex, is_assignment_unchanged
-from dualgap.protocol.messages import ReviseBudget, RunAttempt, TransferFailure
-from dualgap.protocol.pacing import (
-    DISPENSABLE_WORKER_SHARE,
-    MAX_BACKUP_SHARE,
-    REVISED_WORKER_SHARE,
-    Pacing,
-    compute_revised_budget,
-)
-from dualgap.solver.local_problem import StepInterruptedError
+from dualgap.protocol.messages import Phase, Ready, ReviseAttempt, RunAttempt, TransferFailure
+from dualgap.scheduling.timing import Timing, compute_time_limit, count_quorum, extrapolate_seconds
 from dualgap.solver.parameters import StepParameters
 from dualgap.storage.digests import Digest
+from dualgap.tasks import TaskSet
 
-MAX_CONSECUTIVE_TRANSFER_FAILURES = 2
+# An attempt waits this many time limits for a worker's partial work.
+WAIT_TIME_LIMITS = 1.5
 
 
 def _select_owners(
@@ -46,209 +40,221 @@ def _select_owners(
 
 
 class AttemptRunner:
-    def __init__(self, term: Term, workers: WorkerPool, shards: ShardPool, pacing: Pacing) -> None:
+    def __init__(self, term: Term, workers: WorkerPool, shards: ShardPool, timing: Timing) -> None:
         self._term = term
-        self._workers = workers
+        self._pool = workers
         self._shards = shards
-        self._pacing = pacing
-        self._failure_counts: Counter[str] = Counter()
-        self._slow_sweepers: set[str] = set()
-        self._probed_attempt_id: AttemptId | None = None
+        self._timing = timing
+        # For each worker of the last attempt: the start of the last attempt that it answered.
+        self._answer_times: dict[str, float] = {}
+        # The workers that did not complete the last attempt.
+        self._stragglers: list[str] = []
 
-    def create_request(
-        self, base: Digest, stamp: int, parameters: StepParameters, is_evaluation: bool
-    ) -> RunAttempt:
-        """Return the announcement of a new attempt, without the fields that differ by worker."""
-        return RunAttempt(
-            attempt_id=self._term.create_id(),
-            incarnation="",
-            plan=self._workers.manifest.plan,
-            base=base,
-            round=self._workers.manifest.round + 1,
-            stamp=stamp,
-            parameters=parameters,
-            shards=self._shards.locations,
-            groups=(),
-            selected_block_ids=None,
-            is_evaluation=is_evaluation,
-            budget_seconds=math.inf,
-            timeout=self._pacing.get_transfer_timeout(),
-        )
-
-    async def run_attempt(
+    async def run_phase(
         self,
+        phase: Phase,
         base: Digest,
         stamp: int,
-        parameters: StepParameters,
-        selected: set[int] | None,
-        is_evaluation: bool = False,
+        plan_step: Callable[[int], StepParameters],
+        block_ids: Collection[int] | None = None,
     ) -> Attempt:
-        """Return the closed attempt of the owners of the selected blocks (None: all blocks).
+        """Return a closed attempt on block_ids (None: all blocks), whose reports may be partial.
 
-        Raises UnavailableError if a shard's server is lost or every worker fails.
+        plan_step receives the number of workers that own blocks. To finish a statistics pass or an
+        evaluation, repeat the call with the blocks that no report lists. Raises UnavailableError if
+        no worker reports.
         """
-        pool, pacing = self._workers, self._pacing
-        workers, owned_blocks = dict(pool.workers), dict(pool.scheduler.owned_blocks)
+        pool, timing, selected = (
+            self._pool,
+            self._timing,
+            None if block_ids is None else set(block_ids),
+        )
+        wait_start_time = self._term.context.get_monotonic_time()
+        await self._wait_for_owners(phase, selected)
+        wait_seconds = self._term.context.get_monotonic_time() - wait_start_time
+        self._shards.assign_servers(pool.manifest)
+        workers, owned_blocks = dict(pool.workers), pool.scheduler.owned_blocks
+        all_costs = pool.scheduler.get_costs()
         groups, selected_ids = await run_in_slices(
             _select_owners(pool.group_index, owned_blocks, selected)
         )
+        parameters = plan_step(max(1, len(owned_blocks)))
         if not is_assignment_unchanged(pool.manifest, groups):
             parameters = replace(parameters, uses_local_momentum=False)
-        common_request = self.create_request(base, stamp, parameters, is_evaluation)
-        attempt = Attempt(common_request.attempt_id, base, groups, pacing.get_deadline_seconds())
-        budget_seconds = math.inf
-        if not (is_evaluation or parameters.is_sweep):
-            budget_seconds = pacing.get_budget_seconds(attempt.compute_blocks_per_worker())
-        revised_count = int(self._get_revised_share(common_request) * len(groups))
-        start_time = self._term.membership.time
+        mean_cost = statistics.fmean(all_costs[worker_id] for worker_id in owned_blocks)
+        time_limit = timing.predict_time_limit(phase, mean_cost)
+        if len(owned_blocks) - len(groups) >= count_quorum(len(owned_blocks)):
+            # These few workers have no quorum of their own, from whose times a limit would follow.
+            time_limit = min(time_limit, timing.get_round_seconds())
+        request = RunAttempt(
+            attempt_id=self._term.create_id(),
+            incarnation="",
+            plan=pool.manifest.plan,
+            base=base,
+            round=pool.manifest.round + 1,
+            stamp=stamp,
+            parameters=parameters,
+            shards=self._shards.get_locations(),
+            groups=(),
+            selected_block_ids=None,
+            phase=phase,
+            time_limit_seconds=time_limit,
+            timeout=timing.get_transfer_timeout(),
+        )
+        attempt, start_time = Attempt(request, groups), self._term.membership.time
+        attempt.wait_seconds = wait_seconds
         failures: dict[str, TransferFailure] = {}
-        tasks: list[asyncio.Task[None]] = []
-
-        def start_revision(_: object) -> None:
-            nonlocal revised_count
-            if 0 < len(attempt.pending_workers) <= revised_count and attempt.included:
-                revised_count = 0
-                tasks.append(asyncio.create_task(self._revise_budgets(attempt, common_request)))
 
         def start_calls() -> Steps[None]:
             for worker_id, worker_groups in groups.items():
-                worker = workers[worker_id]
-                request = replace(
-                    common_request,
-                    incarnation=worker.incarnation,
+                worker_request = replace(
+                    request,
+                    incarnation=workers[worker_id].incarnation,
                     groups=worker_groups,
                     selected_block_ids=selected_ids.get(worker_id),
-                    budget_seconds=budget_seconds,
                 )
-                if worker_id in self._slow_sweepers and parameters.is_sweep:
-                    self._slow_sweepers.remove(worker_id)
-                    request = replace(request, budget_seconds=pacing.get_sweep_budget_seconds())
-                call = self._call_worker(attempt, worker, request, start_time, failures)
-                tasks.append(asyncio.create_task(call))
-                tasks[-1].add_done_callback(start_revision)
+                tasks.start_task(
+                    self._call_worker(attempt, workers[worker_id], worker_request, failures)
+                )
                 yield len(owned_blocks[worker_id])
 
-        try:
+        with TaskSet() as tasks:
             await run_in_slices(start_calls())
-            while attempt.pending_workers:
-                await pool.changes.wait_for_notification(self._term.get_tick_seconds())
-                self._shards.require_live_servers()
-                self._exclude_late_workers(attempt, start_time)
-        finally:
-            revised_count = 0
-            for task in tasks:
-                task.cancel()
-        self._attribute_failures(failures)
-        slow_ids = sorted(self._slow_sweepers.intersection(groups))
-        self._evict_slow_sweepers(attempt, slow_ids)
-        if not (attempt.included or slow_ids):
+            await self._wait_for_reports(attempt, workers, len(owned_blocks), start_time, tasks)
+        self._record_failures(attempt, failures, start_time)
+        if not attempt.included:
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
-        if failures:
-            self._probe_workers(attempt)
+        if selected is None or len(selected) >= sum(map(len, owned_blocks.values())):
+            self._record_times(attempt, all_costs, mean_cost)
         return attempt
+
+    async def _wait_for_owners(self, phase: Phase, selected: set[int] | None) -> None:
+        """A pass may omit some blocks. Other phases need all, and avoid the last stragglers."""
+        pool, count_unowned = self._pool, self._pool.scheduler.count_unowned_blocks
+        await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds() / 2)
+        max_count = len(pool.table) // 2 if phase == "pass" else 0
+        await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
+        owned_blocks = pool.scheduler.owned_blocks
+        remaining_ids = [
+            block_id
+            for worker_id in self._stragglers
+            for block_id in owned_blocks.get(worker_id, ())
+            if selected is not None and block_id in selected
+        ]
+        if remaining_ids:
+            await pool.move_blocks(remaining_ids, sorted(owned_blocks.keys() - self._stragglers))
+            await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
 
     async def _call_worker(
         self,
         attempt: Attempt,
         worker: NodeIdentity,
         request: RunAttempt,
-        start_time: float,
         failures: dict[str, TransferFailure],
     ) -> None:
-        membership, pool, worker_id = self._term.membership, self._workers, worker.node_id
-        try:
-            # Heartbeats and the deadline decide when to stop waiting; this timeout is a backstop.
-            timeout = 100 * request.timeout
-            reply = await self._term.context.network.call(worker.address, request, timeout)
-        except StepInterruptedError:
-            if request.parameters.is_sweep:
-                self._slow_sweepers.add(worker_id)
-        except DualgapError as error:
-            pool.record_error(worker_id, error)
-            if worker_id in attempt.pending_workers:
-                pool.evict_worker(worker_id, str(error))
-        else:
-            if isinstance(reply, TransferFailure):
-                pool.record_error(worker_id, reply.create_error())
-                failures[worker_id] = reply
-            elif attempt.accept_report(worker_id, reply, membership.time - start_time):
-                membership.record_sent_bytes(worker_id, reply.sent_byte_count)
-                del self._failure_counts[worker_id]
+        pool, worker_id = self._pool, worker.node_id
+        reply: Ready | TransferFailure | None = None
+        while reply is None and worker_id in attempt.pending_workers:
+            try:
+                reply = await self._term.context.network.call(
+                    worker.address, request, request.timeout
+                )
+            except CallTimeoutError:
+                continue  # The request may be lost. Only the deadline ends the wait.
+            except DualgapError as error:
+                pool.record_error(worker_id, error)
+                break
+        if isinstance(reply, TransferFailure):
+            failures[worker_id] = reply
+        elif reply is not None and attempt.accept_report(worker_id, reply):
+            self._term.membership.record_sent_bytes(worker_id, reply.sent_byte_count)
+            pool.record_success(worker_id)
         attempt.exclude_worker(worker_id)
-        if not attempt.pending_workers:
+        if len(attempt.pending_workers) in (
+            0,
+            len(attempt.groups) - count_quorum(len(attempt.groups)),
+        ):
             pool.changes.notify_waiters()
 
-    def _get_revised_share(self, request: RunAttempt) -> float:
-        """Return the share of the workers that get their budget from the times of the others.
+    async def _wait_for_reports(
+        self,
+        attempt: Attempt,
+        workers: Mapping[str, NodeIdentity],
+        owner_count: int,
+        start_time: float,
+        tasks: TaskSet,
+    ) -> None:
+        """Wait for half a deadline, which extends while most workers are still working."""
+        pool, request, network = self._pool, attempt.request, self._term.context.network
+        addresses = tuple(address for address, _ in request.shards)
+        sent = ReviseAttempt(request.attempt_id, 0, request.time_limit_seconds, addresses)
+        quorum_seconds = 0.0
+        while True:
+            pool.update_workers()
+            for worker_id in list(attempt.pending_workers):
+                if pool.workers.get(worker_id) is not workers[worker_id]:
+                    attempt.exclude_worker(worker_id)
+            complete = [item for item in attempt.included.values() if item.completed_fraction == 1]
+            limit = compute_time_limit(
+                request.phase, map(extrapolate_seconds, complete), len(attempt.groups)
+            )
+            limit = limit if limit < 0.9 * sent.time_limit_seconds else sent.time_limit_seconds
+            seconds = self._term.membership.time - start_time
+            if owner_count - len(attempt.pending_workers) < count_quorum(owner_count):
+                quorum_seconds = seconds
+            attempt.deadline_seconds = max(
+                self._timing.get_deadline_seconds(),
+                4 * quorum_seconds,
+                2 * WAIT_TIME_LIMITS * limit if limit < math.inf else 0.0,
+            )
+            if not attempt.pending_workers or seconds > attempt.deadline_seconds / 2:
+                return
+            self._shards.replace_lost_servers()
+            addresses = tuple(address for address, _ in self._shards.get_locations())
+            if (limit, addresses) != (sent.time_limit_seconds, sent.shard_addresses):
+                sent = ReviseAttempt(request.attempt_id, sent.revision + 1, limit, addresses)
+                for worker_id in attempt.pending_workers:
+                    tasks.start_task(
+                        network.call(workers[worker_id].address, sent, request.timeout)
+                    )
+            await pool.changes.wait_for_notification(self._term.get_tick_seconds())
 
-        These steps have no earlier one of their kind. The others finish, so every attempt advances.
-        """
-        if request.is_evaluation:
-            return MAX_BACKUP_SHARE
-        is_first = (
-            request.round == 1 if request.parameters.is_sweep else not self._pacing.has_passes
-        )
-        return REVISED_WORKER_SHARE * is_first
-
-    async def _revise_budgets(self, attempt: Attempt, request: RunAttempt) -> None:
-        """Give the pending workers a budget that follows from the times of the others."""
-
-        async def call_worker(worker_id: str) -> None:
-            if worker := self._workers.workers.get(worker_id):
-                with contextlib.suppress(DualgapError):  # The first budget and the deadline remain.
-                    await network.call(worker.address, revision, attempt.deadline_seconds)
-
-        network = self._term.context.network
-        seconds = [ready.phase_seconds["pass"] for ready in attempt.included.values()]
-        budget_seconds = compute_revised_budget(seconds, request.parameters.is_sweep)
-        revision = ReviseBudget(attempt.attempt_id, budget_seconds)
-        await gather_results(map(call_worker, attempt.pending_workers))
-
-    def _evict_slow_sweepers(self, attempt: Attempt, slow_ids: list[str]) -> None:
-        """Stragglers resume in another round, unless they are dispensable or most have stayed slow.
-
-        An eviction makes all workers rebuild and sweep again, and that round waits for the next
-        straggler. In a round of their own, a budget reveals at once which workers are still slow.
-        """
-        are_dispensable = len(slow_ids) <= DISPENSABLE_WORKER_SHARE * len(attempt.groups)
-        if are_dispensable or len(slow_ids) >= len(attempt.included):
-            for worker_id in slow_ids:
-                self._slow_sweepers.remove(worker_id)
-                self._workers.evict_worker(worker_id, "too slow in consecutive sweeps")
-
-    def _exclude_late_workers(self, attempt: Attempt, start_time: float) -> None:
-        membership, pool = self._term.membership, self._workers
-        elapsed_seconds = membership.time - start_time
-        for worker_id in attempt.pending_workers:
-            load = membership.members[worker_id].load
-            if attempt.is_worker_stalled(load.transfer_seconds):
-                self._probe_workers(attempt)
-            if attempt.is_worker_isolated(elapsed_seconds, load.transfer_seconds):
-                pool.evict_worker(worker_id, f"waited {load.transfer_seconds:.2f} s for servers")
-            elif attempt.is_worker_late(elapsed_seconds, load.running_attempt):
-                pool.evict_worker(
-                    worker_id, f"missed the deadline of {attempt.deadline_seconds:.2f} s"
-                )
-        pool.update_workers()
-        for worker_id in list(attempt.pending_workers):
-            if not pool.scheduler.owned_blocks.get(worker_id):
-                attempt.exclude_worker(worker_id)
-
-    def _probe_workers(self, attempt: Attempt) -> None:
-        """Test all workers, once per attempt, because one of them has lost the servers."""
-        if self._probed_attempt_id != attempt.attempt_id:
-            self._probed_attempt_id = attempt.attempt_id
-            self._workers.probe_workers(self._shards.locations[0][0], attempt.deadline_seconds)
-
-    def _attribute_failures(self, failures: dict[str, TransferFailure]) -> None:
-        """Blame a server that many workers cannot reach, and a worker that keeps failing."""
+    def _record_failures(
+        self, attempt: Attempt, failures: Mapping[str, TransferFailure], start_time: float
+    ) -> None:
+        """Blame a server that many workers cannot reach, and otherwise the workers."""
+        pool, time = self._pool, self._term.membership.time
         counts = Counter(failure.server_address for failure in failures.values())
         for address, count in counts.items():
-            if address is not None and 3 * count > len(self._workers.workers):
+            if address is not None and 3 * count > len(pool.workers):
                 self._shards.suspend_server(address, f"{count} workers could not reach it")
         for worker_id, failure in failures.items():
-            if failure.is_storage_full:
-                continue
-            self._failure_counts[worker_id] += 1
-            if self._failure_counts[worker_id] >= MAX_CONSECUTIVE_TRANSFER_FAILURES:
-                self._workers.evict_worker(worker_id, failure.message)
+            pool.record_error(worker_id, failure.create_error(), not failure.is_storage_full)
+        previous_times, self._answer_times = (
+            self._answer_times,
+            dict.fromkeys(attempt.groups, start_time),
+        )
+        for worker_id in list(attempt.pending_workers):
+            attempt.exclude_worker(worker_id)
+            self._answer_times[worker_id] = previous_times.get(worker_id, start_time)
+            if time - self._answer_times[worker_id] > attempt.deadline_seconds:
+                pool.record_missed_deadline(worker_id, attempt.deadline_seconds)
+        reports = attempt.included
+        self._stragglers = [
+            key
+            for key in attempt.groups
+            if key not in reports or reports[key].completed_fraction < 1
+        ]
+        pool.update_workers()
+
+    def _record_times(self, attempt: Attempt, costs: Mapping[str, float], mean_cost: float) -> None:
+        phase, reports = attempt.request.phase, attempt.included
+        limit = compute_time_limit(
+            phase, map(extrapolate_seconds, reports.values()), len(attempt.groups)
+        )
+        self._timing.record_time_limit(phase, limit, mean_cost)
+        seconds = {key: math.inf for key in attempt.groups if key in self._pool.workers}
+        for worker_id, ready in reports.items():
+            seconds[worker_id] = extrapolate_seconds(ready, mean_cost / costs[worker_id])
+        self._term.worker_history.throughput.record_attempt(seconds)
+        self._pool.rebalance_blocks()

@@ -2,11 +2,10 @@
 
 import asyncio
 import logging
-import math
 from collections.abc import Sequence
+from functools import partial
 
 from dualgap.coordinator.attempt_runner import AttemptRunner
-from dualgap.coordinator.backup_evaluation import evaluate_with_backup, select_backup_workers
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
@@ -18,10 +17,9 @@ from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.block_table import BlockTable
 from dualgap.protocol.evaluation import Evaluation
 from dualgap.protocol.manifest import DualGroup, Manifest, Plan, replace_groups
-from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
-from dualgap.protocol.messages import ApplyStep, SumUpdates
-from dualgap.protocol.pacing import Pacing
+from dualgap.protocol.messages import ApplyStep, Phase, SumUpdates
 from dualgap.protocol.records import Job, Root, RoundRecord, Version
+from dualgap.scheduling.timing import Timing
 from dualgap.solver.certificate import Bounds
 from dualgap.solver.controller import decide_step, plan_step
 from dualgap.solver.opening import get_scheduled_step
@@ -31,6 +29,7 @@ from dualgap.storage.digests import Digest
 from dualgap.storage.records import EncodedRecord
 
 logger = logging.getLogger(__name__)
+MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 2.0
 
 
 async def create_job_runner(term: Term, job: Job) -> "JobRunner":
@@ -39,6 +38,7 @@ async def create_job_runner(term: Term, job: Job) -> "JobRunner":
     # Workers cache the blocks whose duals they wrote last, in this job or else in the previous one.
     groups = manifest.groups
     versions = [model.versions[-1] for model in term.writer.root.models.values() if model.versions]
+    versions = [version for version in versions if version.manifest]
     if versions and not any(group.chain for group in groups):
         newest = max(versions, key=lambda version: version.committed_at)
         previous, previous_plan = await read_manifest(term.blobs, newest.manifest)
@@ -60,72 +60,61 @@ class JobRunner:
         self._term = term
         self._problem = plan.problem
         self._row_counts = table.row_counts
-        self._pacing = Pacing(job.recent_rounds[-1].deadline_seconds if job.recent_rounds else 0.0)
-        self._pacing.nonzeros_per_row = plan.problem.nonzero_count / plan.problem.row_count
-        self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._pacing)
-        if manifest.round == 0:
-            worker_count = max(1, len(self.workers.workers))
-            self._pacing.extend_first_deadline(plan.problem.nonzero_count / worker_count)
-        self._shards = ShardPool(term, self._pacing, plan.problem.shard_count)
-        self._attempts = AttemptRunner(term, self.workers, self._shards, self._pacing)
+        self._timing = Timing(job.recent_rounds[-1].deadline_seconds if job.recent_rounds else None)
+        self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._timing)
+        self._shards = ShardPool(term, self._timing, plan.problem.shard_count)
+        self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
         self._evaluation = Evaluation(job.head, plan.problem, manifest.summaries, self._row_counts)
         self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
         self._commit_seconds = 0.0
         self._evaluates_first = False
 
     async def run_job(self) -> None:
+        retry_seconds = 0.0
         try:
             while self.job.is_active:
                 timer = PhaseTimer(self._term.context.get_monotonic_time)
                 try:
                     await self._run_round(timer)
+                    retry_seconds = 0.0
                 except NotCertifiedError:
                     raise
                 except DualgapError as error:
                     logger.warning("attempt_aborted error=%r", str(error))
                     self.workers.record_error(self._term.context.node_id, error)
-                    self._pacing.record_aborted_round(timer.get_elapsed_seconds())
-                    await asyncio.sleep(self._pacing.get_retry_seconds())
+                    self._timing.record_aborted_round(timer.get_elapsed_seconds())
+                    retry_seconds = min(MAX_RETRY_SECONDS, retry_seconds + MIN_RETRY_SECONDS)
+                    await asyncio.sleep(retry_seconds)
         finally:
             self.workers.close()
-            self._term.membership.absence_seconds = IDLE_ABSENCE_SECONDS
 
     async def _run_round(self, timer: PhaseTimer) -> None:
         """Run one attempt, which also evaluates its base. Commit it, or end the job at the base."""
         base = self.workers.manifest
         is_sweep = self._plan_step(base).is_sweep
-        reload_seconds = math.inf if is_sweep else self._pacing.get_deadline_seconds() / 2
-        await self.workers.wait_for_owners(reload_seconds)
-        timer.end_phase("assign")
-        self._shards.assign_servers(base)
-        parameters = self._plan_step(base)
         with self._term.writer.hold_stamp() as stamp:
             if base.round >= self.job.options.max_rounds:
-                bounds = None if is_sweep else await self._complete_evaluation(parameters, stamp)
-                return await self._finish_job(bounds)
+                return await self._finish_job(
+                    None if is_sweep else await self._evaluate_head(stamp)
+                )
             if self._evaluates_first:
                 # A pass without steps takes half as long, and its update would be discarded.
                 self._evaluates_first = False
-                attempt = await self._run_evaluation(parameters, stamp)
-                if self._is_certified(
-                    bounds := await self._evaluate_base(attempt, parameters, stamp)
-                ):
-                    return await self._finish_job(bounds)
+                if self._is_certified(head_bounds := await self._evaluate_head(stamp)):
+                    return await self._finish_job(head_bounds)
             selected = None
             if is_sweep:
                 selected = set(base.unswept_block_ids or range(len(self._row_counts)))
-            attempt = await self._attempts.run_attempt(self.job.head, stamp, parameters, selected)
-            if not attempt.included:
-                return None  # All were stragglers, whose blocks now move to other workers.
-            bounds = None if is_sweep else await self._evaluate_base(attempt, parameters, stamp)
+            attempt = await self._run_phase("statistics" if is_sweep else "pass", stamp, selected)
+            bounds = None if is_sweep else await self._evaluate_base(attempt, stamp)
             if self._is_certified(bounds):
                 return await self._finish_job(bounds)
             timer.end_phase("workers")
-            manifest = await self._aggregate_updates(attempt, parameters, selected, stamp, timer)
+            timer.split_phase("workers", "assign", attempt.wait_seconds)
+            manifest = await self._aggregate_updates(attempt, selected, stamp, timer)
             await self._commit_round(attempt, manifest, bounds, stamp, timer)
-        self._pacing.record_round(sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"])
-        changed_ids = measurements.update_pacing(self._pacing, attempt, is_sweep)
-        self.workers.record_commit(manifest, changed_ids)
+        self._timing.record_round(sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"])
+        self.workers.record_commit(manifest)
         problem = resolve_start(self._problem, manifest.controller.starting_fit)
         step = get_scheduled_step(problem, True, base.controller.step_count)
         self._evaluates_first = (
@@ -139,9 +128,12 @@ class JobRunner:
             self.job.head, self._problem, manifest.summaries, self._row_counts
         )
 
-    def _plan_step(self, manifest: Manifest) -> StepParameters:
-        worker_count = max(1, sum(map(bool, self.workers.scheduler.owned_blocks.values())))
+    def _plan_step(self, manifest: Manifest, worker_count: int = 1) -> StepParameters:
         return plan_step(self._problem, manifest.controller, manifest.summaries, worker_count)
+
+    async def _run_phase(self, phase: Phase, stamp: int, block_ids: set[int] | None) -> Attempt:
+        plan = partial(self._plan_step, self.workers.manifest)
+        return await self._attempts.run_phase(phase, self.job.head, stamp, plan, block_ids)
 
     def _is_certified(self, bounds: Bounds | None) -> bool:
         if bounds is None:
@@ -150,67 +142,42 @@ class JobRunner:
             transitions.compute_gap(bounds, self.job.evaluated_version) <= self._problem.target_gap
         )
 
-    async def _evaluate_base(
-        self, attempt: Attempt, parameters: StepParameters, stamp: int
-    ) -> Bounds | None:
+    async def _evaluate_base(self, attempt: Attempt, stamp: int) -> Bounds | None:
         """Return the base's bounds. Missing blocks are evaluated only if it looks converged."""
         for ready in attempt.included.values():
             self._evaluation.add_report(ready)
         bounds = self._evaluation.compute_bounds()
         best_dual = transitions.get_best_dual(self.job.evaluated_version)
         if bounds is None and self._evaluation.is_probably_certified(best_dual):
-            missing_blocks = self._evaluation.get_missing_blocks()
-            share = len(missing_blocks) / len(self._row_counts)
-            reports = await evaluate_with_backup(
-                self._term,
-                self.workers,
-                select_backup_workers(self.workers, attempt, share),
-                self._attempts.create_request(self.job.head, stamp, parameters, is_evaluation=True),
-                missing_blocks,
-                self._evaluate_missing_blocks(parameters, stamp),
-            )
-            for ready in reports:
-                self._evaluation.add_report(ready)
-            return await self._complete_evaluation(parameters, stamp)
+            return await self._evaluate_head(stamp)
         return bounds
 
-    async def _complete_evaluation(self, parameters: StepParameters, stamp: int) -> Bounds:
+    async def _evaluate_head(self, stamp: int) -> Bounds:
         while (bounds := self._evaluation.compute_bounds()) is None:
-            attempt = await self._evaluate_missing_blocks(parameters, stamp)
+            attempt = await self._run_phase(
+                "evaluation", stamp, self._evaluation.get_missing_blocks()
+            )
             for ready in attempt.included.values():
                 self._evaluation.add_report(ready)
         return bounds
 
-    async def _evaluate_missing_blocks(self, parameters: StepParameters, stamp: int) -> Attempt:
-        await self.workers.wait_for_owners(math.inf)
-        return await self._run_evaluation(parameters, stamp)
-
-    async def _run_evaluation(self, parameters: StepParameters, stamp: int) -> Attempt:
-        missing_blocks = self._evaluation.get_missing_blocks()
-        return await self._attempts.run_attempt(
-            self.job.head, stamp, parameters, missing_blocks, is_evaluation=True
-        )
-
     async def _aggregate_updates(
         self,
         attempt: Attempt,
-        parameters: StepParameters,
         selected: set[int] | None,
         stamp: int,
         timer: PhaseTimer,
     ) -> Manifest:
         """Have the shards apply the included updates durably, and return the next manifest."""
-        base, attempt_id = self.workers.manifest, attempt.attempt_id
+        base, attempt_id = self.workers.manifest, attempt.request.attempt_id
+        parameters = attempt.request.parameters
         included = tuple(sorted(attempt.included))
         reports = [attempt.included[worker_id] for worker_id in included]
-        unswept_ids: set[int] = set()
-        if selected is not None:
-            swept = (
-                group.block_ids for worker_id in included for group in attempt.groups[worker_id]
-            )
-            unswept_ids = selected.difference(*swept)
+        unswept_ids = (selected or set()).difference(
+            *(item.evaluated_block_ids for item in reports)
+        )
         reductions = await self._shards.call_shards(
-            lambda shard: SumUpdates(attempt_id, shard, included)
+            attempt, lambda shard: SumUpdates(attempt_id, shard, included)
         )
         controller, step = decide_step(
             self._problem,
@@ -224,14 +191,13 @@ class JobRunner:
             block_count=len(self._row_counts),
         )
         timer.end_phase("sum")
-        timeout = self._pacing.get_transfer_timeout()
+        timeout = self._timing.get_transfer_timeout()
         stored = await self._shards.call_shards(
-            lambda shard: ApplyStep(attempt_id, shard, step, stamp, timeout)
+            attempt, lambda shard: ApplyStep(attempt_id, shard, step, stamp, timeout)
         )
         timer.end_phase("step")
         timer.split_phase("step", "fsync", max(shard.write_seconds for shard in stored))
         self._shards.record_sent_bytes([shard.sent_byte_count for shard in stored])
-        self._shards.suspend_slow_servers(reports)
         staged_groups = [ready.staged_group for ready in reports if ready.staged_group is not None]
         return Manifest(
             plan=base.plan,

@@ -99,8 +99,7 @@ class Leader:
             case api.OpenImport():
                 self._update_server_set()
                 stamp = writer.renew_import_lease(request.lease_id, request.stamp)
-                worker_count = len(self._membership.list_available_nodes("worker"))
-                return api.ImportLease(stamp, self._server_set, worker_count)
+                return api.ImportLease(stamp, self._server_set)
             case api.AnnouncePartition():
                 return await self._preloader.preload_partition(request.partition)
             case api.CloseImport():

@@ -2,105 +2,175 @@
 
 import logging
 import statistics
-from collections.abc import Callable, Sequence
-from typing import TypeVar
+from collections.abc import Callable, Collection, Sequence
+from typing import Any, TypeVar
 
 import numpy as np
 
 from dualgap.concurrency import await_with_check, gather_results
-from dualgap.coordinator.term import TICK_SECONDS, Term
+from dualgap.coordinator.term import Term
 from dualgap.errors import UnavailableError
+from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Manifest
-from dualgap.protocol.messages import Ready, ShardReference
-from dualgap.protocol.pacing import Pacing
-from dualgap.protocol.scheduler import place_shards
+from dualgap.protocol.messages import ResendUpdate, ShardReference
+from dualgap.scheduling.timing import Timing
 from dualgap.transport.calls import Request
 
 logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
-# A server is slow if its shard takes this many times the median, and this share of a deadline.
+# A server is slow if its shard takes this many times the median, and most of a round.
 SLOW_SERVER_RATIO = 4
-SLOW_SERVER_DEADLINES = 0.25
 SUSPENSION_DEADLINES = 4
 
 
-class ShardPool:
-    """locations holds the server address and the base state of each shard."""
+def place_shards(current: Sequence[str | None], server_ids: Collection[str]) -> list[str]:
+    """Return a balanced server id for each shard, keeping current ones where possible."""
+    capacity = -(-len(current) // len(server_ids))
+    counts = dict.fromkeys(sorted(server_ids), 0)
+    placement: dict[int, str] = {}
+    for index, server_id in enumerate(current):
+        if server_id in counts and counts[server_id] < capacity:
+            placement[index] = server_id
+            counts[server_id] += 1
+    for index in range(len(current)):
+        if index not in placement:
+            placement[index] = min(counts, key=counts.__getitem__)
+            counts[placement[index]] += 1
+    return [placement[index] for index in range(len(current))]
 
-    def __init__(self, term: Term, pacing: Pacing, shard_count: int) -> None:
-        self.locations: tuple[tuple[str, ShardReference], ...] = ()
+
+class ShardPool:
+    """A shard that moves during an attempt gets the updates and the leader's calls again."""
+
+    def __init__(self, term: Term, timing: Timing, shard_count: int) -> None:
         self._term = term
-        self._pacing = pacing
+        self._timing = timing
         self._shard_count = shard_count
         self._servers: list[NodeIdentity] = []
+        self._references: list[ShardReference] = []
+        self._moved_indices: set[int] = set()
+        self._earlier_calls: list[Callable[[ShardReference], Request[Any]]] = []
         self._call_seconds = np.zeros(shard_count)
         self._slow_servers: list[NodeIdentity] = []
 
     def assign_servers(self, manifest: Manifest) -> None:
-        available = self._term.membership.list_available_nodes("server")
-        if not available:
-            raise UnavailableError("no server is available")
-        current: list[str | None] = [server.node_id for server in self._servers]
-        server_ids = place_shards(current or [None] * self._shard_count, available)
-        self._servers = [available[server_id] for server_id in server_ids]
-        self._call_seconds[:] = 0
-        self.locations = tuple(
-            (server.address, ShardReference(manifest.plan, index, parts, manifest.round == 0))
-            for index, (server, parts) in enumerate(
-                zip(self._servers, manifest.shards, strict=True)
-            )
-        )
+        """Prepare an attempt whose base is manifest."""
+        self._suspend_slow_servers()
+        self._place_shards()
+        self._moved_indices, self._earlier_calls = set(), []
+        self._references = [
+            ShardReference(manifest.plan, index, parts, manifest.round == 0)
+            for index, parts in enumerate(manifest.shards)
+        ]
 
-    def require_live_servers(self) -> None:
-        membership = self._term.membership
-        for server in self._servers:
-            member = membership.members[server.node_id]
-            if member.identity is not server or not membership.is_live(member):
-                raise UnavailableError(f"server {server.node_id} is absent or has restarted")
+    def get_locations(self) -> tuple[tuple[str, ShardReference], ...]:
+        """Return the server address and the base state of each shard."""
+        return tuple(zip((item.address for item in self._servers), self._references, strict=True))
+
+    def replace_lost_servers(self) -> None:
+        if not all(map(self._is_live, self._servers)):
+            self._place_shards()
 
     def suspend_server(self, address: str, reason: str) -> None:
-        seconds = SUSPENSION_DEADLINES * self._pacing.get_deadline_seconds()
-        server = next(server for server in self._servers if server.address == address)
-        logger.warning("server_suspended server=%s reason=%r", server.node_id, reason)
-        self._term.membership.suspend_node(server.node_id, seconds)
+        seconds = SUSPENSION_DEADLINES * self._timing.get_deadline_seconds()
+        for node_id in {item.node_id: item for item in self._servers if item.address == address}:
+            logger.warning("server_suspended server=%s reason=%r", node_id, reason)
+            self._term.membership.suspend_node(node_id, seconds)
 
     def record_sent_bytes(self, sent_byte_counts: Sequence[int]) -> None:
         for server, count in zip(self._servers, sent_byte_counts, strict=True):
             self._term.membership.record_sent_bytes(server.node_id, count)
 
-    def suspend_slow_servers(self, reports: Sequence[Ready]) -> None:
-        """Suspend each server whose shard was slow in this round and in the previous one."""
-        seconds = self._call_seconds + np.median([item.shard_seconds for item in reports], axis=0)
+    async def call_shards(
+        self, attempt: Attempt, create_request: Callable[[ShardReference], Request[Reply]]
+    ) -> list[Reply]:
+        """Call every shard of a closed attempt. A failed call is repeated on another server."""
+
+        async def call_shard(index: int) -> Reply:
+            server = self._servers[index]
+            try:
+                return await self._call_shard(attempt, index, create_request)
+            except UnavailableError as error:
+                logger.warning("shard_call_repeated server=%s error=%r", server.node_id, str(error))
+                self._place_shards()
+                return await self._call_shard(attempt, index, create_request)
+
+        replies = await gather_results(map(call_shard, range(self._shard_count)))
+        self._earlier_calls.append(create_request)
+        return replies
+
+    async def _call_shard(
+        self,
+        attempt: Attempt,
+        index: int,
+        create_request: Callable[[ShardReference], Request[Reply]],
+    ) -> Reply:
+        context, server, shard = self._term.context, self._servers[index], self._references[index]
+        timeout = 2 * self._timing.get_transfer_timeout()
+
+        async def call_node(node: NodeIdentity, request: Request[Any]) -> Any:
+            def require_live_nodes() -> None:
+                if not (self._is_live(node) and self._is_live(server)):
+                    raise UnavailableError(
+                        f"{node.node_id} or {server.node_id} is absent or has restarted"
+                    )
+
+            try:
+                call = context.network.call(node.address, request, timeout)
+                return await await_with_check(
+                    call, require_live_nodes, self._term.get_tick_seconds()
+                )
+            except UnavailableError as error:
+                if node is server:
+                    self.suspend_server(server.address, str(error))
+                raise
+
+        if index in self._moved_indices:
+            resend = ResendUpdate(attempt.request.attempt_id, index, server.address)
+            members = self._term.membership.members
+            await gather_results(
+                call_node(members[key].identity, resend) for key in attempt.included
+            )
+            for create_earlier_request in self._earlier_calls:
+                await call_node(server, create_earlier_request(shard))
+            if self._servers[index] is server:
+                self._moved_indices.discard(index)
+        start_time = context.get_monotonic_time()
+        reply: Reply = await call_node(server, create_request(shard))
+        self._call_seconds[index] += context.get_monotonic_time() - start_time
+        return reply
+
+    def _is_live(self, node: NodeIdentity) -> bool:
+        member = self._term.membership.members[node.node_id]
+        return member.identity is node and self._term.membership.is_live(member)
+
+    def _place_shards(self) -> None:
+        available = self._term.membership.list_available_nodes("server")
+        if not available:
+            raise UnavailableError("no server is available")
+        previous = self._servers
+        current: list[str | None] = [server.node_id for server in previous]
+        server_ids = place_shards(current or [None] * self._shard_count, available)
+        self._servers = [available[server_id] for server_id in server_ids]
+        self._moved_indices.update(
+            index for index, server in enumerate(previous) if server is not self._servers[index]
+        )
+
+    def _suspend_slow_servers(self) -> None:
+        """Suspend each server whose shard was slow in the last two rounds."""
+        if not self._call_seconds.any():
+            return
         # A server that has taken over a shard is slower for that reason alone. Suspending it would
         # pass two shards on, and so forth.
-        seconds /= [self._servers.count(server) for server in self._servers]
+        seconds = self._call_seconds / [self._servers.count(server) for server in self._servers]
+        self._call_seconds[:] = 0
         limit = max(
             SLOW_SERVER_RATIO * statistics.median_low(seconds),
-            SLOW_SERVER_DEADLINES * self._pacing.get_deadline_seconds(),
+            self._timing.get_deadline_seconds() / SLOW_SERVER_RATIO,
         )
         previous = self._slow_servers
         self._slow_servers = [self._servers[index] for index in np.flatnonzero(seconds > limit)]
         for server in self._slow_servers:
             if server in previous:
                 self.suspend_server(server.address, f"its shard took more than {limit:.2f} s")
-
-    async def call_shards(
-        self, create_request: Callable[[ShardReference], Request[Reply]]
-    ) -> list[Reply]:
-        """Call every shard. Raises UnavailableError as soon as a server fails or is absent."""
-        context = self._term.context
-        timeout = 2 * self._pacing.get_transfer_timeout()
-
-        async def call_shard(address: str, shard: ShardReference) -> Reply:
-            start_time = context.get_monotonic_time()
-            try:
-                reply = await context.network.call(address, create_request(shard), timeout)
-            except UnavailableError as error:
-                self.suspend_server(address, str(error))
-                raise
-            self._call_seconds[shard.shard_index] += context.get_monotonic_time() - start_time
-            return reply
-
-        calls = gather_results(call_shard(*location) for location in self.locations)
-        return await await_with_check(calls, self.require_live_servers, TICK_SECONDS)

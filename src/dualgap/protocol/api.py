@@ -90,7 +90,6 @@ class DeclareServerLost(Request[None], frozen=True):
 class ImportLease(msgspec.Struct, frozen=True):
     stamp: int
     server_set: ServerSet
-    worker_count: int
 
 
 class OpenImport(Request[ImportLease], frozen=True):

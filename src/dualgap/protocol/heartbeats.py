@@ -25,16 +25,8 @@ class GetIdentity(Request[NodeIdentity], frozen=True):
 
 
 class NodeLoad(msgspec.Struct, frozen=True):
-    """A worker executes running_attempt; its current pull or push has taken transfer_seconds.
-
-    It has requested the fraction load_progress of the blocks that it is loading.
-    """
-
     free_byte_count: int = 0
     is_writable: bool = True
-    running_attempt: AttemptId | None = None
-    transfer_seconds: float = 0.0
-    load_progress: float = 1.0
 
 
 class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):

@@ -9,17 +9,14 @@ import msgspec
 from dualgap.data.specification import FeatureSpecification
 from dualgap.protocol.duplicates import require_same_sampling_rate
 from dualgap.protocol.records import Partition
-from dualgap.solver.opening import MAX_OPENING_WORKER_COUNT
 from dualgap.storage.digests import Digest, compute_digest
 
-BLOCKS_PER_WORKER = 64
-MIN_ROWS_PER_BLOCK = 64
-# Beyond this many rows, a worker needs more blocks.
-MIXING_ROW_COUNT = 4e7
-# The solver's opening needs more blocks, which cost more than it saves if they are very small.
-OPENING_BLOCKS_PER_WORKER, MIN_OPENING_ROWS_PER_BLOCK = 160, 256
+# Every partition is cut into the same number of blocks, so that small ones reach all workers too.
+MAX_BLOCKS_PER_PARTITION = 1024
 # Each block costs the leader time in every round.
-MAX_MIXED_BLOCKS = 200_000
+MAX_BLOCKS_PER_DATASET = 160_000
+# Small blocks cost more than their mixing gains: n rows get at most this times sqrt(n) blocks.
+BLOCK_COUNT_FACTOR = 8
 
 
 class SourceFile(msgspec.Struct, frozen=True):
@@ -76,7 +73,6 @@ def plan_partitions(
     stored: Sequence[Partition],
     negative_sampling_rate: float,
     expected_partitions: int | None,
-    worker_count: int,
     stamp: int,
 ) -> dict[int, PartitionPlan]:
     """Return a plan for each source that is not among the stored partitions, by source index."""
@@ -93,40 +89,21 @@ def plan_partitions(
     row_counts = [partition.summary.row_count for partition in stored]
     row_counts += [sources[index].estimated_row_count for index in new_identities]
     growth = max(1.0, (expected_partitions or 0) / len(row_counts))
-    target = _choose_rows_per_block(
-        round(sum(row_counts) * growth), round(len(row_counts) * growth), max(1, worker_count)
-    )
+    block_count = min(MAX_BLOCKS_PER_PARTITION, MAX_BLOCKS_PER_DATASET / (len(row_counts) * growth))
+    min_row_count = math.sqrt(sum(row_counts) * growth) / BLOCK_COUNT_FACTOR
     return {
         index: PartitionPlan(
             sources[index],
             identity,
             float(negative_sampling_rate),
-            _equalize_blocks(sources[index].estimated_row_count, target),
+            _choose_rows_per_block(sources[index].estimated_row_count, block_count, min_row_count),
             stamp,
         )
         for index, identity in new_identities.items()
     }
 
 
-def _choose_rows_per_block(row_count: int, partition_count: int, worker_count: int) -> int:
-    """Make the workers' rows alike, with up to one block of every partition for each.
-
-    The solver's sensitivity to differences between workers grows as the square root of row_count.
-    """
-    minimum = max(1, min(MIN_ROWS_PER_BLOCK, row_count // worker_count))
-    per_worker = min(partition_count, BLOCKS_PER_WORKER * math.sqrt(row_count / MIXING_ROW_COUNT))
-    min_opening_row_count = worker_count * OPENING_BLOCKS_PER_WORKER * MIN_OPENING_ROWS_PER_BLOCK
-    if worker_count <= MAX_OPENING_WORKER_COUNT and row_count >= min_opening_row_count:
-        per_worker = max(per_worker, OPENING_BLOCKS_PER_WORKER)
-    mixed_count = min(round(per_worker * worker_count), MAX_MIXED_BLOCKS)
-    return max(minimum, row_count // max(BLOCKS_PER_WORKER * worker_count, mixed_count))
-
-
-def _equalize_blocks(row_count: int, target: int) -> int:
-    """Return a size near target that leaves no short last block.
-
-    A target below MIN_ROWS_PER_BLOCK is the largest that gives every worker a block, and is kept.
-    """
-    if target <= MIN_ROWS_PER_BLOCK or row_count <= target:
-        return target
-    return max(MIN_ROWS_PER_BLOCK, math.ceil(row_count / round(row_count / target)))
+def _choose_rows_per_block(row_count: int, max_block_count: float, min_row_count: float) -> int:
+    """Return a size that leaves no short last block. It does not depend on the worker count."""
+    block_count = max(1, round(min(max_block_count, row_count / max(1, min_row_count))))
+    return math.ceil(max(1, min_row_count / 2, row_count / block_count))

@@ -8,7 +8,13 @@ from dualgap.protocol.api import Role
 from dualgap.protocol.heartbeats import MIN_HEARTBEAT_SECONDS, Heartbeat, NodeIdentity, NodeLoad
 from dualgap.storage.placement import ServerInfo, ServerSet
 
-MAX_HEARTBEATS_PER_SECOND = 2500
+MAX_HEARTBEATS_PER_SECOND = 500
+MAX_HEARTBEAT_SECONDS = 1.0
+# A node is absent after this many intervals, plus a multiple of all heartbeats' mean delay.
+ABSENCE_HEARTBEATS = 3
+ABSENCE_DELAY_FACTOR = 15
+NORMAL_DELAY_SECONDS = 0.02
+DELAY_HALF_LIFE_SECONDS = 10.0
 IDLE_ABSENCE_SECONDS = 2.0
 MAX_BACKOFF_EXPONENT = 4
 
@@ -25,7 +31,10 @@ class Member:
 
 
 class Membership:
-    """time is a clock that its owner stops while the leader itself is paused or overloaded."""
+    """time is a clock that its owner stops while the leader itself is paused or overloaded.
+
+    A node is absent after absence_seconds without a heartbeat, or later if all nodes are slow.
+    """
 
     def __init__(self) -> None:
         self.members: dict[str, Member] = {}
@@ -33,6 +42,8 @@ class Membership:
         self.absence_seconds = IDLE_ABSENCE_SECONDS
         self.drained_nodes: Collection[str] = ()
         self.sent_byte_count = 0
+        self._mean_delay = self._peak_delay = self._delay_time = 0.0
+        self.min_absence_seconds = 0.0
 
     def add_registered_node(self, identity: NodeIdentity) -> None:
         """Assume that a node is live until it has had time to send its first heartbeat."""
@@ -46,6 +57,7 @@ class Membership:
         member = self.members[identity.node_id]
         if member.identity != identity:
             member.identity, member.sent_byte_count = identity, 0
+        self._record_interval(self.time - member.last_heartbeat_time)
         member.last_heartbeat_time, member.load = self.time, heartbeat.load
         member.received_byte_count = heartbeat.received_byte_count
         self.record_sent_bytes(identity.node_id, heartbeat.sent_byte_count)
@@ -57,7 +69,8 @@ class Membership:
         self.sent_byte_count += member.sent_byte_count - previous
 
     def get_heartbeat_seconds(self) -> float:
-        return max(MIN_HEARTBEAT_SECONDS, len(self.members) / MAX_HEARTBEATS_PER_SECOND)
+        seconds = len(self.members) / MAX_HEARTBEATS_PER_SECOND
+        return min(MAX_HEARTBEAT_SECONDS, max(MIN_HEARTBEAT_SECONDS, seconds))
 
     def suspend_node(self, node_id: str, base_seconds: float) -> None:
         """Give a node no work for base_seconds, doubled for each of its recent failures."""
@@ -70,7 +83,8 @@ class Membership:
         member.failure_count = min(MAX_BACKOFF_EXPONENT, member.failure_count + 1)
 
     def is_live(self, member: Member) -> bool:
-        return self.time - member.last_heartbeat_time <= self.absence_seconds
+        timeout = max(self.absence_seconds, self.min_absence_seconds)
+        return self.time - member.last_heartbeat_time <= timeout
 
     def is_suspended(self, member: Member) -> bool:
         return self.time < member.suspended_until
@@ -118,5 +132,19 @@ class Membership:
 
     def _is_reachable(self, member: Member) -> bool:
         """Like is_live, but a short stall does not start a repair or a change of leader."""
-        limit = max(self.absence_seconds, IDLE_ABSENCE_SECONDS)
-        return self.time - member.last_heartbeat_time <= limit
+        is_recent = self.time - member.last_heartbeat_time <= IDLE_ABSENCE_SECONDS
+        return is_recent or self.is_live(member)
+
+    def _record_interval(self, seconds: float) -> None:
+        """A node that has been away for long adds no more to the mean than one late heartbeat."""
+        interval = self.get_heartbeat_seconds()
+        delay = min(seconds - interval - NORMAL_DELAY_SECONDS, interval)
+        self._mean_delay += (delay - self._mean_delay) / (2 * len(self.members))
+        decay = 0.5 ** ((self.time - self._delay_time) / DELAY_HALF_LIFE_SECONDS)
+        self._peak_delay, self._delay_time = (
+            max(self._mean_delay, decay * self._peak_delay),
+            self.time,
+        )
+        self.min_absence_seconds = (
+            ABSENCE_HEARTBEATS * interval + ABSENCE_DELAY_FACTOR * self._peak_delay
+        )

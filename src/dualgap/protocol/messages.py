@@ -1,5 +1,7 @@
 """The messages of a round, in the order in which they are sent."""
 
+from typing import Literal
+
 import msgspec
 
 from dualgap.errors import InternalError, UnavailableError
@@ -15,6 +17,8 @@ from dualgap.solver.parameters import (
 from dualgap.solver.problem import Problem
 from dualgap.storage.digests import Digest
 from dualgap.transport.calls import Request
+
+Phase = Literal["statistics", "pass", "evaluation"]
 
 
 class LoadReport(msgspec.Struct, frozen=True):
@@ -34,11 +38,8 @@ class PreloadBlocks(Request[LoadReport], frozen=True):
     dense_features: tuple[int, ...]
 
 
-class LoadBlocks(Request[float], frozen=True):
-    """Leader to worker: load rows and committed duals in the background, for later attempts.
-
-    The reply is the loading time, in seconds, of the rows that were in memory from an earlier job.
-    """
+class LoadBlocks(Request[LoadReport], frozen=True):
+    """Leader to worker: load rows and committed duals in the background, for later attempts."""
 
     attempt_id: AttemptId
     plan: Digest
@@ -61,7 +62,9 @@ class Ready(msgspec.Struct, frozen=True, tag=True):
 
     starting_states has (state, block ids) for the duals that it started from. staged_group is
     None if no dual changed, and report is None after an evaluation, which stages nothing.
-    block_sums holds float64 objective sums of the base for evaluated_block_ids.
+    evaluated_block_ids are the blocks that it completed, in any phase. Except in the statistics
+    pass, block_sums holds their float64 objective sums of the base. phase_seconds covers the whole
+    attempt, and its entry "pass" is the time for completed_fraction of the selected rows.
     """
 
     attempt_id: AttemptId
@@ -71,9 +74,8 @@ class Ready(msgspec.Struct, frozen=True, tag=True):
     report: WorkerReport | None
     evaluated_block_ids: tuple[int, ...]
     block_sums: bytes
-    processed_nonzero_count: int = 0
+    completed_fraction: float = 1.0
     phase_seconds: dict[str, float] = {}
-    shard_seconds: tuple[float, ...] = ()
     traffic: dict[str, int] = {}
     sent_byte_count: int = 0
 
@@ -90,18 +92,13 @@ class TransferFailure(msgspec.Struct, frozen=True, tag=True):
         return (InternalError if self.is_internal_error else UnavailableError)(self.message)
 
 
-class ProbeServer(Request[None], frozen=True):
-    """Have a worker call the server at address, and fail if it gets no answer within timeout."""
-
-    address: str
-    timeout: float
-
-
 class RunAttempt(Request[Ready | TransferFailure], frozen=True):
     """Leader to worker: run one step on the blocks of groups, starting from their duals.
 
-    shards has a server address and the base state for each shard. selected_block_ids restricts a
-    sweep or an evaluation. timeout applies to each transfer.
+    groups has all blocks that it owns, and selected_block_ids restricts a statistics pass or an
+    evaluation. shards has a server address and the base state for each shard. The worker aims to
+    reply within time_limit_seconds of receiving this, with partial work if necessary. It repeats a
+    failed transfer for up to timeout seconds. A repeated request gets the same reply.
     """
 
     attempt_id: AttemptId
@@ -114,23 +111,30 @@ class RunAttempt(Request[Ready | TransferFailure], frozen=True):
     shards: tuple[tuple[str, ShardReference], ...]
     groups: tuple[DualGroup, ...]
     selected_block_ids: tuple[int, ...] | None
-    is_evaluation: bool
-    budget_seconds: float
+    phase: Phase
+    time_limit_seconds: float
     timeout: float
 
+    @property
+    def is_evaluation(self) -> bool:
+        return self.phase == "evaluation"
 
-class ReviseBudget(Request[None], frozen=True):
-    """Leader to worker: replace the budget of a running attempt, whose step is now measured."""
+
+class ReviseAttempt(Request[None], frozen=True):
+    """Leader to worker: change a running attempt, unless a larger revision has arrived."""
 
     attempt_id: AttemptId
-    budget_seconds: float
+    revision: int
+    time_limit_seconds: float
+    shard_addresses: tuple[str, ...]
 
 
-class EvaluateBlocks(Request[Ready | TransferFailure], frozen=True):
-    """Leader to worker: load other workers' blocks, run the evaluation attempt, and drop them."""
+class ResendUpdate(Request[None], frozen=True):
+    """Leader to worker: push a finished attempt's update of one shard to the shard's new server."""
 
-    load: LoadBlocks
-    attempt: RunAttempt
+    attempt_id: AttemptId
+    shard_index: int
+    address: str
 
 
 class FeatureListReference(msgspec.Struct, frozen=True, array_like=True):

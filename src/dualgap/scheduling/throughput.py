@@ -5,9 +5,9 @@ import statistics
 from collections import Counter, deque
 from collections.abc import Collection, Mapping
 
-# Time differences below this are scheduling noise.
-NOISE_SECONDS = 0.05
-# The estimate is the best of this many attempts, so a short slowdown moves no block.
+# Time differences below these are scheduling noise.
+NOISE_SECONDS, LOAD_NOISE_SECONDS = 0.05, 0.5
+# An estimate changes only as far as this many attempts agree, so a short slowdown moves no block.
 SAMPLE_COUNT = 3
 # About a third of an attempt does not shrink with the rows, so shares differ more than times do.
 SHARE_EXPONENT = 1.5
@@ -34,7 +34,8 @@ class Throughput:
         seconds_per_byte = self.estimate_load_seconds(1)
         for worker_id in self._loads.keys() - self._samples.keys():
             byte_count, seconds = self._loads[worker_id]
-            self._set_speed(worker_id, _compare_times(byte_count * seconds_per_byte, seconds))
+            typical_seconds = byte_count * seconds_per_byte + LOAD_NOISE_SECONDS
+            self._set_speed(worker_id, typical_seconds / (seconds + LOAD_NOISE_SECONDS))
         speeds = {worker_id: self._speeds.get(worker_id, 1.0) for worker_id in worker_ids}
         median = statistics.median_high(speeds.values() or [1.0])
         shares = {key: speed / median if median else 1.0 for key, speed in speeds.items()}
@@ -43,7 +44,7 @@ class Throughput:
     def estimate_load_seconds(self, byte_count: float) -> float:
         """Return the time in which the median worker fetches byte_count bytes; 0 if unknown."""
         rates = [seconds / count for count, seconds in self._loads.values()]
-        return byte_count * statistics.median_low(rates or [0.0])
+        return float(byte_count) * statistics.median_low(rates or [0.0])
 
     def record_load(self, worker_id: str, byte_count: int, seconds: float) -> None:
         if byte_count:
@@ -57,8 +58,10 @@ class Throughput:
             return
         for worker_id, worker_seconds in seconds.items():
             samples = self._samples.setdefault(worker_id, deque(maxlen=SAMPLE_COUNT))
-            samples.append(_compare_times(median, worker_seconds) ** SHARE_EXPONENT)
-            self._set_speed(worker_id, max(samples))
+            ratio = (median + NOISE_SECONDS) / (worker_seconds + NOISE_SECONDS)
+            samples.append(ratio**SHARE_EXPONENT)
+            prior = self._speeds.get(worker_id, 1.0) if len(samples) == SAMPLE_COUNT else 1.0
+            self._set_speed(worker_id, min(max(samples), max(min(samples), prior)))
             del self._idle_counts[worker_id]
         for worker_id in self._speeds.keys() - seconds.keys():
             self._idle_counts[worker_id] += 1
@@ -73,7 +76,3 @@ class Throughput:
         previous = self._speeds.get(worker_id, 1.0)
         if max(speed, previous) > MIN_CHANGE_FACTOR * min(speed, previous):
             self._speeds[worker_id] = speed
-
-
-def _compare_times(typical_seconds: float, seconds: float) -> float:
-    return (typical_seconds + NOISE_SECONDS) / (seconds + NOISE_SECONDS)

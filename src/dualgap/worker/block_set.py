@@ -19,7 +19,7 @@ from dualgap.errors import UnavailableError
 from dualgap.node.committed_state import decode_rows
 from dualgap.node.duals import Duals, read_duals, split_duals
 from dualgap.protocol.manifest import Block, DualGroup
-from dualgap.protocol.messages import LoadBlocks
+from dualgap.protocol.messages import LoadBlocks, LoadReport
 from dualgap.solver.local_matrix import LocalMatrix
 from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.problem import Problem
@@ -52,11 +52,11 @@ class StartingDuals(NamedTuple):
 
 
 class RetainedMatrix(NamedTuple):
-    """A finished job's matrix, the Block.key of each of its blocks, and their time to load."""
+    """A finished job's matrix, and the Block.key of each of its blocks."""
 
     matrix: LocalMatrix
     block_keys: list[int]
-    load_seconds: float
+    segments: set[Digest]
 
     def match_blocks(self, blocks: Sequence[Block]) -> dict[int, int]:
         """Map ids in matrix to ids in blocks. A block that is out of order is not matched."""
@@ -84,7 +84,6 @@ class BlockSet:
         retained: RetainedMatrix | None,
     ) -> None:
         self.local_problem = LocalProblem(problem)
-        self.load_progress = 1.0
         self._problem = problem
         self._blobs = blobs
         self._block_cache = block_cache
@@ -95,7 +94,7 @@ class BlockSet:
         self._matrix = LocalMatrix(problem)
         self._matrix_lock = asyncio.Lock()
         self._is_matrix_assigned = False
-        self._load_seconds = 0.0
+        self._has_loaded = False
         self._duals: dict[int, dict[Digest | None, _BlockDuals]] = {}
 
     def get_assigned_blocks(self) -> list[Block]:
@@ -106,10 +105,10 @@ class BlockSet:
         if not self._is_matrix_assigned:
             return None
         keys = [self._blocks[block_id].key for block_id in self._matrix.block_ids]
-        return RetainedMatrix(self._matrix, keys, self._load_seconds)
+        segments = {block.reference.location.blob for block in self._blocks.values()}
+        return RetainedMatrix(self._matrix, keys, segments)
 
-    async def load_blocks(self, request: LoadBlocks) -> float:
-        """Return the seconds that the retained matrix has saved."""
+    async def load_blocks(self, request: LoadBlocks) -> LoadReport:
         start_time = get_loop_time()
         if request.attempt_id[0] > self._epoch:
             # A new leader does not know what its predecessor had this worker load.
@@ -120,13 +119,14 @@ class BlockSet:
         self._block_cache.reserve_capacity(CACHED_JOB_COUNT * byte_count)
         block_ids = [block.block_id for block in request.blocks]
         async with self._matrix_lock:
-            saved_seconds = await self._reuse_matrix(request.blocks)
+            await self._reuse_matrix(request.blocks)
             if not self._is_matrix_assigned:
                 self._reserve_capacity(self._matrix)
-        await gather_results([self._load_rows(block_ids), self._load_duals(request.groups)])
-        if not self._is_matrix_assigned:
-            self._load_seconds += saved_seconds + get_loop_time() - start_time
-        return saved_seconds
+        fetched_count, _ = await gather_results(
+            [self._load_rows(block_ids), self._load_duals(request.groups)]
+        )
+        self._has_loaded = True
+        return LoadReport(fetched_count or 0, get_loop_time() - start_time)
 
     async def assign_blocks(self, block_ids: Sequence[int]) -> None:
         """Make local_problem consist of exactly block_ids."""
@@ -177,16 +177,15 @@ class BlockSet:
         for block_id, values in zip(self.local_problem.block_ids, parts, strict=True):
             self._duals[block_id][staged.state] = _BlockDuals(staged.state, values)
 
-    async def _reuse_matrix(self, blocks: Sequence[Block]) -> float:
+    async def _reuse_matrix(self, blocks: Sequence[Block]) -> None:
         retained, self._retained = self._retained, None
         if retained is None or not retained.matrix.has_same_conversion(self._problem):
-            return 0.0
+            return
         if not (new_ids := retained.match_blocks(blocks)):
-            return 0.0
+            return
         self._reserve_capacity(retained.matrix)
         await run_blocking(retained.matrix.change_problem, self._problem, new_ids)
         self._matrix = retained.matrix
-        return retained.load_seconds * len(new_ids) / len(retained.block_keys)
 
     def _reserve_capacity(self, matrix: LocalMatrix) -> None:
         references = [block.reference for block in self._blocks.values()]
@@ -208,7 +207,8 @@ class BlockSet:
                     entry = _BlockDuals(group.state, duals[block_id])
                     self._duals.setdefault(block_id, {})[group.state] = entry
 
-    async def _load_rows(self, block_ids: Sequence[int]) -> None:
+    async def _load_rows(self, block_ids: Sequence[int]) -> int:
+        """Return the number of bytes that were not in memory."""
         holder = self.local_problem if self._is_matrix_assigned else self._matrix
         loaded_ids = {*holder.block_ids, *self._unassigned_rows}
         batch_bytes = READ_BATCH_BYTES_PER_SERVER * len(self._blobs.server_set.servers)
@@ -220,13 +220,8 @@ class BlockSet:
                 block = self._blocks[block_id]
                 batches.setdefault(byte_count // batch_bytes, []).append(block)
                 byte_count += block.reference.location.length
-
-        async def load_numbered_batch(item: tuple[int, list[Block]]) -> None:
-            self.load_progress = item[0] / len(batches)
-            await self._load_batch(item[1])
-
-        items = list(enumerate(batches.values(), start=1))
-        await map_concurrently(load_numbered_batch, items, CONCURRENT_READ_BATCHES)
+        await map_concurrently(self._load_batch, batches.values(), CONCURRENT_READ_BATCHES)
+        return byte_count
 
     async def _load_batch(self, blocks: Sequence[Block]) -> None:
         locations = [block.reference.location for block in blocks]
@@ -243,8 +238,7 @@ class BlockSet:
             if self._is_matrix_assigned:
                 self._unassigned_rows.update(rows)
             else:
-                is_later_load = self._load_seconds > 0
-                await run_blocking(self._matrix.change_blocks, rows, (), is_later_load)
+                await run_blocking(self._matrix.change_blocks, rows, (), self._has_loaded)
 
 
 async def _concatenate_duals(parts: Sequence[Duals]) -> Duals:

@@ -2,30 +2,30 @@
 
 import asyncio
 import math
-from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time, start_shared_task
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
 from dualgap.node.retries import retry_unavailable
-from dualgap.protocol.heartbeats import AttemptId, GetIdentity, NodeLoad
+from dualgap.protocol.heartbeats import AttemptId, NodeLoad
 from dualgap.protocol.messages import (
-    EvaluateBlocks,
     LoadBlocks,
-    ProbeServer,
+    LoadReport,
+    PreloadBlocks,
     Ready,
-    ReviseBudget,
+    ResendUpdate,
+    ReviseAttempt,
     RunAttempt,
     TransferFailure,
 )
-from dualgap.solver.local_problem import StepInterruptedError
 from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.digests import Digest
 from dualgap.storage.disk import Disk
-from dualgap.worker.block_set import BlockSet, RetainedMatrix
+from dualgap.worker.attempt_control import AttemptControl
+from dualgap.worker.block_set import READ_TIMEOUT, BlockSet, RetainedMatrix
 from dualgap.worker.job import WorkerJob
 from dualgap.worker.operations import add_operation_handlers
-from dualgap.worker.step_budget import StepBudget
 
 # An idle worker keeps its rows in memory for this long, which covers retraining every few hours.
 MATRIX_RETENTION_SECONDS = 12 * 3600.0
@@ -47,16 +47,23 @@ class Worker:
         self._load_id: AttemptId = (0, 0)
         self._attempt_id: AttemptId = (0, 0)
         self._attempt: asyncio.Task[Ready | TransferFailure] | None = None
-        self._budget = StepBudget(math.inf)
+        self._control: AttemptControl | None = None
         context.router.add_handler(LoadBlocks, self._load_blocks)
-        context.router.add_handler(ProbeServer, self._probe_server)
+        context.router.add_handler(PreloadBlocks, self._preload_blocks)
         context.router.add_handler(RunAttempt, self._run_attempt)
-        context.router.add_handler(ReviseBudget, self._revise_budget)
-        context.router.add_handler(EvaluateBlocks, self._evaluate_blocks)
+        context.router.add_handler(ReviseAttempt, self._revise_attempt)
+        context.router.add_handler(ResendUpdate, self._resend_update)
         add_operation_handlers(context, self.blobs, self._block_cache)
 
     async def run(self) -> None:
-        await gather_results([self._link.run(), self._release_idle_jobs(), self._register_files()])
+        expiry = self._block_cache.run_expiry(self._release_segments)
+        await gather_results(
+            [self._link.run(), self._release_idle_jobs(), self._register_files(), expiry]
+        )
+
+    def _release_segments(self, deleted_segments: set[Digest]) -> None:
+        if self._retained and deleted_segments & self._retained.segments:
+            self._retained = None
 
     async def _register_files(self) -> None:
         """Make every leader list this worker while it is absent, so that no import omits it."""
@@ -81,14 +88,9 @@ class Worker:
         return self._attempt is not None and not self._attempt.done()
 
     def _get_load(self) -> NodeLoad:
-        return NodeLoad(
-            self._disk.get_free_byte_count(),
-            running_attempt=self._attempt_id if self._is_attempt_running() else None,
-            transfer_seconds=self._job.get_transfer_seconds() if self._job else 0.0,
-            load_progress=self._job.blocks.load_progress if self._job else 1.0,
-        )
+        return NodeLoad(self._disk.get_free_byte_count())
 
-    async def _load_blocks(self, request: LoadBlocks) -> float:
+    async def _load_blocks(self, request: LoadBlocks) -> LoadReport:
         # The request can overtake the reply to this process's first heartbeat.
         await self._link.received_servers.wait()
         self._link.record_work()
@@ -102,22 +104,21 @@ class Worker:
         self._load_id = max(self._load_id, request.attempt_id)
         return await self._job.blocks.load_blocks(request)
 
-    async def _revise_budget(self, request: ReviseBudget) -> None:
-        if request.attempt_id == self._attempt_id:
-            self._budget.revise_seconds(request.budget_seconds)
+    async def _preload_blocks(self, request: PreloadBlocks) -> LoadReport:
+        """Only the disk cache can hold rows without a problem, so this measures no load."""
+        await self._link.received_servers.wait()
+        locations = [block.reference.location for block in request.blocks]
+        await self._block_cache.get_ranges(locations, READ_TIMEOUT)
+        return LoadReport(0, 0.0)
 
-    async def _evaluate_blocks(self, request: EvaluateBlocks) -> Ready | TransferFailure:
-        """Use a temporary job, which leaves the worker's own matrix, model and momentum intact."""
-        blocks = BlockSet(request.load.problem, self.blobs, self._block_cache, None)
-        await blocks.load_blocks(request.load)
-        job = WorkerJob(self._context, self.blobs, request.load.plan, blocks)
-        return await job.run_attempt(request.attempt, StepBudget(math.inf))
+    async def _revise_attempt(self, request: ReviseAttempt) -> None:
+        if self._control is not None:
+            self._control.revise_attempt(request)
 
-    async def _probe_server(self, request: ProbeServer) -> None:
-        network, timeout = self._context.network, request.timeout
-        await retry_unavailable(
-            lambda: network.call(request.address, GetIdentity(), timeout), timeout
-        )
+    async def _resend_update(self, request: ResendUpdate) -> None:
+        if self._job is None:
+            raise UnavailableError(f"worker {self._context.node_id} has not loaded this job")
+        await self._job.resend_update(request)
 
     async def _run_attempt(self, request: RunAttempt) -> Ready | TransferFailure:
         """Run each attempt at most once, so that all its staged slices belong to one update."""
@@ -126,16 +127,14 @@ class Worker:
         if request.incarnation != self._context.incarnation or not job or job.plan != request.plan:
             raise UnavailableError(f"worker {self._context.node_id} has not loaded this job")
         if request.attempt_id > self._attempt_id:
-            if self._attempt is not None:
+            if self._attempt is not None and self._control is not None:
                 self._attempt.cancel()
-            self._attempt_id, self._budget = request.attempt_id, StepBudget(request.budget_seconds)
-            self._attempt = start_shared_task(job.run_attempt(request, self._budget))
-        attempt, budget = self._attempt, self._budget
-        if request.attempt_id == self._attempt_id and attempt is not None:
-            outcomes: list[asyncio.Future[Any]] = [attempt, budget.expiry]
-            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
-            if not attempt.done():
-                raise StepInterruptedError(f"the step exceeded budget_seconds={budget.seconds:.3g}")
+                self._control.is_superseded = True
+            self._attempt_id = request.attempt_id
+            self._control = AttemptControl(request, self._context.get_monotonic_time)
+            self._attempt = start_shared_task(job.run_attempt(self._control))
+        if request.attempt_id == self._attempt_id and (attempt := self._attempt) is not None:
+            await asyncio.wait([attempt])
             if not attempt.cancelled():
                 return attempt.result()
         raise UnavailableError(f"attempt {request.attempt_id} was superseded by {self._attempt_id}")

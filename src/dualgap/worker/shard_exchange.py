@@ -1,6 +1,7 @@
 """A worker's transfers with the shards: pulling the model and pushing updates."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 from dualgap.concurrency import gather_results
@@ -16,14 +17,9 @@ from dualgap.protocol.messages import (
 from dualgap.solver.local_problem import LocalProblem
 from dualgap.storage.digests import compute_digest
 from dualgap.transport.calls import Request
+from dualgap.worker.attempt_control import AttemptControl
 
 Reply = TypeVar("Reply")
-
-
-class ShardUnavailableError(UnavailableError):
-    def __init__(self, address: str, message: str) -> None:
-        super().__init__(message)
-        self.address = address
 
 
 class ShardExchange:
@@ -35,21 +31,24 @@ class ShardExchange:
         self._feature_digests = [compute_digest(content) for content in local_problem.feature_lists]
         self._feature_list_holders: dict[int, str] = {}
         self._applied_shards: dict[int, ShardReference] = {}
-        self.shard_seconds: list[float] = []
 
-    async def pull_model(self, request: RunAttempt) -> dict[int, bytes]:
+    async def pull_model(self, control: AttemptControl) -> dict[int, bytes]:
         """Return the payload of each shard. An evaluation skips those that are already applied.
 
         A pass overwrites the payload's drifts, so a repeated attempt needs every payload again.
         """
-        self.shard_seconds = [0.0] * len(request.shards)
+        request = control.request
 
         async def pull_shard(shard: ShardReference) -> tuple[int, bytes]:
             previous = self._applied_shards.get(shard.shard_index)
-            reply = await self._call_shard(
-                request,
+            reply = await control.call_shard(
                 shard.shard_index,
-                lambda features: PullModel(features, request.attempt_id, shard, previous),
+                lambda address: self._call_server(
+                    request,
+                    shard.shard_index,
+                    address,
+                    lambda features: PullModel(features, request.attempt_id, shard, previous),
+                ),
             )
             return shard.shard_index, reply.payload
 
@@ -68,41 +67,41 @@ class ShardExchange:
             self._local_problem.apply_model(shard_index, payload)
             self._applied_shards[shard_index] = request.shards[shard_index][1]
 
-    async def push_updates(self, request: RunAttempt, updates: Sequence[bytes]) -> None:
-        async def push_update(shard: ShardReference) -> None:
-            payload = updates[shard.shard_index]
-            is_staged = await self._call_shard(
-                request,
-                shard.shard_index,
-                lambda features: PushUpdate(
-                    features, request.attempt_id, shard, request.parameters, payload
-                ),
-            )
-            if not is_staged:
-                raise UnavailableError(f"attempt {request.attempt_id} is closed")
+    async def push_updates(self, control: AttemptControl, updates: Sequence[bytes]) -> None:
+        async def push_update(index: int) -> bool:
+            push = partial(self.push_update, control.request, updates, index)
+            return await control.call_shard(index, push)
 
-        await gather_results(push_update(shard) for _, shard in request.shards)
+        if not all(await gather_results(map(push_update, range(len(updates))))):
+            raise UnavailableError(f"attempt {control.request.attempt_id} is closed")
 
-    async def _call_shard(
+    async def push_update(
+        self, request: RunAttempt, updates: Sequence[bytes], index: int, address: str
+    ) -> bool:
+        shard, payload = request.shards[index][1], updates[index]
+        return await self._call_server(
+            request,
+            index,
+            address,
+            lambda features: PushUpdate(
+                features, request.attempt_id, shard, request.parameters, payload
+            ),
+        )
+
+    async def _call_server(
         self,
         request: RunAttempt,
         shard_index: int,
+        address: str,
         create_call: Callable[[FeatureListReference], Request[Reply | None]],
     ) -> Reply:
         """Call the shard's server, with the feature list unless the server already has it."""
-        context = self._context
-        address = request.shards[shard_index][0]
-        start_time = context.get_monotonic_time()
-        reply = None
+        context, reply = self._context, None
         while reply is None:
             has_list = self._feature_list_holders.pop(shard_index, None) == address
             content = None if has_list else self._local_problem.feature_lists[shard_index]
             digest = self._feature_digests[shard_index]
             call = create_call(FeatureListReference(context.node_id, digest, content))
-            try:
-                reply = await context.network.call(address, call, request.timeout)
-            except UnavailableError as error:
-                raise ShardUnavailableError(address, str(error)) from error
+            reply = await context.network.call(address, call, request.timeout)
         self._feature_list_holders[shard_index] = address
-        self.shard_seconds[shard_index] += context.get_monotonic_time() - start_time
         return reply

@@ -1,0 +1,84 @@
+"""The round deadline, and the time limit of an attempt."""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Iterable
+
+from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
+from dualgap.protocol.messages import Phase, Ready
+from dualgap.scheduling.throughput import NOISE_SECONDS, SAMPLE_COUNT
+
+MIN_DEADLINE_SECONDS = 1.0
+ROUNDS_PER_DEADLINE = 3
+# The fraction of its own rows that each survivor loads when 30% of the workers fail.
+RELOAD_FRACTION = 0.3 / 0.7
+TRANSFER_TIMEOUT_DEADLINES = 4
+# An interrupted pass costs only its remaining rows, but the other phases need another attempt.
+LIMIT_FACTORS: dict[Phase, float] = {"pass": 1.2, "statistics": 2.0, "evaluation": 2.0}
+
+
+def count_quorum(worker_count: int) -> int:
+    """Return two thirds of worker_count. A worker is slow only in comparison with that many."""
+    return worker_count - (worker_count + 1) // 3
+
+
+def extrapolate_seconds(ready: Ready, row_factor: float = 1.0) -> float:
+    """Return the time that the worker needs for a complete attempt on row_factor times its rows."""
+    factor = row_factor / max(ready.completed_fraction, 1e-6)
+    return sum(ready.phase_seconds.values()) + (factor - 1) * ready.phase_seconds["pass"]
+
+
+def compute_time_limit(phase: Phase, seconds: Iterable[float], worker_count: int) -> float:
+    """Return the time beyond which a worker is an outlier. seconds may omit the slowest workers.
+
+    It grows with the spread of the times, which is large when workers queue for a resource.
+    """
+    ordered, quorum = sorted(seconds), count_quorum(worker_count)
+    if len(ordered) < quorum:
+        return math.inf
+    lower, upper = ordered[quorum // 2], ordered[quorum - 1]
+    return LIMIT_FACTORS[phase] * upper + 2 * (upper - lower) + NOISE_SECONDS
+
+
+class Timing:
+    """The times of one job. Its owner keeps reload_seconds and absence_seconds current."""
+
+    def __init__(self, previous_deadline_seconds: float | None) -> None:
+        self.reload_seconds = 0.0
+        self.absence_seconds = 0.0
+        self._initial_seconds = previous_deadline_seconds or 2 * IDLE_ABSENCE_SECONDS
+        self._round_seconds = deque[float](maxlen=5)
+        self._limits: dict[Phase, deque[tuple[float, float]]] = {}
+        self._backoff_factor = 1
+
+    def get_round_seconds(self) -> float:
+        initial_seconds = self._initial_seconds / ROUNDS_PER_DEADLINE
+        return statistics.median_high(self._round_seconds or [initial_seconds])
+
+    def get_deadline_seconds(self) -> float:
+        seconds = ROUNDS_PER_DEADLINE * self.get_round_seconds() + self.reload_seconds
+        return max(MIN_DEADLINE_SECONDS, 2 * self.absence_seconds, self._backoff_factor * seconds)
+
+    def get_transfer_timeout(self) -> float:
+        return TRANSFER_TIMEOUT_DEADLINES * self.get_deadline_seconds()
+
+    def predict_time_limit(self, phase: Phase, worker_cost: float) -> float:
+        """Return the largest recent limit of phase, extended if a worker now has more rows."""
+        limits = self._limits.get(phase, ())
+        return max((limit * max(1, worker_cost / cost) for limit, cost in limits), default=math.inf)
+
+    def record_time_limit(self, phase: Phase, seconds: float, worker_cost: float) -> None:
+        if seconds < math.inf:
+            self._limits.setdefault(phase, deque(maxlen=SAMPLE_COUNT)).append(
+                (seconds, worker_cost)
+            )
+
+    def record_round(self, seconds: float) -> None:
+        self._round_seconds.append(seconds)
+        self._backoff_factor = 1
+
+    def record_aborted_round(self, seconds: float) -> None:
+        """Double the timeouts if they may have caused the failure."""
+        if seconds >= self.get_transfer_timeout():
+            self._backoff_factor = min(16, 2 * self._backoff_factor)

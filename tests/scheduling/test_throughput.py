@@ -1,0 +1,69 @@
+import math
+
+import numpy as np
+import pytest
+
+from dualgap.scheduling.throughput import MAX_IDLE_ATTEMPTS, SAMPLE_COUNT, Throughput
+from dualgap.scheduling.timing import compute_time_limit
+
+NORMAL = dict.fromkeys("abcde", 3.0)
+
+
+def record_attempts(*attempts):
+    throughput = Throughput()
+    for seconds in attempts:
+        throughput.record_attempt(seconds)
+    return throughput
+
+
+@pytest.mark.parametrize(("worker_count", "slow_count"), [(100, 1), (400, 4)])
+def test_one_attempt_equalizes_workers_of_different_speeds(worker_count, slow_count):
+    """An attempt takes 1 s and a pass of 2.3 s, at speeds that differ up to 2x, or at a fifth."""
+    slowdowns = np.geomspace(2**-0.5, 2**0.5, worker_count)
+    slowdowns[:slow_count] = 5
+    seconds = {str(index): 3.3 * slowdown for index, slowdown in enumerate(slowdowns)}
+    shares = np.array([*record_attempts(seconds).compute_shares(seconds).values()])
+    assert not shares[:slow_count].any()
+    times = (slowdowns * (1 + 2.3 * shares / shares.mean()))[slow_count:]
+    assert times.max() < 1.12 * np.median(times)
+
+
+def test_share_falls_only_after_consecutive_slow_attempts():
+    slow = [NORMAL | {"a": 15.0}] * (SAMPLE_COUNT - 1)
+    assert record_attempts(NORMAL, *slow, NORMAL, *slow).compute_shares("abcde")["a"] == 1
+    assert (
+        record_attempts(NORMAL, *slow, NORMAL | {"a": math.inf}).compute_shares("abcde")["a"] == 0
+    )
+
+
+@pytest.mark.parametrize(
+    "seconds", [NORMAL | {"a": 3.2}, dict.fromkeys("bcde", 0.002) | {"a": 0.005}]
+)
+def test_noise_changes_no_share(seconds):
+    assert set(record_attempts(seconds).compute_shares("abcde").values()) == {1}
+
+
+def test_worker_without_a_share_is_measured_again():
+    others = [dict.fromkeys("bcde", 3.0)] * (MAX_IDLE_ATTEMPTS - 1)
+    throughput = record_attempts(NORMAL | {"a": 15.0}, *others)
+    assert throughput.compute_shares("abcde")["a"] == 0
+    assert throughput.compute_shares("a")["a"] == 1
+    throughput.record_attempt(others[0])
+    assert throughput.compute_shares("abcde")["a"] == 1
+
+
+def test_loads_set_the_share_until_the_first_attempt():
+    throughput = Throughput()
+    for worker_id, seconds in (NORMAL | {"a": 15.0}).items():
+        throughput.record_load(worker_id, 10**9, seconds)
+    assert throughput.compute_shares("abcde")["a"] == 0
+    assert throughput.estimate_load_seconds(2e9) == pytest.approx(6)
+    throughput.record_attempt(NORMAL)
+    assert throughput.compute_shares("abcde")["a"] == 1
+
+
+def test_time_limit_needs_two_thirds_and_spares_workers_that_queue():
+    assert compute_time_limit("pass", [1.0] * 6, 10) == math.inf
+    assert 1 < compute_time_limit("pass", [1.0] * 7, 10) < 1.3
+    assert 1 < compute_time_limit("pass", [1.0] * 7 + [5.0] * 3, 10) < 1.3
+    assert compute_time_limit("pass", range(1, 68), 100) > 100
