@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -14,7 +14,7 @@ from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import CallTimeoutError, DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import NodeIdentity
-from dualgap.protocol.manifest import DualGroup, GroupIndex, is_assignment_unchanged
+from dualgap.protocol.manifest import DualGroup, GroupIndex
 from dualgap.protocol.messages import Phase, Ready, ReviseAttempt, RunAttempt, TransferFailure
 from dualgap.scheduling.timing import Timing, compute_time_limit, count_quorum, extrapolate_seconds
 from dualgap.solver.parameters import StepParameters
@@ -55,12 +55,12 @@ class AttemptRunner:
         phase: Phase,
         base: Digest,
         stamp: int,
-        plan_step: Callable[[int], StepParameters],
+        parameters: StepParameters,
         block_ids: Collection[int] | None = None,
     ) -> Attempt:
         """Return a closed attempt on block_ids (None: all blocks), whose reports may be partial.
 
-        plan_step receives the number of workers that own blocks. To finish a statistics pass or an
+        To finish a statistics pass or an
         evaluation, repeat the call with the blocks that no report lists. Raises UnavailableError if
         no worker reports.
         """
@@ -78,9 +78,6 @@ class AttemptRunner:
         groups, selected_ids = await run_in_slices(
             _select_owners(pool.group_index, owned_blocks, selected)
         )
-        parameters = plan_step(max(1, len(owned_blocks)))
-        if not is_assignment_unchanged(pool.manifest, groups):
-            parameters = replace(parameters, uses_local_momentum=False)
         mean_cost = statistics.fmean(all_costs[worker_id] for worker_id in owned_blocks)
         time_limit = timing.predict_time_limit(phase, mean_cost)
         if len(owned_blocks) - len(groups) >= count_quorum(len(owned_blocks)):
@@ -104,6 +101,9 @@ class AttemptRunner:
         attempt, start_time = Attempt(request, groups), self._term.membership.time
         attempt.wait_seconds = wait_seconds
         failures: dict[str, TransferFailure] = {}
+        if not groups:  # A warm start on the same rows has no statistics to add.
+            attempt.deadline_seconds = timing.get_deadline_seconds()
+            return attempt
 
         def start_calls() -> Steps[None]:
             for worker_id, worker_groups in groups.items():

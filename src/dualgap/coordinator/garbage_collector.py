@@ -38,7 +38,7 @@ class ManifestReferences(msgspec.Struct, frozen=True):
     shards: tuple[tuple[Digest, ...], ...]
     round: int
     base_shards: tuple[tuple[Digest, ...], ...] = ()
-    pending_block_ids: tuple[int, ...] = ()
+    pending_block_ids: tuple[int, ...] | None = None
 
 
 class StartingPlan(PlanRows, frozen=True):

@@ -2,47 +2,58 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
-from functools import partial
+from collections.abc import Collection, Sequence
+
+from msgspec.structs import replace
 
 from dualgap.coordinator.attempt_runner import AttemptRunner
+from dualgap.coordinator.job_planning import restart_job
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import DualgapError, NotCertifiedError
-from dualgap.node.committed_state import read_manifest
+from dualgap.node.committed_state import find_manifest
 from dualgap.node.phase_timer import PhaseTimer
 from dualgap.protocol import measurements, transitions
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.block_table import BlockTable
 from dualgap.protocol.evaluation import Evaluation
-from dualgap.protocol.manifest import DualGroup, Manifest, Plan, replace_groups
+from dualgap.protocol.manifest import DualGroup, Manifest, Plan, create_weight_index, replace_groups
 from dualgap.protocol.messages import ApplyStep, Phase, SumUpdates
 from dualgap.protocol.records import Job, Root, RoundRecord, Version
 from dualgap.scheduling.timing import Timing
-from dualgap.solver.certificate import Bounds
-from dualgap.solver.controller import decide_step, plan_step
-from dualgap.solver.opening import get_scheduled_step
-from dualgap.solver.parameters import StepParameters
-from dualgap.solver.starting_fit import resolve_start
-from dualgap.storage.digests import Digest
+from dualgap.solver.certificate.bounds import Bounds
+from dualgap.solver.parameters import StepKind, StepParameters
+from dualgap.solver.steps import (
+    Decision,
+    calibrate_intercept,
+    complete_step,
+    compute_absent_share,
+    decide_step,
+    estimate_next_residuals,
+    plan_step,
+)
 from dualgap.storage.records import EncodedRecord
 
 logger = logging.getLogger(__name__)
+
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 2.0
 
 
 async def create_job_runner(term: Term, job: Job) -> "JobRunner":
-    manifest, plan = await read_manifest(term.blobs, job.head)
+    if (head := await find_manifest(term.blobs, job.head)) is None:
+        return await create_job_runner(term, await restart_job(term, job))
+    manifest, plan = head
     table = await term.read_block_table(plan)
     # Workers cache the blocks whose duals they wrote last, in this job or else in the previous one.
     groups = manifest.groups
     versions = [model.versions[-1] for model in term.writer.root.models.values() if model.versions]
-    versions = [version for version in versions if version.manifest]
     if versions and not any(group.chain for group in groups):
         newest = max(versions, key=lambda version: version.committed_at)
-        previous, previous_plan = await read_manifest(term.blobs, newest.manifest)
-        groups = table.inherit_groups(previous.groups, await term.read_block_table(previous_plan))
+        if previous := await find_manifest(term.blobs, newest.manifest):
+            groups = table.inherit_groups(
+                previous[0].groups, await term.read_block_table(previous[1])
+            )
     return JobRunner(term, job, plan, manifest, table, [group for group in groups if group.chain])
 
 
@@ -58,16 +69,15 @@ class JobRunner:
     ) -> None:
         self.job = job
         self._term = term
-        self._problem = plan.problem
-        self._row_counts = table.row_counts
+        self._plan, self._problem, self._table = plan, plan.problem, table
         self._timing = Timing(job.recent_rounds[-1].deadline_seconds if job.recent_rounds else None)
         self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._timing)
         self._shards = ShardPool(term, self._timing, plan.problem.shard_count)
         self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
-        self._evaluation = Evaluation(job.head, plan.problem, manifest.summaries, self._row_counts)
         self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
         self._commit_seconds = 0.0
-        self._evaluates_first = False
+        self._retired_ids = range(table.current_count, len(table))
+        self._start_from(manifest)
 
     async def run_job(self) -> None:
         retry_seconds = 0.0
@@ -75,7 +85,8 @@ class JobRunner:
             while self.job.is_active:
                 timer = PhaseTimer(self._term.context.get_monotonic_time)
                 try:
-                    await self._run_round(timer)
+                    with self._term.writer.hold_stamp() as stamp:
+                        await self._run_round(stamp, timer)
                     retry_seconds = 0.0
                 except NotCertifiedError:
                     raise
@@ -88,187 +99,204 @@ class JobRunner:
         finally:
             self.workers.close()
 
-    async def _run_round(self, timer: PhaseTimer) -> None:
+    def _start_from(self, manifest: Manifest) -> None:
+        table = self._table
+        self._evaluation = Evaluation(
+            self.job.head, self._problem, manifest.solver, table.current_count
+        )
+        if manifest.solver.is_model and self._retired_ids:
+            self.workers.scheduler.drop_blocks(self._retired_ids)
+            self._retired_ids = range(0)
+
+    async def _run_round(self, stamp: int, timer: PhaseTimer) -> None:
         """Run one attempt, which also evaluates its base. Commit it, or end the job at the base."""
         base = self.workers.manifest
-        is_sweep = self._plan_step(base).is_sweep
-        with self._term.writer.hold_stamp() as stamp:
-            if base.round >= self.job.options.max_rounds:
-                return await self._finish_job(
-                    None if is_sweep else await self._evaluate_head(stamp)
-                )
-            if self._evaluates_first:
-                # A pass without steps takes half as long, and its update would be discarded.
-                self._evaluates_first = False
-                if self._is_certified(head_bounds := await self._evaluate_head(stamp)):
-                    return await self._finish_job(head_bounds)
-            selected = None
-            if is_sweep:
-                selected = set(base.unswept_block_ids or range(len(self._row_counts)))
-            attempt = await self._run_phase("statistics" if is_sweep else "pass", stamp, selected)
-            bounds = None if is_sweep else await self._evaluate_base(attempt, stamp)
-            if self._is_certified(bounds):
-                return await self._finish_job(bounds)
-            timer.end_phase("workers")
-            timer.split_phase("workers", "assign", attempt.wait_seconds)
-            manifest = await self._aggregate_updates(attempt, selected, stamp, timer)
+        parameters, is_last = (
+            plan_step(self._problem, base.solver),
+            base.round >= self.job.options.max_rounds,
+        )
+        attempt, bounds = None, None
+        # A pass without steps takes half as long, and its update would be discarded.
+        if base.solver.is_model and (is_last or self._expects_certificate(base)):
+            bounds = await self._evaluate_head(stamp, parameters)
+        if not (is_last or self._is_certified(bounds)):
+            phase: Phase = "statistics" if parameters.is_statistics else "pass"
+            attempt = await self._run_phase(phase, stamp, parameters, base.pending_block_ids)
+            if base.solver.is_model:
+                bounds = self._evaluation.compute_bounds()
+                if bounds is None and self._evaluation.is_probably_certified():
+                    bounds = await self._evaluate_head(stamp, parameters)
+        timer.end_phase("workers")
+        timer.split_phase("workers", "assign", attempt.wait_seconds if attempt else 0.0)
+        if attempt is not None and not self._is_certified(bounds):
+            manifest = await self._aggregate_updates(attempt, stamp, timer)
             await self._commit_round(attempt, manifest, bounds, stamp, timer)
-        self._timing.record_round(sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"])
-        self.workers.record_commit(manifest)
-        problem = resolve_start(self._problem, manifest.controller.starting_fit)
-        step = get_scheduled_step(problem, True, base.controller.step_count)
-        self._evaluates_first = (
-            manifest.controller.is_opening
-            and step is not None
-            and self._evaluation.is_next_probably_certified(
-                manifest.summaries, step.residual_factor
+            self._timing.record_round(
+                sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"]
             )
-        )
-        self._evaluation = Evaluation(
-            self.job.head, self._problem, manifest.summaries, self._row_counts
-        )
-
-    def _plan_step(self, manifest: Manifest, worker_count: int = 1) -> StepParameters:
-        return plan_step(self._problem, manifest.controller, manifest.summaries, worker_count)
-
-    async def _run_phase(self, phase: Phase, stamp: int, block_ids: set[int] | None) -> Attempt:
-        plan = partial(self._plan_step, self.workers.manifest)
-        return await self._attempts.run_phase(phase, self.job.head, stamp, plan, block_ids)
-
-    def _is_certified(self, bounds: Bounds | None) -> bool:
-        if bounds is None:
-            return False
-        return (
-            transitions.compute_gap(bounds, self.job.evaluated_version) <= self._problem.target_gap
-        )
-
-    async def _evaluate_base(self, attempt: Attempt, stamp: int) -> Bounds | None:
-        """Return the base's bounds. Missing blocks are evaluated only if it looks converged."""
-        for ready in attempt.included.values():
-            self._evaluation.add_report(ready)
-        bounds = self._evaluation.compute_bounds()
-        best_dual = transitions.get_best_dual(self.job.evaluated_version)
-        if bounds is None and self._evaluation.is_probably_certified(best_dual):
-            return await self._evaluate_head(stamp)
-        return bounds
-
-    async def _evaluate_head(self, stamp: int) -> Bounds:
-        while (bounds := self._evaluation.compute_bounds()) is None:
-            attempt = await self._run_phase(
-                "evaluation", stamp, self._evaluation.get_missing_blocks()
+            return
+        decision = None
+        if self._is_certified(bounds):
+            decision = calibrate_intercept(
+                self._problem, base.solver, self._evaluation.row_sums.tolist()
             )
+        if decision is None:
+            await self._finish_job(bounds)
+        elif is_last and base.step is not None and base.step.kind == StepKind.CALIBRATE:
+            await self._finish_job(None)
+        else:
+            # Readers must not take the base for a certified model, so it gets no gap.
+            await self._commit_round(None, self._create_manifest(decision), None, stamp, timer)
+
+    def _expects_certificate(self, base: Manifest) -> bool:
+        if base.step is not None and base.step.kind == StepKind.CALIBRATE:
+            return True
+        return sum(estimate_next_residuals(self._problem, base.solver)) <= self._problem.target_gap
+
+    async def _run_phase(
+        self,
+        phase: Phase,
+        stamp: int,
+        parameters: StepParameters,
+        block_ids: Collection[int] | None,
+    ) -> Attempt:
+        attempt = await self._attempts.run_phase(phase, self.job.head, stamp, parameters, block_ids)
+        if phase != "statistics":
             for ready in attempt.included.values():
                 self._evaluation.add_report(ready)
+        return attempt
+
+    def _is_certified(self, bounds: Bounds | None) -> bool:
+        version, target_gap = self.job.evaluated_version, self._problem.target_gap
+        return bounds is not None and transitions.compute_gap(bounds, version) <= target_gap
+
+    async def _evaluate_head(self, stamp: int, parameters: StepParameters) -> Bounds:
+        while (bounds := self._evaluation.compute_bounds()) is None:
+            await self._run_phase(
+                "evaluation", stamp, parameters, self._evaluation.get_missing_blocks()
+            )
         return bounds
 
-    async def _aggregate_updates(
-        self,
-        attempt: Attempt,
-        selected: set[int] | None,
-        stamp: int,
-        timer: PhaseTimer,
-    ) -> Manifest:
+    async def _aggregate_updates(self, attempt: Attempt, stamp: int, timer: PhaseTimer) -> Manifest:
         """Have the shards apply the included updates durably, and return the next manifest."""
-        base, attempt_id = self.workers.manifest, attempt.request.attempt_id
-        parameters = attempt.request.parameters
+        base, attempt_id, parameters = (
+            self.workers.manifest,
+            attempt.request.attempt_id,
+            attempt.request.parameters,
+        )
         included = tuple(sorted(attempt.included))
-        reports = [attempt.included[worker_id] for worker_id in included]
-        unswept_ids = (selected or set()).difference(
-            *(item.evaluated_block_ids for item in reports)
-        )
+        results = [attempt.included[worker_id] for worker_id in included]
+        reports, pending_ids = [ready.report for ready in results], set[int]()
+        if parameters.is_statistics:
+            pending_ids = set(
+                range(len(self._table))
+                if base.pending_block_ids is None
+                else base.pending_block_ids
+            )
+            pending_ids.difference_update(*(ready.evaluated_block_ids for ready in results))
+        absent_share = compute_absent_share(self._problem, parameters, reports)
         reductions = await self._shards.call_shards(
-            attempt, lambda shard: SumUpdates(attempt_id, shard, included)
+            attempt,
+            lambda shard: SumUpdates(
+                attempt_id, shard, included, parameters.proximal, absent_share
+            ),
         )
-        controller, step = decide_step(
-            self._problem,
-            base.controller,
-            parameters,
-            base.summaries,
-            [ready.report for ready in reports if ready.report is not None],
-            reductions,
-            *self._evaluation.get_sums(),
-            is_sweep_complete=parameters.is_sweep and not unswept_ids,
-            block_count=len(self._row_counts),
+        decision = decide_step(
+            self._problem, base.solver, parameters, reports, reductions, not pending_ids
         )
         timer.end_phase("sum")
         timeout = self._timing.get_transfer_timeout()
         stored = await self._shards.call_shards(
-            attempt, lambda shard: ApplyStep(attempt_id, shard, step, stamp, timeout)
+            attempt, lambda shard: ApplyStep(attempt_id, shard, decision.step, stamp, timeout)
         )
         timer.end_phase("step")
         timer.split_phase("step", "fsync", max(shard.write_seconds for shard in stored))
         self._shards.record_sent_bytes([shard.sent_byte_count for shard in stored])
-        staged_groups = [ready.staged_group for ready in reports if ready.staged_group is not None]
-        return Manifest(
-            plan=base.plan,
-            round=base.round + 1,
-            groups=replace_groups(base.groups, staged_groups),
+        groups = replace_groups(
+            base.groups, [ready.staged_group for ready in results if ready.staged_group]
+        )
+        if parameters.is_statistics and not pending_ids:
+            groups = self._table.remove_retired_blocks(groups)
+        state = complete_step(self._problem, decision, [shard.summary for shard in stored])
+        return replace(
+            self._create_manifest(Decision(state, decision.step)),
+            groups=groups,
             shards=tuple(shard.parts for shard in stored),
-            controller=controller,
-            summaries=tuple(shard.summary for shard in stored),
-            base=self.job.head,
             included_workers=included,
-            unswept_block_ids=tuple(sorted(unswept_ids)),
-            base_shards=() if parameters.is_sweep else base.shards,
-            step=step,
+            pending_block_ids=tuple(sorted(pending_ids)) or None,
+        )
+
+    def _create_manifest(self, decision: Decision) -> Manifest:
+        """Return the successor of the head, with the same duals and shards."""
+        base = self.workers.manifest
+        return replace(
+            base,
+            round=base.round + 1,
+            solver=decision.state,
+            base=self.job.head,
+            included_workers=(),
+            base_shards=base.shards if base.round else (),
+            base_solver=base.solver,
+            step=decision.step,
         )
 
     async def _commit_round(
         self,
-        attempt: Attempt,
+        attempt: Attempt | None,
         manifest: Manifest,
         base_bounds: Bounds | None,
         stamp: int,
         timer: PhaseTimer,
     ) -> None:
-        encoded_manifest = EncodedRecord.create(manifest)
-        head = encoded_manifest.digest
-        reports = list(attempt.included.values())
+        options, context, base = self.job.options, self._term.context, self.job.head
+        records, results = [EncodedRecord.create(manifest)], attempt.included if attempt else {}
+        deadline_seconds = (
+            attempt.deadline_seconds if attempt else self._timing.get_deadline_seconds()
+        )
+        head, version, reports = records[0].digest, None, list(results.values())
+        if manifest.solver.is_model:
+            records.append(EncodedRecord.create(create_weight_index(self._plan, manifest)))
+            version = Version(
+                model=options.model,
+                version=transitions.get_model(self._term.writer.root, options.model).next_version,
+                job=options.job_id,
+                round=manifest.round,
+                manifest=head,
+                target_gap=self._problem.target_gap,
+                round_deadline_seconds=deadline_seconds,
+                included_workers=len(reports),
+                committed_at=context.get_wall_time(),
+                weights=records[1].digest,
+            )
         record = RoundRecord(
             round=manifest.round,
             elapsed_seconds=self._term.get_elapsed_seconds(self.job),
             sent_byte_count=self._count_sent_bytes(),
-            deadline_seconds=attempt.deadline_seconds,
+            deadline_seconds=deadline_seconds,
             included_workers=len(reports),
             phase_seconds=measurements.compute_median_phases(reports) | timer.phase_seconds,
             traffic=measurements.sum_traffic(reports),
-            slowest_workers=measurements.find_slowest_workers(attempt.included),
+            slowest_workers=measurements.find_slowest_workers(results),
             unevaluated_block_count=len(self._evaluation.get_missing_blocks())
-            if manifest.base_shards
-            else 0,
-            version=self._create_version(attempt, manifest, head),
+            * self.workers.manifest.solver.is_model,
+            version=version,
         )
-        job_id, base = self.job.options.job_id, self.job.head
 
         def add_round(root: Root) -> Root:
             root = transitions.record_evaluation(
-                root, job_id, base, base_bounds, self._commit_seconds
+                root, options.job_id, base, base_bounds, self._commit_seconds
             )
-            return transitions.commit_round(root, job_id, base, head, record)
+            return transitions.commit_round(root, options.job_id, base, head, record)
 
-        root = await self._term.writer.commit_change(add_round, stamp, [encoded_manifest])
-        self.job = transitions.get_job_at(root, job_id, head)
+        root = await self._term.writer.commit_change(add_round, stamp, records)
+        self.job = transitions.get_job_at(root, options.job_id, head)
         timer.end_phase("commit")
         self._commit_seconds = timer.phase_seconds["commit"]
         logger.info(
-            "round_committed job=%s round=%d workers=%d", job_id, record.round, len(reports)
+            "round_committed job=%s round=%d workers=%d", options.job_id, record.round, len(reports)
         )
-
-    def _create_version(self, attempt: Attempt, manifest: Manifest, head: Digest) -> Version | None:
-        if self._plan_step(manifest).is_sweep:
-            return None
-        options = self.job.options
-        return Version(
-            model=options.model,
-            version=transitions.get_model(self._term.writer.root, options.model).next_version,
-            job=options.job_id,
-            round=manifest.round,
-            manifest=head,
-            target_gap=self._problem.target_gap,
-            round_deadline_seconds=attempt.deadline_seconds,
-            included_workers=len(attempt.included),
-            committed_at=self._term.context.get_wall_time(),
-        )
+        self.workers.record_commit(manifest)
+        self._start_from(manifest)
 
     async def _finish_job(self, bounds: Bounds | None) -> None:
         """Commit the head's certificate and the end of the job together."""

@@ -14,6 +14,7 @@ from dualgap.protocol.messages import PreloadBlocks
 from dualgap.protocol.records import Partition
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.scheduling.stripes import GOLDEN_RATIO, cut_stripes, interleave_indices
+from dualgap.solver.problem import choose_dense_features
 from dualgap.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -27,6 +28,7 @@ class Preloader:
         self._term = term
         self._history = history
         self._partition_count = 0
+        self._dense_features: tuple[int, ...] = ()
         self._queues: dict[NodeIdentity, list[Block]] = {}
         self._tasks = TaskSet()
 
@@ -38,6 +40,7 @@ class Preloader:
             return
         shares = self._history.throughput.compute_shares(sorted(workers))
         self._partition_count += 1
+        self._dense_features = choose_dense_features(partition.summary)
         positions = (np.arange(len(blocks)) + self._partition_count * GOLDEN_RATIO % 1) / len(
             blocks
         )
@@ -59,7 +62,7 @@ class Preloader:
         try:
             while blocks := self._queues[worker]:
                 self._queues[worker] = []
-                request = PreloadBlocks(tuple(blocks), ())
+                request = PreloadBlocks(tuple(blocks), self._dense_features)
                 report = await self._term.context.network.call(
                     worker.address, request, PRELOAD_TIMEOUT
                 )

@@ -7,14 +7,14 @@ from dualgap.coordinator.node_registry import NodeRegistry
 from dualgap.coordinator.reads import StateReader
 from dualgap.coordinator.root_writer import RootWriter
 from dualgap.errors import DualgapError, InternalError, MissingBlobError, UnavailableError
-from dualgap.node.committed_state import read_partition_blocks
+from dualgap.node.committed_state import read_plan_blocks
 from dualgap.node.context import NodeContext
 from dualgap.protocol import transitions
 from dualgap.protocol.block_table import BlockTable, create_block_table
 from dualgap.protocol.heartbeats import MIN_HEARTBEAT_SECONDS, NodeIdentity
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.membership import Membership
-from dualgap.protocol.records import Job, JobState, Partition
+from dualgap.protocol.records import Job, JobState
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.storage.blob_client import BlobClient
 from dualgap.tasks import TaskCache
@@ -45,7 +45,7 @@ class Term:
         self.submission_times: dict[str, float] = {}
         self.inherited_job_ids = {job.options.job_id for job in writer.root.jobs}
         self._id_counter = 0
-        self._blocks = TaskCache[tuple[Partition, ...], BlockTable](2)
+        self._blocks = TaskCache[object, BlockTable](3)
 
     def create_id(self) -> tuple[int, int]:
         """Return an id that is larger than every id of this and of earlier leaders."""
@@ -69,10 +69,16 @@ class Term:
 
     async def read_block_table(self, plan: Plan) -> BlockTable:
         async def read_table() -> BlockTable:
-            blocks = await read_partition_blocks(self.blobs, plan.partitions)
+            blocks = await read_plan_blocks(self.blobs, plan)
             return await run_in_slices(create_block_table(blocks))
 
-        return await self._blocks.get_result(plan.partitions, read_table)
+        key = plan.partitions, plan.weight_scales
+        table = await self._blocks.get_result(
+            (*key, plan.retired_partitions, plan.retired_weight_scales), read_table
+        )
+        if plan.retired_partitions:  # The next warm start needs this one.
+            self._blocks.put_result((*key, (), ()), table.get_current_table())
+        return table
 
     async def finish_job(self, job: Job, state: JobState, reason: str) -> None:
         job_id, seconds = job.options.job_id, self.get_elapsed_seconds(job)

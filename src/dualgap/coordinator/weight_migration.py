@@ -31,13 +31,12 @@ async def migrate_weights(term: Term) -> None:
 
 
 def list_pending_manifests(root: Root) -> list[Digest]:
-    """Start with the versions that readers follow. An active job soon replaces its own."""
-    active_ids = {job.options.job_id for job in root.jobs if job.is_active}
+    """Start with the versions that readers follow."""
     pending = sorted(
         (not version.certified, age, version.manifest)
         for model in root.models.values()
         for age, version in enumerate(reversed(model.versions))
-        if version.weights is None and version.job not in active_ids
+        if version.weights is None
     )
     return list(dict.fromkeys(manifest for _, _, manifest in pending))
 

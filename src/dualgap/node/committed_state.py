@@ -1,24 +1,34 @@
 """Reads blocks and shards from blobs."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import chain
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
-from dualgap.concurrency import gather_results, run_blocking
+from dualgap.concurrency import gather_results, map_concurrently, run_blocking
 from dualgap.data.blocks import decode_block
 from dualgap.data.rows import Rows
 from dualgap.data.sampling import correct_rows
 from dualgap.errors import FormatVersionError
 from dualgap.node.stored_models import read_model as read_model
-from dualgap.protocol.manifest import Block, Manifest, Plan, ShardParts, enumerate_blocks
+from dualgap.protocol.manifest import (
+    MANIFEST_VERSION,
+    Block,
+    Manifest,
+    Plan,
+    ShardParts,
+    enumerate_blocks,
+)
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.solver.problem import Problem
-from dualgap.solver.shard import ShardState, decode_shard_state
+from dualgap.solver.shard.state import ShardState, decode_shard_state
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.storage.range_stream import create_whole_range
 from dualgap.storage.records import decode_record
+from dualgap.storage.weights import WeightIndex, decode_weight_part
 
 RECORD_TIMEOUT = 10.0
 SHARD_TIMEOUT = 60.0
@@ -31,9 +41,75 @@ class PlanRows(msgspec.Struct, frozen=True):
     partitions: tuple[Partition, ...]
 
 
+class ManifestVersion(msgspec.Struct, frozen=True):
+    """The fields that the manifests of every release have."""
+
+    plan: Digest
+    format_version: int = 1
+
+
 async def read_manifest(blobs: BlobClient, digest: Digest) -> tuple[Manifest, Plan]:
-    manifest = await blobs.get_record(digest, Manifest, RECORD_TIMEOUT)
-    return manifest, await blobs.get_record(manifest.plan, Plan, RECORD_TIMEOUT)
+    return await _add_plan(blobs, await blobs.get_record(digest, Manifest, RECORD_TIMEOUT))
+
+
+async def _add_plan(blobs: BlobClient, manifest: Manifest) -> tuple[Manifest, Plan]:
+    """Retired partitions are deleted once the statistics are complete."""
+    plan = await blobs.get_record(manifest.plan, Plan, RECORD_TIMEOUT)
+    return manifest, plan.remove_retired_partitions() if manifest.solver.is_model else plan
+
+
+async def find_manifest(blobs: BlobClient, digest: Digest) -> tuple[Manifest, Plan] | None:
+    """Return None for a version that was loaded from a file, or that release 0.1.0 trained."""
+    if not digest:
+        return None
+    content = await blobs.get_blob(digest, RECORD_TIMEOUT)
+    if decode_record(content, ManifestVersion).format_version < MANIFEST_VERSION:
+        return None
+    return await _add_plan(blobs, decode_record(content, Manifest))
+
+
+async def read_plan_blocks(blobs: BlobClient, plan: Plan) -> Iterator[list[Block]]:
+    """Like read_partition_blocks, with the plan's weight scales, and then its retired blocks."""
+    parts = await read_partition_blocks(blobs, plan.partitions + plan.retired_partitions)
+    scales = plan.weight_scales + plan.retired_weight_scales
+
+    def scale_blocks(index: int, blocks: list[Block]) -> list[Block]:
+        changes = {"weight_scale": scales[index], "is_retired": index >= len(plan.partitions)}
+        is_plain = (scales[index], changes["is_retired"]) == (1, False)
+        return (
+            blocks if is_plain else [msgspec.structs.replace(block, **changes) for block in blocks]
+        )
+
+    return map(scale_blocks, range(len(scales)), parts)
+
+
+async def read_sparse_weights(
+    blobs: BlobClient,
+    index: WeightIndex | None,
+    parts: Sequence[Digest],
+    select_features: Callable[[NDArray[np.int64]], NDArray[np.bool_]],
+) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+    """Return the selected features of parts and of index.extra_weights, ascending, and their weights."""
+
+    def select_pairs(
+        features: NDArray[np.int64], weights: NDArray[np.float64]
+    ) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+        is_selected = select_features(features)
+        return features[is_selected], weights[is_selected]
+
+    async def read_part(digest: Digest) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+        content = await blobs.get_blob(digest, SHARD_TIMEOUT)
+        return await run_blocking(lambda: select_pairs(*decode_weight_part(content)))
+
+    extras = np.array(index.extra_weights if index else ()).reshape(-1, 2).T
+    pairs = [
+        select_pairs(extras[0].astype(np.int64), extras[1]),
+        *await map_concurrently(read_part, parts, CONCURRENT_SHARD_READS),
+    ]
+    features, first_indices = await run_blocking(
+        lambda: np.unique(np.concatenate([pair[0] for pair in pairs]), return_index=True)
+    )
+    return features, np.concatenate([pair[1] for pair in pairs])[first_indices]
 
 
 async def read_blocks(blobs: BlobClient, partitions: Sequence[Partition]) -> list[Block]:

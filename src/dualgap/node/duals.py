@@ -13,13 +13,15 @@ from numpy.typing import NDArray
 
 from dualgap.concurrency import run_blocking
 from dualgap.protocol.manifest import Block, DualGroup
-from dualgap.solver.codecs import decode_integers, encode_integers
-from dualgap.solver.sweep import UNSET_DUAL
+from dualgap.solver.kernels.codecs import decode_integers, encode_integers
+from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.digests import Digest, compute_digest
 
 Duals = NDArray[np.int64]
-MIN_CHUNK_ROWS = 65_536
+
+MIN_CHUNK_ROWS = 16_384
 
 
 class DualChunk(msgspec.Struct, frozen=True, array_like=True):
@@ -37,31 +39,36 @@ class DualIndex(msgspec.Struct, frozen=True):
     chunks: tuple[DualChunk, ...]
 
 
-def split_duals(values: Duals, row_counts: Sequence[int]) -> list[Duals]:
-    return [values[start:stop] for start, stop in pairwise(accumulate(row_counts, initial=0))]
-
-
 def encode_duals(
-    blocks: Sequence[Block], values: Duals, parent: Digest | None
+    keys: Sequence[int],
+    duals: Sequence[Duals],
+    parent: tuple[Digest, Sequence[Duals]] | None,
+    threads: Threads,
 ) -> tuple[bytes, BlobRange]:
-    """Return a blob with the concatenated values of blocks, and the range of its index."""
-    payloads: list[bytes] = []
-    chunks = []
-    first_block = first_row = last_row = offset = 0
-    for block_count, block in enumerate(blocks, start=1):
-        last_row += block.reference.row_count
-        if last_row - first_row < MIN_CHUNK_ROWS and block_count < len(blocks):
-            continue
-        members = blocks[first_block:block_count]
-        payload = encode_integers(values[first_row:last_row])
-        keys = tuple(member.key for member in members)
-        row_counts = tuple(member.reference.row_count for member in members)
-        chunks.append(DualChunk(keys, row_counts, offset, len(payload), compute_digest(payload)))
-        payloads.append(payload)
-        first_block, first_row, offset = block_count, last_row, offset + len(payload)
-    index = msgspec.msgpack.encode(DualIndex(parent, tuple(chunks)))
-    content = b"".join([*payloads, index])
-    return content, BlobRange(compute_digest(content), offset, len(index), compute_digest(index))
+    """Return a blob with the duals of each block, less those of parent, and the range of its index."""
+
+    def encode_chunk(part: slice) -> tuple[bytes, Digest]:
+        values = np.concatenate(duals[part])
+        if parent is not None:
+            values -= np.concatenate(parent[1][part])
+        return (payload := encode_integers(values)), compute_digest(payload)
+
+    row_counts, starts, row_count = tuple(map(len, duals)), [0], 0
+    for index, count in enumerate(row_counts, start=1):
+        if (row_count := row_count + count) >= MIN_CHUNK_ROWS or index == len(keys):
+            starts.append(index)
+            row_count = 0
+    parts = [slice(*pair) for pair in pairwise(starts)]
+    payloads, digests = zip(*threads.map_items(encode_chunk, parts), strict=True)
+    offsets = list(accumulate(map(len, payloads), initial=0))
+    chunks = tuple(
+        DualChunk(tuple(keys[part]), row_counts[part], offset, len(payload), digest)
+        for part, offset, payload, digest in zip(parts, offsets, payloads, digests, strict=False)
+    )
+    index_content = msgspec.msgpack.encode(DualIndex(parent[0] if parent else None, chunks))
+    content = b"".join([*payloads, index_content])
+    digest = compute_digest(index_content)
+    return content, BlobRange(compute_digest(content), offsets[-1], len(index_content), digest)
 
 
 async def read_duals(
@@ -86,12 +93,13 @@ async def read_duals(
     def sum_chunks() -> dict[int, Duals]:
         duals: dict[int, Duals] = {}
         for group in groups:
-            # A worker uses the views of one array without concatenating them.
-            row_counts = [blocks[block_id].reference.row_count for block_id in group.block_ids]
-            values = np.full(sum(row_counts), 0 if group.chain else UNSET_DUAL, np.int64)
-            duals.update(zip(group.block_ids, split_duals(values, row_counts), strict=True))
+            for block_id in group.block_ids:
+                count = blocks[block_id].reference.row_count
+                duals[block_id] = (
+                    np.zeros(count, np.int64) if group.chain else np.broadcast_to(UNSET_DUAL, count)
+                )
         for (chunk, block_ids), payload in zip(selected, payloads, strict=True):
-            parts = split_duals(decode_integers(payload), chunk.row_counts)
+            parts = np.split(decode_integers(payload), np.cumsum(chunk.row_counts[:-1]))
             for key, values in zip(chunk.block_keys, parts, strict=True):
                 if key in block_ids:
                     duals[block_ids[key]] += values

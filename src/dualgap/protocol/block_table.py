@@ -1,6 +1,7 @@
 """A job's blocks as arrays, so that the leader need not visit one Python object for each."""
 
 from array import array
+from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -19,9 +20,13 @@ ABSENT_BLOCK = -1
 
 @dataclass(frozen=True, eq=False)
 class BlockTable:
-    """The arrays are indexed by block id. offsets delimits each encoded Block in content."""
+    """The arrays are indexed by block id. offsets delimits each encoded Block in content.
+
+    The blocks from current_count on are retired.
+    """
 
     content: bytes
+    current_count: int
     offsets: NDArray[np.int64]
     keys: NDArray[np.uint64]
     row_counts: NDArray[np.int64]
@@ -53,6 +58,25 @@ class BlockTable:
         inherited.append(DualGroup("", (), tuple(np.flatnonzero(is_new).tolist())))
         return tuple(group for group in inherited if group.block_ids)
 
+    def get_current_table(self) -> "BlockTable":
+        count = self.current_count
+        columns = (
+            self.keys,
+            self.row_counts,
+            self.nonzero_counts,
+            self.byte_counts,
+            self.partition_indices,
+        )
+        return BlockTable(
+            self.content, count, self.offsets[: count + 1], *(item[:count] for item in columns)
+        )
+
+    def remove_retired_blocks(self, groups: Iterable[DualGroup]) -> tuple[DualGroup, ...]:
+        counts = ((group, bisect_left(group.block_ids, self.current_count)) for group in groups)
+        return tuple(
+            replace(group, block_ids=group.block_ids[:count]) for group, count in counts if count
+        )
+
     def find_blocks(self, keys: NDArray[np.uint64]) -> NDArray[np.int64]:
         """Return the id of the block with each key, or ABSENT_BLOCK."""
         order, sorted_keys = self._key_index
@@ -68,7 +92,7 @@ class BlockTable:
 def create_block_table(partition_blocks: Iterable[Sequence[Block]]) -> Steps[BlockTable]:
     encoder, content, offsets = msgspec.msgpack.Encoder(), bytearray(), array("q", [0])
     keys, row_counts, nonzero_counts, byte_counts = (array(code, list[int]()) for code in "Qqqq")
-    partition_indices = array("q", list[int]())
+    partition_indices, current_count = array("q", list[int]()), 0
     for index, blocks in enumerate(partition_blocks):
         for block in blocks:
             encoder.encode_into(block, content, -1)
@@ -78,6 +102,7 @@ def create_block_table(partition_blocks: Iterable[Sequence[Block]]) -> Steps[Blo
         nonzero_counts.extend([block.reference.nonzero_count for block in blocks])
         byte_counts.extend([block.reference.location.length for block in blocks])
         partition_indices.extend([index] * len(blocks))
+        current_count += len(blocks) if blocks and not blocks[0].is_retired else 0
         yield len(blocks)
     columns = offsets, keys, row_counts, nonzero_counts, byte_counts, partition_indices
-    return BlockTable(bytes(content), *map(np.array, columns))
+    return BlockTable(bytes(content), current_count, *map(np.array, columns))

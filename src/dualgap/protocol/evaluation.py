@@ -1,84 +1,74 @@
-"""Collects the objective sums of one version, block by block, so that no row counts twice."""
+"""Collects the objective sums of one version, so that no row counts twice."""
 
 import math
-from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from dualgap.errors import NotCertifiedError
 from dualgap.protocol.messages import Ready
-from dualgap.solver.certificate import Bounds, compute_bounds, estimate_bounds
-from dualgap.solver.evaluation import SUM_COUNT, count_sums
-from dualgap.solver.failure_checks import require_reachable_gap
-from dualgap.solver.parameters import ShardSummary
+from dualgap.solver.certificate.bounds import Bounds, compute_bounds
+from dualgap.solver.certificate.row_sums import SUM_COUNT, WEIGHT_SUM
 from dualgap.solver.problem import Problem
+from dualgap.solver.steps import SolverState, estimate_gap, summarize_model
 from dualgap.storage.digests import Digest
+
+# A job with an unreachable target runs until its gap is this share of the objective, or this
+# multiple of the summation error, so that its last model is accurate.
+_FINAL_GAP_SHARE, _FINAL_ERROR_RATIO = 1e-8, 10
 
 
 class Evaluation:
+    """row_sums covers the evaluated blocks."""
+
     def __init__(
-        self,
-        manifest: Digest,
-        problem: Problem,
-        summaries: Sequence[ShardSummary],
-        row_counts: NDArray[np.int64],
+        self, manifest: Digest, problem: Problem, state: SolverState, block_count: int
     ) -> None:
         self.manifest = manifest
+        self.row_sums = np.zeros(SUM_COUNT)
         self._problem = problem
-        self._summaries = summaries
-        self._row_counts = row_counts
-        self._block_sums = np.zeros((len(row_counts), SUM_COUNT))
-        self._move_sums = np.zeros(count_sums(problem) - SUM_COUNT)
-        self._is_evaluated = np.zeros(len(row_counts), bool)
+        self._state = state
+        self._sampled_sums = np.zeros(SUM_COUNT)
+        self._is_evaluated = np.zeros(block_count, bool)
 
     def add_report(self, ready: Ready) -> None:
-        if ready.base != self.manifest or not ready.evaluated_block_ids:
+        """A report's sums cover all its blocks, so one that repeats a block is only a sample."""
+        if ready.base != self.manifest:
             return
+        self._sampled_sums += ready.report.row_sums
         block_ids = np.array(ready.evaluated_block_ids, np.int64)
-        sums, block_sum_count = np.frombuffer(ready.block_sums), len(block_ids) * SUM_COUNT
-        if self._problem.large_columns:
-            if self._is_evaluated[block_ids].any():
-                return  # One total covers all of the report's blocks, so the others stay missing.
-            self._move_sums += sums[block_sum_count:]
-        self._block_sums[block_ids] = sums[:block_sum_count].reshape(-1, SUM_COUNT)
-        self._is_evaluated[block_ids] = True
+        if len(block_ids) and not self._is_evaluated[block_ids].any():
+            self.row_sums += ready.report.row_sums
+            self._is_evaluated[block_ids] = True
 
     def get_missing_blocks(self) -> set[int]:
         return set(np.flatnonzero(~self._is_evaluated).tolist())
-
-    def get_sums(self) -> tuple[NDArray[np.float64], int]:
-        """Return the sums over the evaluated blocks, and the number of their rows."""
-        sums = np.append(self._block_sums.sum(axis=0), self._move_sums)
-        return sums, int(self._row_counts[self._is_evaluated].sum())
 
     def compute_bounds(self) -> Bounds | None:
         """Return true bounds, or None unless every block has been evaluated."""
         if not self._is_evaluated.all():
             return None
-        bounds = compute_bounds(self._problem, self._summaries, self.get_sums()[0])
+        problem = self._problem
+        bounds = compute_bounds(
+            problem, summarize_model(problem, self._state)[0], self.row_sums.tolist()
+        )
         if not math.isfinite(bounds.primal):
             raise NotCertifiedError(
                 f"the objective is not finite (primal={bounds.primal}); "
                 "rescale the features or the labels"
             )
-        require_reachable_gap(self._problem, bounds.primal, bounds.dual)
+        min_gap = problem.summation_error * bounds.dual
+        final_gap = max(_FINAL_GAP_SHARE * bounds.dual, _FINAL_ERROR_RATIO * min_gap)
+        if problem.target_gap < min_gap and bounds.primal - bounds.dual < final_gap:
+            raise NotCertifiedError(
+                f"the float64 rounding error of the objective exceeds {min_gap:.1e}, "
+                f"so gap={problem.target_gap:g} is unreachable"
+            )
         return bounds
 
-    def is_probably_certified(self, best_dual: float) -> bool:
+    def is_probably_certified(self) -> bool:
         """Tell whether evaluating the missing blocks is likely to end the job."""
-        sums, row_count = self.get_sums()
-        if row_count == 0:
-            return False
-        estimate = estimate_bounds(self._problem, self._summaries, sums, row_count)
-        if estimate.primal - estimate.dual <= self._problem.target_gap:
-            return True
-        return abs(estimate.primal - best_dual) <= self._problem.target_gap
-
-    def is_next_probably_certified(
-        self, next_summaries: Sequence[ShardSummary], residual_factor: float
-    ) -> bool:
-        """Tell whether the next version meets the target if its row residual changes as given."""
-        sums, row_count = self.get_sums()
-        estimate = estimate_bounds(self._problem, next_summaries, residual_factor * sums, row_count)
-        return estimate.primal - estimate.dual <= self._problem.target_gap
+        sums = self._sampled_sums.tolist()
+        return (
+            sums[WEIGHT_SUM] > 0
+            and estimate_gap(self._problem, self._state, sums) <= self._problem.target_gap
+        )

@@ -11,23 +11,38 @@ from numpy.typing import NDArray
 
 from dualgap.data.specification import FeatureSpecification
 from dualgap.protocol.records import BlockList, BlockReference, Partition
-from dualgap.solver.controller_state import ControllerState
-from dualgap.solver.parameters import ShardStep, ShardSummary
+from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.parameters import ShardStep
 from dualgap.solver.problem import Problem
+from dualgap.solver.shard.state import WEIGHTS_PART
+from dualgap.solver.steps import SolverState, get_dense_model
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import Digest
+from dualgap.storage.weights import WeightIndex
 
 ShardParts = tuple[Digest, ...]
+MANIFEST_VERSION = 2
 
 
 class Plan(msgspec.Struct, frozen=True):
-    """Blob: what a job fixes at submission. previous_problem is that of a warm start's source."""
+    """Blob: what a job fixes at submission. weight_scales multiplies each partition's weights.
+
+    A warm start with problem.keeps_sums subtracts retired_partitions from the previous job's sums.
+    Any other begins at the WeightIndex starting_weights, and may inherit that job's duals.
+    """
 
     job_id: str
     problem: Problem
-    previous_problem: Problem | None
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
+    weight_scales: tuple[float, ...]
+    retired_partitions: tuple[Partition, ...] = ()
+    retired_weight_scales: tuple[float, ...] = ()
+    starting_weights: Digest | None = None
+    inherits_duals: bool = False
+
+    def remove_retired_partitions(self) -> "Plan":
+        return replace(self, retired_partitions=(), retired_weight_scales=())
 
 
 class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -37,6 +52,13 @@ class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
     key: int
     reference: BlockReference
     negative_sampling_rate: float
+    weight_scale: float = 1.0
+    is_retired: bool = False
+
+
+def select_block(block: Block) -> BlockSelection:
+    scales = block.weight_scale / block.negative_sampling_rate, block.weight_scale
+    return BlockSelection(block.key, scales, block.is_retired)
 
 
 class DualGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -59,21 +81,39 @@ class DualGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Manifest(msgspec.Struct, frozen=True):
     """Blob: the complete state of a job after a round. Each block is in exactly one group.
 
-    In round 0, shards holds the warm start's shards, or no parts. If the base is a model version,
-    base_shards and step let an audit replay the round's change of the anchor.
+    In round 0, shards holds the shards that a warm start continues, or no parts. Until the
+    statistics are complete, pending_block_ids are those that they lack, or None for all. step,
+    base_solver and base_shards, which is empty in round 1, let an audit replay the round.
     """
 
     plan: Digest
     round: int
     groups: tuple[DualGroup, ...]
     shards: tuple[ShardParts, ...]
-    controller: ControllerState
-    summaries: tuple[ShardSummary, ...] = ()
+    solver: SolverState
+    pending_block_ids: tuple[int, ...] | None = None
     base: Digest | None = None
     included_workers: tuple[str, ...] = ()
-    unswept_block_ids: tuple[int, ...] = ()
     base_shards: tuple[ShardParts, ...] = ()
+    base_solver: SolverState | None = None
     step: ShardStep | None = None
+    format_version: int = MANIFEST_VERSION
+
+
+def create_weight_index(plan: Plan, manifest: Manifest) -> WeightIndex:
+    problem = plan.problem
+    intercept, dense_weights = get_dense_model(problem, manifest.solver)
+    return WeightIndex(
+        feature_count=problem.feature_count,
+        intercept=intercept,
+        parts=tuple(parts[WEIGHTS_PART] for parts in manifest.shards),
+        objective=problem.objective,
+        specification=plan.specification,
+        row_count=problem.row_count,
+        weight_sum=problem.weight_sum / max(plan.weight_scales),
+        class_labels=problem.class_labels,
+        extra_weights=tuple(dense_weights),
+    )
 
 
 def enumerate_blocks(
@@ -129,15 +169,6 @@ def select_groups(
     """Return for each key of assignment the groups, restricted to its blocks."""
     index = GroupIndex(groups)
     return {key: index.select_groups(block_ids) for key, block_ids in assignment.items()}
-
-
-def is_assignment_unchanged(
-    manifest: Manifest, selection: Mapping[str, tuple[DualGroup, ...]]
-) -> bool:
-    """Tell whether the workers of manifest's step all continue, with the same blocks."""
-    included = set(manifest.included_workers)
-    groups = (group for group in manifest.groups if group.worker_id in included)
-    return selection == {group.worker_id: (group,) for group in groups}
 
 
 def replace_groups(

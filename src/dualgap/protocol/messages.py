@@ -8,9 +8,10 @@ from dualgap.errors import InternalError, UnavailableError
 from dualgap.protocol.heartbeats import AttemptId
 from dualgap.protocol.manifest import Block, DualGroup, ShardParts
 from dualgap.solver.parameters import (
+    ColumnSummary,
+    ProximalParameters,
     ShardReduction,
     ShardStep,
-    ShardSummary,
     StepParameters,
     WorkerReport,
 )
@@ -61,19 +62,17 @@ class Ready(msgspec.Struct, frozen=True, tag=True):
     """A worker has staged its update on every shard, and its new duals are durable.
 
     starting_states has (state, block ids) for the duals that it started from. staged_group is
-    None if no dual changed, and report is None after an evaluation, which stages nothing.
-    evaluated_block_ids are the blocks that it completed, in any phase. Except in the statistics
-    pass, block_sums holds their float64 objective sums of the base. phase_seconds covers the whole
-    attempt, and its entry "pass" is the time for completed_fraction of the selected rows.
+    None if no dual changed, as in an evaluation, which stages nothing. evaluated_block_ids are the
+    blocks that it completed, in any phase. phase_seconds covers the whole attempt, and its entry
+    "pass" is the time for completed_fraction of the selected rows.
     """
 
     attempt_id: AttemptId
     base: Digest
     starting_states: tuple[tuple[Digest | None, tuple[int, ...]], ...]
     staged_group: DualGroup | None
-    report: WorkerReport | None
+    report: WorkerReport
     evaluated_block_ids: tuple[int, ...]
-    block_sums: bytes
     completed_fraction: float = 1.0
     phase_seconds: dict[str, float] = {}
     traffic: dict[str, int] = {}
@@ -137,34 +136,20 @@ class ResendUpdate(Request[None], frozen=True):
     address: str
 
 
-class FeatureListReference(msgspec.Struct, frozen=True, array_like=True):
-    """content is sent once per server, and again if the server replies with None."""
+class PullParts(Request[list[memoryview]], frozen=True, array_like=True):
+    """Worker to server: return some parts of a shard's state."""
 
-    worker_id: str
-    digest: Digest
-    content: bytes | None
-
-
-class ModelSlice(msgspec.Struct, frozen=True, array_like=True):
-    payload: bytes
-
-
-class PullModel(Request[ModelSlice | None], frozen=True, array_like=True):
-    """Worker to server: return the shard's model, as a difference from previous if possible."""
-
-    features: FeatureListReference
     attempt_id: AttemptId
     shard: ShardReference
-    previous: ShardReference | None
+    parts: tuple[int, ...]
 
 
-class PushUpdate(Request[bool | None], frozen=True, array_like=True):
+class PushUpdate(Request[bool], frozen=True, array_like=True):
     """Worker to server: stage an update. The reply is False if the attempt is closed."""
 
-    features: FeatureListReference
+    worker_id: str
     attempt_id: AttemptId
     shard: ShardReference
-    parameters: StepParameters
     payload: bytes
 
 
@@ -174,11 +159,13 @@ class SumUpdates(Request[ShardReduction], frozen=True):
     attempt_id: AttemptId
     shard: ShardReference
     included_workers: tuple[str, ...]
+    proximal: ProximalParameters
+    absent_share: float
 
 
 class StoredShard(msgspec.Struct, frozen=True):
     parts: ShardParts
-    summary: ShardSummary
+    summary: ColumnSummary | None
     write_seconds: float
     sent_byte_count: int
 

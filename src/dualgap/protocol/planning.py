@@ -1,36 +1,103 @@
 """Validates a submitted job and fixes its problem."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from dualgap.data.objective import resolve_objective
-from dualgap.data.sampling import reweight_summary
+from dualgap.data.objective import Objective, resolve_objective
+from dualgap.data.sampling import correct_summary
 from dualgap.data.specification import FeatureSpecification, require_same_specification
-from dualgap.data.summary import RowSummary, merge_summaries
+from dualgap.data.summary import RowSummary, merge_summaries, scale_summary
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
 from dualgap.protocol.duplicates import remove_duplicates
-from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
-from dualgap.solver.problem import Problem, create_problem, limit_shard_count
-from dualgap.solver.starting_fit import plan_warm_start
+from dualgap.solver.problem import Problem, create_problem, find_class_labels
+from dualgap.storage.digests import Digest
+from dualgap.storage.weights import WeightIndex
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
 MIN_SHARD_FEATURES = 16_384
-# A lower bound. The peak, during the sweep, is about 350 bytes.
-MIN_SERVER_BYTES_PER_FEATURE = 200
+# Shards are also the unit of work for threads, so few servers host several large ones each.
+MIN_PARALLEL_SHARD_COUNT, PARALLEL_SHARD_FEATURES = 8, 65_536
+# The range of the partitions' weight scales. Beyond the upper end, a warm start normalizes them.
+MIN_WEIGHT_SCALE, MAX_WEIGHT_SCALE = 2.0**-200, 2.0**30
+
+
+class WarmStart(NamedTuple):
+    """weights is the digest of model. plan is None if the version has no usable solver state."""
+
+    weights: Digest
+    model: WeightIndex
+    plan: Plan | None
 
 
 def create_plan(
-    options: JobOptions,
-    datasets: Mapping[str, Dataset],
-    servers: Collection[NodeIdentity],
-    previous: Plan | None,
+    options: JobOptions, datasets: Mapping[str, Dataset], server_count: int, start: WarmStart | None
 ) -> Plan:
-    """previous is the plan of the warm start's source. A file in two datasets counts once."""
+    """A file in two datasets counts once."""
+    specification, partitions = _list_partitions(options, datasets)
+    previous = start.plan if start else None
+    ages = {
+        partition.identity: age
+        for dataset in reversed([*datasets.values()])
+        for age, partition in enumerate(reversed(dataset.partitions))
+    }
+    half_lives = [ages[item.identity] / (options.half_life or math.inf) for item in partitions]
+    decays = [max(MIN_WEIGHT_SCALE, 2**-count) for count in half_lives]
+    weight_scales = _keep_weight_scales(partitions, decays, previous)
+    if weight_scales is None:
+        previous, weight_scales = None, tuple(decays)
+    summary = _summarize_partitions(partitions, weight_scales, options)
+    feature_count = options.features or max(1, *(part.feature_count for part in partitions))
+    if feature_count < summary.feature_count:
+        raise InvalidInputError(
+            f"features={feature_count}, but the rows need {summary.feature_count} features"
+        )
+    if start is not None:
+        _validate_warm_start(options, specification, start.model)
+        feature_count = max(feature_count, start.model.feature_count)
+    shard_count = _count_shards(min(feature_count, summary.nonzero_count), server_count)
+    if previous is not None and shard_count <= 2 * previous.problem.shard_count:
+        shard_count = previous.problem.shard_count
+    weight_sum = summary.weight_sum / max(weight_scales)
+    objective = resolve_objective(
+        options.loss, options.l1, options.l2, options.fit_intercept, weight_sum
+    )
+
+    def create_problem_for_gap(gap: float) -> Problem:
+        inherited = previous.problem if previous else None
+        return create_problem(
+            objective, options.method, gap, summary, feature_count, shard_count, inherited
+        )
+
+    problem = create_problem_for_gap(options.gap or NOMINAL_GAP)
+    if options.gap is None:
+        problem = create_problem_for_gap(
+            compute_default_gap(objective, summary, problem.constant_loss, problem.summation_error)
+        )
+    retired = (
+        _list_retired_partitions(partitions, previous) if previous and problem.keeps_sums else None
+    )
+    return Plan(
+        options.job_id,
+        replace(problem, is_warm=start is not None, keeps_sums=retired is not None),
+        specification,
+        partitions,
+        weight_scales,
+        retired_partitions=tuple(partition for partition, _ in retired or ()),
+        retired_weight_scales=tuple(scale for _, scale in retired or ()),
+        starting_weights=start.weights if start and retired is None else None,
+        inherits_duals=previous is not None,
+    )
+
+
+def _list_partitions(
+    options: JobOptions, datasets: Mapping[str, Dataset]
+) -> tuple[FeatureSpecification, tuple[Partition, ...]]:
     specification = datasets[options.datasets[0]].specification
     for name, dataset in datasets.items():
         require_same_specification(
@@ -48,82 +115,96 @@ def create_plan(
         raise InvalidInputError(
             f"{partitions[0].name}: neither this file nor another has a row with a positive weight"
         )
+    return specification, partitions
 
-    summary = _summarize_partitions(partitions, options)
-    feature_count = options.features or max(1, *(part.feature_count for part in partitions))
-    if feature_count < summary.feature_count:
-        raise InvalidInputError(
-            f"features={feature_count}, but the rows need {summary.feature_count} features"
+
+def _count_shards(column_count: int, server_count: int) -> int:
+    parallel_count = min(MIN_PARALLEL_SHARD_COUNT, column_count // PARALLEL_SHARD_FEATURES)
+    if parallel_count > server_count > 0:
+        return parallel_count // server_count * server_count
+    return max(1, min(server_count, math.ceil(column_count / MIN_SHARD_FEATURES)))
+
+
+def _keep_weight_scales(
+    partitions: Sequence[Partition], scales: Sequence[float], previous: Plan | None
+) -> tuple[float, ...] | None:
+    """Return a multiple of scales that agrees with those of previous, or None if there is none.
+
+    A common factor does not change the objective. So when the window moves, the new partitions get
+    larger scales, and the others keep theirs, with their duals and their part of the column sums.
+    """
+    identities = (partition.identity for partition in previous.partitions) if previous else ()
+    old_scales = dict(zip(identities, previous.weight_scales if previous else (), strict=True))
+    kept = {
+        index: old_scales[item.identity]
+        for index, item in enumerate(partitions)
+        if item.identity in old_scales
+    }
+    factor = next((scale / scales[index] for index, scale in kept.items()), 1.0)
+    if factor > MAX_WEIGHT_SCALE or not all(
+        math.isclose(scale, factor * scales[index], rel_tol=1e-12) for index, scale in kept.items()
+    ):
+        return None
+    return tuple(kept.get(index, factor * scale) for index, scale in enumerate(scales))
+
+
+def _list_retired_partitions(
+    partitions: Sequence[Partition], previous: Plan
+) -> list[tuple[Partition, float]] | None:
+    """Return None if subtracting them is no gain, or if a partition was imported again."""
+    current, retired = {partition.identity: partition for partition in partitions}, []
+    for old, scale in zip(previous.partitions, previous.weight_scales, strict=True):
+        if (new := current.get(old.identity)) is None:
+            retired.append((old, scale))
+        elif (new.block_list, new.negative_sampling_rate) != (
+            old.block_list,
+            old.negative_sampling_rate,
+        ):
+            return None
+    row_count = sum(partition.summary.row_count for partition, _ in retired)
+    return retired if 2 * row_count < previous.problem.row_count else None
+
+
+def _summarize_partitions(
+    partitions: Sequence[Partition], weight_scales: Sequence[float], options: JobOptions
+) -> RowSummary:
+    summaries = [partition.summary for partition in partitions]
+    try:
+        class_labels = find_class_labels(
+            Objective(options.loss, 0.0, 0.0, True), merge_summaries(summaries)
         )
-    shard_count = max(1, min(len(servers), math.ceil(feature_count / MIN_SHARD_FEATURES)))
-    if previous is not None:
-        _validate_warm_start(options, specification, previous)
-        feature_count = max(feature_count, previous.problem.feature_count)
-        # Pivots save more rounds than a warm start, which needs the previous number of shards.
-        shard_count = previous.problem.shard_count
-    shard_count = limit_shard_count(options.fit_intercept, summary, feature_count, shard_count)
-
-    _require_memory(feature_count, servers)
-    objective = resolve_objective(
-        options.loss, options.l1, options.l2, options.fit_intercept, summary.weight_sum
-    )
-    previous_problem = previous.problem if previous else None
-
-    def create_problem_for_gap(gap: float) -> Problem:
-        return create_problem(
-            objective, options.method, gap, summary, feature_count, shard_count, previous_problem
+    except InvalidInputError as error:
+        names = {
+            tuple(dict(item.summary.label_weights)): item.name for item in reversed(partitions)
+        }
+        listing = "; ".join(
+            f"{name} has {', '.join(map('{:g}'.format, labels))}"
+            for labels, name in sorted(names.items())[:3]
+            if labels
         )
-
-    problem = create_problem_for_gap(options.gap or NOMINAL_GAP)
-    if options.gap is None:
-        problem = create_problem_for_gap(
-            compute_default_gap(objective, summary, problem.constant_loss, problem.summation_error)
-        )
-    problem = plan_warm_start(problem, previous_problem)
-    source = previous_problem if problem.is_warm else None
-    # Every worker reads the plan, and none needs the profiles.
-    partitions = tuple(
-        replace(partition, summary=replace(partition.summary, profile=None))
-        for partition in partitions
-    )
-    return Plan(options.job_id, problem, source, specification, partitions)
-
-
-def _require_memory(feature_count: int, servers: Collection[NodeIdentity]) -> None:
-    """A job outlives the servers that it exhausts, so it would stop each of them in turn."""
-    required = MIN_SERVER_BYTES_PER_FEATURE * feature_count
-    available = sum(server.memory_byte_count or math.inf for server in servers)
-    if servers and required > available:
-        raise InvalidInputError(
-            f"{feature_count} features need more than {required / 1e9:.1f} GB of memory, but the "
-            f"servers have {available / 1e9:.1f} GB; use smaller feature indices or more servers"
-        )
-
-
-def _summarize_partitions(partitions: tuple[Partition, ...], options: JobOptions) -> RowSummary:
-    summary = merge_summaries(partition.summary for partition in partitions)
-    if all(partition.negative_sampling_rate == 1 for partition in partitions):
-        return summary
-    if options.loss == "squared":
-        raise InvalidInputError("a negative sampling rate needs loss=logistic or loss=hinge")
-    return merge_summaries(
-        reweight_summary(partition.summary, summary.min_label, partition.negative_sampling_rate)
-        for partition in partitions
-    )
+        raise InvalidInputError(f"{error} ({listing})" if len(names) > 1 else str(error)) from error
+    for index, partition in enumerate(partitions):
+        if partition.negative_sampling_rate != 1:
+            if class_labels is None:
+                raise InvalidInputError(
+                    "a negative sampling rate needs loss=logistic or loss=hinge"
+                )
+            summaries[index] = correct_summary(
+                partition.summary, class_labels, partition.negative_sampling_rate
+            )
+    return merge_summaries(map(scale_summary, summaries, weight_scales))
 
 
 def _validate_warm_start(
-    options: JobOptions, specification: FeatureSpecification, previous: Plan
+    options: JobOptions, specification: FeatureSpecification, previous: WeightIndex
 ) -> None:
     owner = f"the certified version of model {options.model!r}"
     require_same_specification(specification, previous.specification, "warm start", owner)
-    if options.loss != previous.problem.objective.loss:
+    if options.loss != previous.objective.loss:
         raise ConflictError(
-            f"warm start with loss={options.loss}, "
-            f"but {owner} has loss={previous.problem.objective.loss}"
+            f"warm start with loss={options.loss}, but {owner} has loss={previous.objective.loss}"
         )
-    if options.features is not None and options.features < previous.problem.feature_count:
+    if options.features is not None and options.features < previous.feature_count:
         raise ConflictError(
-            f"warm start with features={options.features}, "
-            f"but {owner} has {previous.problem.feature_count}"
+            f"warm start with features={options.features}, but {owner} has {previous.feature_count}"
         )

@@ -23,7 +23,7 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.protocol.validation import validate_name
-from dualgap.solver.certificate import Bounds
+from dualgap.solver.certificate.bounds import Bounds
 from dualgap.storage.digests import Digest
 
 RETAINED_RECENT_VERSIONS = 3

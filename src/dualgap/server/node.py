@@ -8,17 +8,17 @@ from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
 from dualgap.protocol.heartbeats import AttemptId, NodeLoad
 from dualgap.protocol.manifest import Plan
+from dualgap.protocol.memory import estimate_shard_bytes, require_memory
 from dualgap.protocol.messages import (
     ApplyStep,
-    ModelSlice,
-    PullModel,
+    PullParts,
     PushUpdate,
     ShardReference,
     StoredShard,
     SumUpdates,
 )
 from dualgap.server.model_files import ModelFiles
-from dualgap.server.shard_host import ShardHost
+from dualgap.server.shard_host import ShardHost, StoredState
 from dualgap.solver.parameters import ShardReduction
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.digests import Digest
@@ -46,7 +46,8 @@ class Server:
         self._plan_digest: Digest | None = None
         self._plans = TaskCache[Digest, Plan](1)
         self._hosts: dict[int, ShardHost] = {}
-        context.router.add_handler(PullModel, self._pull_model)
+        self._last_bases: dict[int, StoredState | None] = {}
+        context.router.add_handler(PullParts, self._pull_parts)
         context.router.add_handler(PushUpdate, self._push_update)
         context.router.add_handler(SumUpdates, self._sum_updates)
         context.router.add_handler(ApplyStep, self._apply_step)
@@ -58,15 +59,21 @@ class Server:
     async def _release_idle_hosts(self) -> None:
         while True:
             await self._link.wait_until_idle()
-            self._hosts = {}
+            self._release_hosts()
+
+    def _release_hosts(self) -> None:
+        """Keep the last state of each shard, which the next job may continue."""
+        if self._hosts:
+            self._last_bases = {index: host.last_base for index, host in self._hosts.items()}
+        self._hosts = {}
 
     def _get_load(self) -> NodeLoad:
         return NodeLoad(self._disk.get_free_byte_count(), self._blob_service.is_writable)
 
-    async def _pull_model(self, request: PullModel) -> ModelSlice | None:
-        return await (await self._get_host(request.attempt_id, request.shard)).pull_model(request)
+    async def _pull_parts(self, request: PullParts) -> list[memoryview]:
+        return await (await self._get_host(request.attempt_id, request.shard)).pull_parts(request)
 
-    async def _push_update(self, request: PushUpdate) -> bool | None:
+    async def _push_update(self, request: PushUpdate) -> bool:
         return await (await self._get_host(request.attempt_id, request.shard)).push_update(request)
 
     async def _sum_updates(self, request: SumUpdates) -> ShardReduction:
@@ -81,13 +88,20 @@ class Server:
         if shard.plan != self._plan_digest:
             if attempt_id < self._attempt_id:
                 raise UnavailableError(f"attempt {attempt_id} belongs to an earlier job")
-            self._plan_digest, self._hosts = shard.plan, {}
+            self._plan_digest = shard.plan
+            self._release_hosts()
         self._attempt_id = max(self._attempt_id, attempt_id)
         hosts, blobs = self._hosts, self._link.blobs
         if shard.shard_index not in hosts:
             plan = await self._plans.get_result(
                 shard.plan, lambda: blobs.get_record(shard.plan, Plan, RECORD_TIMEOUT)
             )
-            host = ShardHost(self._context, blobs, plan, shard.shard_index)
-            hosts.setdefault(shard.shard_index, host)
+        if shard.shard_index not in hosts:
+            required = (len(hosts) + 1) * estimate_shard_bytes(plan.problem)
+            owner = f"server {self._context.node_id} has"
+            require_memory(required, self._context.memory_byte_count, "the assigned shards", owner)
+            last_base = self._last_bases.pop(shard.shard_index, None)
+            hosts[shard.shard_index] = ShardHost(
+                self._context, blobs, plan, shard.shard_index, last_base
+            )
         return hosts[shard.shard_index]

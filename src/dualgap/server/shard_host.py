@@ -4,82 +4,81 @@ import asyncio
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import gather_results, run_blocking, run_computation, start_shared_task
+from dualgap.concurrency import gather_results, run_blocking, start_shared_task
 from dualgap.errors import UnavailableError
-from dualgap.node.committed_state import read_shard
+from dualgap.node.committed_state import RECORD_TIMEOUT, read_shard, read_sparse_weights
 from dualgap.node.context import NodeContext
 from dualgap.protocol.heartbeats import AttemptId
-from dualgap.protocol.manifest import Plan
+from dualgap.protocol.manifest import Plan, ShardParts
 from dualgap.protocol.messages import (
     ApplyStep,
-    FeatureListReference,
-    ModelSlice,
-    PullModel,
+    PullParts,
     PushUpdate,
     ShardReference,
     StoredShard,
     SumUpdates,
 )
 from dualgap.server.staged_updates import StagedUpdates
-from dualgap.solver.feature_lists import FeatureList, decode_feature_list
 from dualgap.solver.parameters import ShardReduction
-from dualgap.solver.shard import ShardState, create_shard_state
+from dualgap.solver.shard.state import ShardState, continue_shard_state, create_shard_state
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.digests import Digest, compute_digest
+from dualgap.storage.digests import compute_digest
+from dualgap.storage.weights import WeightIndex
 from dualgap.tasks import TaskCache
 
-# The state that workers have applied, the base of the attempt, and the result of an aborted one.
-CACHED_STATE_COUNT = 3
+# A state, and the digests of its parts.
+StoredState = tuple[ShardParts, ShardState]
 
 
 class ShardHost:
+    """last_base is that of the newest attempt, which a warm start continues without reading it."""
+
     def __init__(
-        self, context: NodeContext, blobs: BlobClient, plan: Plan, shard_index: int
+        self,
+        context: NodeContext,
+        blobs: BlobClient,
+        plan: Plan,
+        shard_index: int,
+        last_base: StoredState | None,
     ) -> None:
+        self.last_base = last_base
         self._context = context
         self._blobs = blobs
         self._plan = plan
         self._shard_index = shard_index
-        self._feature_count = plan.problem.feature_count // plan.problem.shard_count
-        self._states = TaskCache[ShardReference, ShardState](CACHED_STATE_COUNT)
-        self._feature_lists: dict[str, tuple[Digest, FeatureList]] = {}
+        # The base of the attempt, and its result.
+        self._states = TaskCache[ShardReference, ShardState](2)
         self._attempt_id: AttemptId = (0, 0)
         self._staged: StagedUpdates | None = None
         self._stored: asyncio.Task[StoredShard] | None = None
 
-    async def pull_model(self, request: PullModel) -> ModelSlice | None:
-        features = await self._get_features(request.features)
-        if features is None:
-            return None
-        previous = self._states.find_result(request.previous) if request.previous else None
+    async def pull_parts(self, request: PullParts) -> list[memoryview]:
         state = await self._get_state(request.shard)
-        return ModelSlice(
-            await run_computation(
-                self._feature_count, lambda: state.encode_model(features, previous)
-            )
-        )
+        return [memoryview(state.parts[part]) for part in request.parts]
 
-    async def push_update(self, request: PushUpdate) -> bool | None:
-        features = await self._get_features(request.features)
-        if features is None:
-            return None
-        if request.attempt_id < self._attempt_id:
-            return False
-        if self._staged is None or request.attempt_id > self._attempt_id:
-            self._attempt_id, self._stored = request.attempt_id, None
-            self._staged = StagedUpdates(self._plan.problem, self._shard_index, request.parameters)
-        return self._staged.stage_update(request.features.worker_id, features, request.payload)
+    async def push_update(self, request: PushUpdate) -> bool:
+        staged = await self._open_attempt(request.attempt_id, request.shard)
+        return staged is not None and staged.stage_update(request.worker_id, request.payload)
 
     async def sum_updates(self, request: SumUpdates) -> ShardReduction:
-        base = await self._get_state(request.shard)
-        staged = self._get_staged(request.attempt_id)
-        return await staged.close_attempt(base, request.included_workers)
+        await self._open_attempt(request.attempt_id, request.shard)
+        return await self._get_staged(request.attempt_id).close_attempt(request)
 
     async def apply_step(self, request: ApplyStep) -> StoredShard:
-        staged = self._get_staged(request.attempt_id)
-        if self._stored is None:
+        if self._stored is None or request.attempt_id != self._attempt_id:
+            staged = self._get_staged(request.attempt_id)
             self._stored = start_shared_task(self._store_next_state(request, staged))
         return await asyncio.shield(self._stored)
+
+    async def _open_attempt(
+        self, attempt_id: AttemptId, shard: ShardReference
+    ) -> StagedUpdates | None:
+        """Return None if a newer attempt has begun."""
+        if attempt_id > self._attempt_id:
+            base = await self._get_state(shard)
+            if attempt_id > self._attempt_id:
+                self._attempt_id, self._stored, self._staged = attempt_id, None, StagedUpdates(base)
+        return self._staged if attempt_id == self._attempt_id else None
 
     def _get_staged(self, attempt_id: AttemptId) -> StagedUpdates:
         if self._staged is None or attempt_id != self._attempt_id:
@@ -89,19 +88,17 @@ class ShardHost:
     async def _store_next_state(self, request: ApplyStep, staged: StagedUpdates) -> StoredShard:
         if staged.reduction is None:
             raise UnavailableError(f"shard {self._shard_index} restarted during the attempt")
-        await staged.reduction
-        base = await self._get_state(request.shard)
+        _, sums, proximal = await staged.reduction
 
-        def compute_state() -> tuple[ShardState, list[bytes], tuple[Digest, ...]]:
-            state = base.apply_step(staged.total, request.step)
-            contents = state.encode_parts()
-            return state, contents, tuple(map(compute_digest, contents))
+        def compute_state() -> StoredState:
+            state = staged.base.apply_step(sums, proximal, request.step)
+            return tuple(map(compute_digest, state.parts)), state
 
-        state, contents, parts = await run_blocking(compute_state)
+        parts, state = await run_blocking(compute_state)
         start_time = self._context.get_monotonic_time()
         await gather_results(
             self._blobs.put_blob(content, request.stamp, request.timeout)
-            for content, part in zip(contents, parts, strict=True)
+            for content, part in zip(state.parts, parts, strict=True)
             if part not in request.shard.parts
         )
         write_seconds = self._context.get_monotonic_time() - start_time
@@ -109,24 +106,30 @@ class ShardHost:
         sent_byte_count = self._context.network.sent_byte_count
         return StoredShard(parts, state.summary, write_seconds, sent_byte_count)
 
-    async def _get_features(self, reference: FeatureListReference) -> FeatureList | None:
-        if (content := reference.content) is not None:
-            features = await run_computation(
-                self._feature_count,
-                lambda: decode_feature_list(self._plan.problem, self._shard_index, content),
-            )
-            self._feature_lists[reference.worker_id] = (reference.digest, features)
-        digest, cached = self._feature_lists.get(reference.worker_id, (None, None))
-        return cached if digest == reference.digest else None
-
     async def _get_state(self, reference: ShardReference) -> ShardState:
-        return await self._states.get_result(reference, lambda: self._read_state(reference))
+        state = await self._states.get_result(reference, lambda: self._read_state(reference))
+        self.last_base = reference.parts, state
+        return state
 
     async def _read_state(self, reference: ShardReference) -> ShardState:
-        plan, index = self._plan, self._shard_index
+        problem, index, blobs = self._plan.problem, self._shard_index, self._blobs
         if not reference.is_initial:
-            return await read_shard(self._blobs, plan.problem, index, reference.parts)
-        previous = None
-        if plan.previous_problem is not None:
-            previous = await read_shard(self._blobs, plan.previous_problem, index, reference.parts)
-        return await run_blocking(create_shard_state, plan.problem, index, previous)
+            return await read_shard(blobs, problem, index, reference.parts)
+        if reference.parts:
+            if self.last_base is not None and self.last_base[0] == reference.parts:
+                return continue_shard_state(problem, self.last_base[1])
+            return continue_shard_state(
+                problem, await read_shard(blobs, problem, index, reference.parts)
+            )
+        weights = None
+        if self._plan.starting_weights is not None:
+            weights = await blobs.get_record(
+                self._plan.starting_weights, WeightIndex, RECORD_TIMEOUT
+            )
+        pairs = await read_sparse_weights(
+            blobs,
+            weights,
+            weights.parts if weights else (),
+            lambda features: features % problem.shard_count == index,
+        )
+        return await run_blocking(create_shard_state, problem, index, *pairs)

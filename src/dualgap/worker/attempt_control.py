@@ -1,6 +1,7 @@
 """The parts of a running attempt that the leader may revise: its time limit and its servers."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -9,12 +10,7 @@ from dualgap.protocol.messages import ReviseAttempt, RunAttempt
 
 Reply = TypeVar("Reply")
 RETRY_SECONDS = 0.1
-# A pass stops at once if it would overrun its remaining time by this factor.
-MAX_OVERRUN = 1.3
-# The first rows of a pass are slow, so its duration is predicted only after this share of its time.
-MIN_PREDICTION_SHARE = 0.15
-# A small job repeats its pass for at most this long.
-MAX_REPETITION_SECONDS = 1.0
+MIN_PASS_SHARE = 0.2
 
 
 class ShardUnavailableError(UnavailableError):
@@ -24,7 +20,7 @@ class ShardUnavailableError(UnavailableError):
 
 
 class AttemptControl:
-    """Create it when request arrives. Only a stop check may be called from another thread."""
+    """Create it when request arrives. Only a clock may be called from another thread."""
 
     def __init__(self, request: RunAttempt, get_time: Callable[[], float]) -> None:
         self.request = request
@@ -44,21 +40,21 @@ class AttemptControl:
                 if is_moved and not call.expired():
                     call.reschedule(0)
 
-    def create_stop_check(self) -> Callable[[float], bool]:
-        """Return a function that tells from its progress whether to end a pass that starts now.
+    def create_clock(self, reserved_seconds: float) -> Callable[[], float]:
+        """Return a function for the elapsed share of the time of a pass that starts now.
 
-        A very slow worker stops early, because it also needs longer to send its update.
+        The pass ends reserved_seconds before the time limit, but gets MIN_PASS_SHARE of the limit.
         """
         start_time = self._get_time()
 
-        def should_stop(progress: float) -> bool:
-            seconds = self._start_time + self._state.time_limit_seconds - start_time
-            share = min(1.0, max(MIN_PREDICTION_SHARE, MAX_OVERRUN * progress))
-            if progress == 1:
-                seconds = min(seconds, MAX_REPETITION_SECONDS)
-            return self.is_superseded or self._get_time() - start_time > share * seconds
+        def get_elapsed_share() -> float:
+            limit = self._state.time_limit_seconds
+            seconds = max(
+                MIN_PASS_SHARE * limit, self._start_time + limit - reserved_seconds - start_time
+            )
+            return math.inf if self.is_superseded else (self._get_time() - start_time) / seconds
 
-        return should_stop
+        return get_elapsed_share
 
     async def call_shard(self, index: int, call: Callable[[str], Awaitable[Reply]]) -> Reply:
         """Repeat call with the shard's current address until it succeeds or the timeout ends."""

@@ -1,229 +1,196 @@
 """A worker's part of an attempt: load, pull, solve, and stage the result."""
 
-import asyncio
-from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
-from typing import TypeVar
+import dataclasses
+from collections.abc import Sequence
 
-import numpy as np
 import xxhash
 
-from dualgap.concurrency import gather_results, run_blocking, run_computation
+from dualgap.concurrency import gather_results, run_blocking
 from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
-from dualgap.node.duals import Duals, encode_duals
+from dualgap.node.duals import encode_duals
 from dualgap.node.phase_timer import PhaseTimer
-from dualgap.protocol.manifest import DualGroup
-from dualgap.protocol.messages import Ready, ResendUpdate, RunAttempt, TransferFailure
-from dualgap.solver.evaluation import encode_block_sums
-from dualgap.solver.local_problem import StepInterruptedError, StepResult
+from dualgap.protocol.attempt import list_states
+from dualgap.protocol.manifest import Block, DualGroup, select_block
+from dualgap.protocol.messages import LoadBlocks, Ready, ResendUpdate, RunAttempt, TransferFailure
+from dualgap.solver.local.model import ModelPayloads
+from dualgap.solver.local.worker_solver import StepInput, StepResult
+from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.worker.attempt_control import AttemptControl, ShardUnavailableError
-from dualgap.worker.block_set import BlockSet, StartingDuals
+from dualgap.worker.row_store import RowStore
 from dualgap.worker.shard_exchange import ShardExchange
 
-Result = TypeVar("Result")
 # Bounds the time to reload a block's duals, and the disk space that a version retains.
 MAX_CHAIN_LENGTH = 12
 
 
 class WorkerJob:
     def __init__(
-        self, context: NodeContext, blobs: BlobClient, plan: Digest, blocks: BlockSet
+        self,
+        context: NodeContext,
+        blobs: BlobClient,
+        store: RowStore,
+        exchange: ShardExchange,
+        plan: Digest,
+        problem: Problem,
     ) -> None:
         self.plan = plan
-        self.blocks = blocks
-        self._context = context
-        self._blobs = blobs
-        self._exchange: ShardExchange | None = None
-        self._lock = asyncio.Lock()
-        self._control: AttemptControl | None = None
-        self._updates: Sequence[bytes] = ()
+        self._context, self._blobs, self._store, self._exchange = context, blobs, store, exchange
+        self._problem = problem
+        self._blocks: dict[int, Block] = {}
+        self._assigned_ids: set[int] = set()
+        self._finished: tuple[RunAttempt, Sequence[bytes]] | None = None
+        # The result of a recent step, by the next round and the state of its staged duals.
+        self._results: dict[tuple[int, Digest | None], StepResult] = {}
+        self._sending_seconds = 0.0
+
+    async def load_blocks(self, request: LoadBlocks) -> int:
+        """Return the stored size of the blocks that were not in memory."""
+        self._blocks.update((block.block_id, block) for block in request.blocks)
+        loads = self._store.load_rows(request.blocks, self._problem.class_labels)
+        # A load that an earlier leader or a lost reply repeats must not replace newer duals.
+        groups = [
+            DualGroup(
+                group.worker_id,
+                group.chain,
+                tuple(key for key in group.block_ids if key not in self._assigned_ids),
+            )
+            for group in request.groups
+        ]
+        byte_count, _ = await gather_results([loads, self._store.get_duals(groups, self._blocks)])
+        assert isinstance(byte_count, int)
+        return byte_count
 
     async def resend_update(self, request: ResendUpdate) -> None:
-        control, exchange = self._control, self._exchange
-        if not (
-            control
-            and exchange
-            and self._updates
-            and control.request.attempt_id == request.attempt_id
-        ):
+        if self._finished is None or self._finished[0].attempt_id != request.attempt_id:
             raise UnavailableError(f"the update of attempt {request.attempt_id} is gone")
-        await exchange.push_update(
-            control.request, self._updates, request.shard_index, request.address
-        )
+        await self._exchange.push_update(*self._finished, request.shard_index, request.address)
 
     async def run_attempt(self, control: AttemptControl) -> Ready | TransferFailure:
-        request, self._control, self._updates = control.request, control, ()
-        timer = PhaseTimer(self._context.get_monotonic_time)
         try:
-            async with self._lock:
-                exchange = await self._assign_blocks(request)
-                start = await self.blocks.get_duals(request.groups)
-                timer.end_phase("load")
-                payloads = await exchange.pull_model(control)
-                timer.end_phase("pull")
-                if request.is_evaluation:
-                    return await run_blocking(
-                        self._evaluate_blocks, control, exchange, payloads, start, timer
-                    )
-                return await self._stage_update(control, exchange, payloads, start, timer)
+            return await self._run_attempt(control, PhaseTimer(self._context.get_monotonic_time))
         except ShardUnavailableError as error:
             is_internal = isinstance(error.__cause__, InternalError)
             return TransferFailure(str(error), error.address, is_internal_error=is_internal)
         except UnavailableError as error:
             return TransferFailure(str(error), None, isinstance(error, DiskFullError))
 
-    async def _assign_blocks(self, request: RunAttempt) -> ShardExchange:
-        block_ids = sorted(block_id for group in request.groups for block_id in group.block_ids)
-        if self._exchange is None or block_ids != sorted(self.blocks.local_problem.block_ids):
-            self._exchange = None
-            await self.blocks.assign_blocks(block_ids)
-            self._exchange = ShardExchange(self._context, self.blocks.local_problem)
-        return self._exchange
-
-    def _evaluate_blocks(
-        self,
-        control: AttemptControl,
-        exchange: ShardExchange,
-        payloads: dict[int, bytes],
-        start: StartingDuals,
-        timer: PhaseTimer,
-    ) -> Ready:
-        request = control.request
-        exchange.apply_model(request, payloads)
-        timer.end_phase("decode")
-        evaluate = partial(
-            self.blocks.local_problem.evaluate_blocks, request.parameters, start.values
-        )
-        sums, block_ids, fraction = self._run_on_blocks(control, evaluate)
-        timer.end_phase("pass")
-        return Ready(
-            request.attempt_id,
-            request.base,
-            start.states,
-            None,
-            None,
-            block_ids,
-            encode_block_sums(sums),
-            fraction,
-            phase_seconds=timer.phase_seconds,
-        )
-
-    async def _stage_update(
-        self,
-        control: AttemptControl,
-        exchange: ShardExchange,
-        payloads: dict[int, bytes],
-        start: StartingDuals,
-        timer: PhaseTimer,
-    ) -> Ready:
-        request, model_byte_count = control.request, sum(map(len, payloads.values()))
-
-        def compute_update() -> tuple[StepResult, tuple[int, ...], float]:
-            exchange.apply_model(request, payloads)
-            timer.end_phase("decode")
-            step = partial(self._start_step, request, start.values)
-            if request.phase == "statistics":
-                return self._run_on_blocks(control, step)
-            result = step(None, control.create_stop_check())
-            fraction = result.report.processed_row_count / result.report.row_count
-            return result, tuple(result.evaluated_block_ids), fraction
-
-        async def send_update() -> tuple[bytes, DualGroup | None]:
-            content, group = await run_computation(
-                len(start.values), lambda: self._encode_duals(request, start.values, result.duals)
+    async def _run_attempt(self, control: AttemptControl, timer: PhaseTimer) -> Ready:
+        request, store = control.request, self._store
+        assigned_ids = {block_id for group in request.groups for block_id in group.block_ids}
+        if not self._blocks.keys() >= assigned_ids:
+            raise UnavailableError("the attempt assigns blocks that this worker has not loaded")
+        store.release_duals([self._blocks[key].key for key in self._assigned_ids - assigned_ids])
+        self._assigned_ids = assigned_ids
+        block_ids = sorted(request.selected_block_ids or assigned_ids)
+        blocks = [self._blocks[block_id] for block_id in block_ids]
+        await store.load_rows(blocks, self._problem.class_labels)
+        duals = await store.get_duals(request.groups, self._blocks)
+        timer.end_phase("load")
+        payloads, model_byte_count = list[ModelPayloads](), 0
+        if self._problem.is_warm or request.phase != "statistics":
+            payloads, model_byte_count = await self._exchange.pull_model(control)
+        timer.end_phase("pull")
+        selection, starts = list(map(select_block, blocks)), [duals[key] for key in block_ids]
+        step = StepInput(self._problem, request.parameters, payloads, selection, starts)
+        async with store.lock:
+            if not all(block.key in store.blocks for block in blocks):
+                raise UnavailableError("another job has replaced the rows of this attempt")
+            result = await run_blocking(self._compute_result, control, step, timer)
+        group, dual_byte_count = None, 0
+        if not request.is_evaluation:
+            staging = self._stage_duals(request, step, block_ids, result, timer)
+            staged, _ = await gather_results(
+                [staging, self._exchange.push_updates(control, result.updates)]
             )
-            timer.end_phase("encode")
-            transfers: list[Awaitable[object]] = []
-            if group is not None and result.duals is not None:
-                self.blocks.stage_duals(request.groups, group, result.duals)
-                transfers.append(self._blobs.put_blob(content, request.stamp, request.timeout))
-            transfers.append(exchange.push_updates(control, result.updates))
-            await gather_results(transfers)
-            if self._control is control:
-                self._updates = result.updates
-            return content, group
-
-        def sum_objective() -> None:
-            self.blocks.local_problem.finish_step(request.parameters, start.values, result)
-
-        result, block_ids, fraction = await run_blocking(compute_update)
-        timer.end_phase("pass")
-        # The objective sums take about as long as encoding, sending and syncing the update.
-        sending = asyncio.create_task(send_update())
-        await gather_results([sending, run_computation(len(start.values), sum_objective)])
-        content, staged_group = sending.result()
-        timer.end_phase("push")
+            assert staged is not None
+            group, dual_byte_count = staged
+            timer.end_phase("push")
+            self._finished = request, result.updates
+            self._sending_seconds = timer.phase_seconds["encode"] + timer.phase_seconds["push"]
         return Ready(
             attempt_id=request.attempt_id,
             base=request.base,
-            starting_states=start.states,
-            staged_group=staged_group,
+            starting_states=list_states(request.groups),
+            staged_group=group,
             report=result.report,
-            evaluated_block_ids=block_ids,
-            block_sums=encode_block_sums(result.block_sums),
-            completed_fraction=fraction,
+            evaluated_block_ids=tuple(block_ids[: result.completed_count]),
+            completed_fraction=result.report.processed_row_count / result.report.row_count,
             phase_seconds=timer.phase_seconds,
             traffic={
                 "model_bytes": model_byte_count,
                 "update_bytes": sum(map(len, result.updates)),
-                "dual_bytes": len(content),
-                "touched_features": self.blocks.local_problem.touched_feature_count,
+                "dual_bytes": dual_byte_count,
+                "touched_features": store.solver.matrix.numbering.count,
             },
             sent_byte_count=self._context.network.sent_byte_count,
         )
 
-    def _run_on_blocks(
-        self,
-        control: AttemptControl,
-        run_step: Callable[[Sequence[int], Callable[[float], bool]], Result],
-    ) -> tuple[Result, tuple[int, ...], float]:
-        """Return the result, its blocks, and the progress. An interrupted step covers one block."""
-        selected, last_progress = control.request.selected_block_ids, 0.0
-        block_ids = tuple(self.blocks.local_problem.block_ids)
-        if selected is not None:
-            block_ids = tuple(filter(set(selected).__contains__, block_ids))
+    def _compute_result(
+        self, control: AttemptControl, step: StepInput, timer: PhaseTimer
+    ) -> StepResult:
+        request, solver = control.request, self._store.solver
+        if request.phase != "pass":
+            timer.end_phase("decode")
+            scan_blocks = (
+                solver.evaluate_blocks if request.is_evaluation else solver.compute_statistics
+            )
+            result = scan_blocks(step, control.create_clock(0.0))
+        else:
+            keys = {(request.round, group.state) for group in request.groups}
+            self._results = {key: item for key, item in self._results.items() if key in keys}
+            last = next(iter(self._results.values()), None)
+            movement = solver.prepare_step(step, last)
+            timer.end_phase("decode")
+            # The seed depends on no node or job id, so equal assignments give equal models.
+            seed = xxhash.xxh32_intdigest(
+                f"{request.round}/{request.groups[0].block_ids[0]}".encode()
+            )
+            result = solver.solve_step(
+                step, last, movement, seed, control.create_clock(self._sending_seconds)
+            )
+        timer.end_phase("pass")
+        return result
 
-        is_late = control.create_stop_check()
-
-        def should_stop(progress: float) -> bool:
-            nonlocal last_progress
-            last_progress = progress
-            return len(block_ids) > 1 and is_late(progress)
-
-        try:
-            return run_step(block_ids, should_stop), block_ids, 1.0
-        except StepInterruptedError:
-            return run_step(block_ids[:1], lambda _: False), block_ids[:1], last_progress
-
-    def _start_step(
+    async def _stage_duals(
         self,
         request: RunAttempt,
-        duals: Duals,
-        block_ids: Sequence[int] | None,
-        should_stop: Callable[[float], bool],
-    ) -> StepResult:
-        # The seed depends on no node or job id, so equal assignments give equal models.
-        seed = xxhash.xxh32_intdigest(f"{request.round}/{request.groups[0].block_ids[0]}".encode())
-        return self.blocks.local_problem.start_step(
-            request.parameters, duals, block_ids, seed, should_stop
+        step: StepInput,
+        block_ids: Sequence[int],
+        result: StepResult,
+        timer: PhaseTimer,
+    ) -> tuple[DualGroup | None, int]:
+        """Store the new duals. Return the group that would commit them, and their stored size."""
+        indices = [
+            index for index in range(len(result.duals)) if not step.selection[index].is_retired
+        ]
+        if not indices:
+            timer.end_phase("encode")
+            return None, 0
+        keys, duals = (
+            [step.selection[index].key for index in indices],
+            [result.duals[index] for index in indices],
         )
-
-    def _encode_duals(
-        self, request: RunAttempt, duals: Duals, new_duals: Duals | None
-    ) -> tuple[bytes, DualGroup | None]:
-        """Return the blob that stores new_duals, and the group that would commit it."""
-        if new_duals is None:
-            return b"", None
-        blocks = self.blocks.get_assigned_blocks()
-        group = request.groups[0]
-        if len(request.groups) == 1 and 0 < len(group.chain) < MAX_CHAIN_LENGTH:
-            content, location = encode_duals(blocks, np.subtract(new_duals, duals), group.state)
-            chain = (*group.chain, location)
-        else:
-            content, location = encode_duals(blocks, new_duals, None)
-            chain = (location,)
-        block_ids = tuple(sorted(self.blocks.local_problem.block_ids))
-        return content, DualGroup(self._context.node_id, chain, block_ids)
+        group, parent = request.groups[0], None
+        if (
+            request.phase == "pass"
+            and len(request.groups) == 1
+            and group.state
+            and len(group.chain) < MAX_CHAIN_LENGTH
+        ):
+            parent = group.state, step.duals
+        content, location = await run_blocking(
+            encode_duals, keys, duals, parent, self._store.threads
+        )
+        chain = (*group.chain, location) if parent else (location,)
+        staged = DualGroup(
+            self._context.node_id, chain, tuple(block_ids[index] for index in indices)
+        )
+        self._store.stage_duals(keys, duals, staged.state)
+        if request.phase == "pass":
+            self._results[request.round + 1, staged.state] = dataclasses.replace(result, duals=())
+        timer.end_phase("encode")
+        await self._blobs.put_blob(content, request.stamp, request.timeout)
+        return staged, len(content)

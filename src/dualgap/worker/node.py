@@ -1,4 +1,4 @@
-"""The worker: holds one job's blocks and runs the leader's newest attempt on them."""
+"""The worker: holds blocks in memory and runs the leader's newest attempt on them."""
 
 import asyncio
 import math
@@ -22,13 +22,15 @@ from dualgap.protocol.messages import (
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest
 from dualgap.storage.disk import Disk
+from dualgap.tasks import TaskSet
 from dualgap.worker.attempt_control import AttemptControl
-from dualgap.worker.block_set import READ_TIMEOUT, BlockSet, RetainedMatrix
 from dualgap.worker.job import WorkerJob
 from dualgap.worker.operations import add_operation_handlers
+from dualgap.worker.row_store import RowStore
+from dualgap.worker.shard_exchange import ShardExchange
 
 # An idle worker keeps its rows in memory for this long, which covers retraining every few hours.
-MATRIX_RETENTION_SECONDS = 12 * 3600.0
+ROW_RETENTION_SECONDS = 12 * 3600.0
 
 
 class Worker:
@@ -40,10 +42,13 @@ class Worker:
         self._link = LeaderLink(context, "worker", self._get_load)
         self.blobs = self._link.blobs
         self._block_cache = BlockCache(cache_disk, self.blobs, caches_blocks)
+        self._store = RowStore(context, self.blobs, self._block_cache)
+        self._exchange = ShardExchange(context)
         self._job: WorkerJob | None = None
-        self._retained: RetainedMatrix | None = None
-        self._retention_seconds = MATRIX_RETENTION_SECONDS if caches_blocks else 0.0
-        self._release_time = 0.0
+        self._job_lock = asyncio.Lock()
+        self._tasks = TaskSet()
+        self._retention_seconds = ROW_RETENTION_SECONDS if caches_blocks else 0.0
+        self._use_time = 0.0
         self._load_id: AttemptId = (0, 0)
         self._attempt_id: AttemptId = (0, 0)
         self._attempt: asyncio.Task[Ready | TransferFailure] | None = None
@@ -57,59 +62,70 @@ class Worker:
 
     async def run(self) -> None:
         expiry = self._block_cache.run_expiry(self._release_segments)
-        await gather_results(
-            [self._link.run(), self._release_idle_jobs(), self._register_files(), expiry]
-        )
+        with self._tasks:
+            await gather_results(
+                [self._link.run(), self._release_idle_rows(), self._register_files(), expiry]
+            )
 
-    def _release_segments(self, deleted_segments: set[Digest]) -> None:
-        if self._retained and deleted_segments & self._retained.segments:
-            self._retained = None
+    def _release_segments(self, segments: set[Digest]) -> None:
+        blocks = self._store.blocks
+        if keys := {
+            key for key, block in blocks.items() if block.reference.location.blob in segments
+        }:
+            self._tasks.start_task(self._store.release_blocks(lambda key: key in keys))
 
     async def _register_files(self) -> None:
         """Make every leader list this worker while it is absent, so that no import omits it."""
         if self._context.import_directory is not None:
             await retry_unavailable(self._link.register_node, math.inf)
 
-    async def _release_idle_jobs(self) -> None:
+    async def _release_idle_rows(self) -> None:
         while True:
             await self._link.wait_until_idle()
-            self._release_job()
-            if get_loop_time() - self._release_time >= self._retention_seconds:
-                self._retained = None
-
-    def _release_job(self) -> None:
-        """Retain the job's matrix, unless an attempt may still use it."""
-        job, self._job = self._job, None
-        if job is not None and not self._is_attempt_running():
-            self._retained, self._release_time = job.blocks.release_matrix(), get_loop_time()
-
-    def _is_attempt_running(self) -> bool:
-        """The newest attempt of a job ends last, because it waits for the job's lock."""
-        return self._attempt is not None and not self._attempt.done()
+            self._job = None
+            if self._store.blocks and get_loop_time() - self._use_time >= self._retention_seconds:
+                self._exchange = ShardExchange(self._context)
+                await self._store.release_blocks(lambda _: True)
 
     def _get_load(self) -> NodeLoad:
         return NodeLoad(self._disk.get_free_byte_count())
 
-    async def _load_blocks(self, request: LoadBlocks) -> LoadReport:
+    async def _start_load(self) -> float:
         # The request can overtake the reply to this process's first heartbeat.
         await self._link.received_servers.wait()
         self._link.record_work()
-        if self._job is None or self._job.plan != request.plan:
-            if request.attempt_id < self._load_id:
-                raise UnavailableError(f"load {request.attempt_id} belongs to an earlier job")
-            self._release_job()
-            blocks = BlockSet(request.problem, self.blobs, self._block_cache, self._retained)
-            self._retained = None
-            self._job = WorkerJob(self._context, self.blobs, request.plan, blocks)
-        self._load_id = max(self._load_id, request.attempt_id)
-        return await self._job.blocks.load_blocks(request)
+        self._use_time = get_loop_time()
+        return self._use_time
+
+    async def _load_blocks(self, request: LoadBlocks) -> LoadReport:
+        """A job's first load lists all its blocks that are in memory, so it releases the others."""
+        start_time = await self._start_load()
+        async with self._job_lock:
+            if self._job is None or self._job.plan != request.plan:
+                if request.attempt_id < self._load_id:
+                    raise UnavailableError(f"load {request.attempt_id} belongs to an earlier job")
+                self._job, keys = None, {block.key for block in request.blocks}
+                self._cancel_attempt()
+                await self._store.release_blocks(
+                    lambda key: key not in keys, request.problem.dense_features
+                )
+                self._job = WorkerJob(
+                    self._context,
+                    self.blobs,
+                    self._store,
+                    self._exchange,
+                    request.plan,
+                    request.problem,
+                )
+            self._load_id, job = max(self._load_id, request.attempt_id), self._job
+        return LoadReport(await job.load_blocks(request), get_loop_time() - start_time)
 
     async def _preload_blocks(self, request: PreloadBlocks) -> LoadReport:
-        """Only the disk cache can hold rows without a problem, so this measures no load."""
-        await self._link.received_servers.wait()
-        locations = [block.reference.location for block in request.blocks]
-        await self._block_cache.get_ranges(locations, READ_TIMEOUT)
-        return LoadReport(0, 0.0)
+        start_time = await self._start_load()
+        # A job that has no rows here yet has already fixed their layout.
+        dense_features = None if self._job else request.dense_features
+        byte_count = await self._store.preload_rows(request.blocks, dense_features)
+        return LoadReport(byte_count, get_loop_time() - start_time)
 
     async def _revise_attempt(self, request: ReviseAttempt) -> None:
         if self._control is not None:
@@ -120,16 +136,19 @@ class Worker:
             raise UnavailableError(f"worker {self._context.node_id} has not loaded this job")
         await self._job.resend_update(request)
 
+    def _cancel_attempt(self) -> None:
+        if self._attempt is not None and self._control is not None:
+            self._attempt.cancel()
+            self._control.is_superseded = True
+
     async def _run_attempt(self, request: RunAttempt) -> Ready | TransferFailure:
         """Run each attempt at most once, so that all its staged slices belong to one update."""
         self._link.record_work()
-        job = self._job
+        job, self._use_time = self._job, get_loop_time()
         if request.incarnation != self._context.incarnation or not job or job.plan != request.plan:
             raise UnavailableError(f"worker {self._context.node_id} has not loaded this job")
         if request.attempt_id > self._attempt_id:
-            if self._attempt is not None and self._control is not None:
-                self._attempt.cancel()
-                self._control.is_superseded = True
+            self._cancel_attempt()
             self._attempt_id = request.attempt_id
             self._control = AttemptControl(request, self._context.get_monotonic_time)
             self._attempt = start_shared_task(job.run_attempt(self._control))

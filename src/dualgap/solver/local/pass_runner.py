@@ -105,14 +105,23 @@ class PassRunner:
             )
 
         def run_thread(thread: int) -> int:
-            row_count, arrays = 0, (self._duals, self._model, self._shared, self._states[thread])
-            self._states[thread].measures[:] = 0
+            row_count, state = 0, self._states[thread]
+            state.measures[:] = 0
             while True:
                 with lock:
                     task = take_runs(thread)
                 if task is None:
                     return row_count
-                row_count += visit_runs(settings, self._table, *task, is_first_visit, *arrays)
+                row_count += visit_runs(
+                    settings,
+                    self._table,
+                    *task,
+                    is_first_visit,
+                    self._duals,
+                    self._model,
+                    self._shared,
+                    state,
+                )
 
         row_count = sum(self._threads.run_tasks(run_thread, thread_count))
         return run_count, row_count

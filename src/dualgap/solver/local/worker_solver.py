@@ -1,11 +1,12 @@
 """A worker's part of each step. Its state is a cache of rows, and carries over from job to job."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
+from dualgap.data.rows import Rows
 from dualgap.solver.dense.block import create_dense_sums, decode_matrix, decode_vector
 from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
@@ -66,6 +67,14 @@ class WorkerSolver:
         self._summed: set[BlockSelection] = set()
         self._summed_labels = 0.0, 1.0
         self._unfinished_pass: tuple[Sequence[BlockSelection], Integers] | None = None
+
+    def add_blocks(
+        self, blocks: Mapping[BlockSelection, Rows], labels: tuple[float, float] | None
+    ) -> None:
+        """labels are the job's class labels, if they are known."""
+        self.matrix.add_blocks({item.key: rows for item, rows in blocks.items()})
+        added = (item for item in blocks if not item.is_retired)
+        self.select_blocks([*self._summed, *added], labels or self._summed_labels)
 
     def remove_blocks(self, keys: Collection[int]) -> None:
         self.select_blocks(

@@ -1,0 +1,52 @@
+"""The peak memory of a job on servers and workers. docs/performance.md has the measurements."""
+
+import math
+from collections.abc import Collection
+
+from dualgap.errors import InvalidInputError
+from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.solver.problem import Problem
+
+SERVER_BYTES_PER_COLUMN = 200
+WORKER_BYTES_PER_ROW, WORKER_BYTES_PER_NONZERO, WORKER_BYTES_PER_DENSE_VALUE = 56, 4, 8
+
+
+def estimate_shard_bytes(problem: Problem) -> float:
+    """Every column may be nonempty, unless there are fewer nonzeros."""
+    column_count = min(problem.feature_count, problem.nonzero_count)
+    return SERVER_BYTES_PER_COLUMN * column_count / problem.shard_count
+
+
+def estimate_row_bytes(row_count: int, nonzero_count: int, dense_count: int) -> int:
+    row_bytes = WORKER_BYTES_PER_ROW + WORKER_BYTES_PER_DENSE_VALUE * dense_count
+    return row_bytes * row_count + WORKER_BYTES_PER_NONZERO * nonzero_count
+
+
+def require_memory(required: float, available: float | None, subject: str, owner: str) -> None:
+    """A job outlives the nodes that it exhausts, so it would stop each of them in turn."""
+    if available is not None and required > available:
+        raise InvalidInputError(
+            f"{subject} need about {required / 1e9:.1f} GB of memory, but {owner} "
+            f"{available / 1e9:.1f} GB; add machines, or use fewer rows or smaller feature indices"
+        )
+
+
+def admit_job(
+    problem: Problem, servers: Collection[NodeIdentity], workers: Collection[NodeIdentity]
+) -> None:
+    """Nodes that join later, or that take over from others, check their own share."""
+    row_bytes = estimate_row_bytes(
+        problem.row_count, problem.nonzero_count, len(problem.dense_features)
+    )
+    needs = (
+        (
+            servers,
+            problem.shard_count * estimate_shard_bytes(problem),
+            f"{problem.feature_count} features",
+            "servers",
+        ),
+        (workers, row_bytes, f"{problem.row_count} rows", "workers"),
+    )
+    for nodes, required, subject, role in needs:
+        available = sum(node.memory_byte_count or math.inf for node in nodes)
+        require_memory(required, available or None, subject, f"the {role} have")

@@ -1,0 +1,163 @@
+"""A worker's rows and duals in memory, by Block.key. All of it is a cache of stored state."""
+
+import asyncio
+from collections.abc import Callable, Collection, Mapping, Sequence
+
+from dualgap.concurrency import map_concurrently, run_blocking
+from dualgap.data.blocks import decode_block
+from dualgap.node.context import NodeContext
+from dualgap.node.duals import Duals, read_duals
+from dualgap.protocol.manifest import Block, DualGroup, select_block
+from dualgap.protocol.memory import estimate_row_bytes, require_memory
+from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.worker_solver import WorkerSolver
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.digests import Digest
+
+READ_TIMEOUT = 60.0
+# One batch is decoded while the next is in transit, so batches are only as large as is needed to
+# keep the servers and the threads busy, and to repay the millisecond that each batch costs.
+READ_BATCH_BYTES_PER_THREAD = 4 * 2**20
+CONCURRENT_READ_BATCHES = 3
+# The disk cache holds this many times the blocks of the worker's largest job.
+CACHED_JOB_COUNT = 3
+# Features keep their numbers when their rows leave, until the rows have been replaced this often.
+MAX_TURNOVER = 2
+# Rows that no job needs yet may fill this share of the memory.
+MAX_PRELOADED_MEMORY_SHARE = 0.6
+
+
+class RowStore:
+    """Hold lock while using solver."""
+
+    def __init__(self, context: NodeContext, blobs: BlobClient, block_cache: BlockCache) -> None:
+        self.threads = Threads(context.thread_count)
+        self.solver = WorkerSolver((), self.threads)
+        self.lock = asyncio.Lock()
+        self.blocks: dict[int, Block] = {}
+        self._context = context
+        self._blobs = blobs
+        self._block_cache = block_cache
+        self._load_lock = asyncio.Lock()
+        self._duals: dict[int, dict[Digest | None, Duals]] = {}
+
+    async def release_blocks(
+        self, is_released: Callable[[int], bool], dense_features: tuple[int, ...] | None = None
+    ) -> None:
+        """Release the selected keys, and all blocks unless they have the layout of dense_features."""
+        async with self._load_lock, self.lock:
+            matrix = self.solver.matrix
+            dense_features = matrix.dense_features if dense_features is None else dense_features
+            kept = {key: block for key, block in self.blocks.items() if not is_released(key)}
+            count = sum(block.reference.nonzero_count for block in kept.values())
+            removed_count = sum(block.nonzero_count for block in matrix.blocks.values()) - count
+            is_worn = matrix.removed_nonzero_count + removed_count >= MAX_TURNOVER * count
+            removed_keys, self.blocks = self.blocks.keys() - kept, kept
+            self._duals = {
+                key: states for key, states in self._duals.items() if not is_released(key)
+            }
+            if is_worn or dense_features != matrix.dense_features:
+                self.solver, self.blocks = WorkerSolver(dense_features, self.threads), {}
+            else:
+                await run_blocking(self.solver.remove_blocks, removed_keys)
+
+    async def preload_rows(
+        self, blocks: Sequence[Block], dense_features: tuple[int, ...] | None
+    ) -> int:
+        """Like load_rows, for an import. A job that has other dense features reads the rows again."""
+        if not (self.blocks or self._load_lock.locked()):
+            await self.release_blocks(lambda _: False, dense_features)
+        available = self._context.memory_byte_count
+        if available and self._estimate_bytes(blocks) > MAX_PRELOADED_MEMORY_SHARE * available:
+            return 0
+        return await self.load_rows(blocks, None)
+
+    async def load_rows(self, blocks: Sequence[Block], labels: tuple[float, float] | None) -> int:
+        """Return the stored size of those blocks that were not in memory."""
+        if all(block.key in self.blocks for block in blocks):
+            return 0
+        async with self._load_lock:
+            missing = [block for block in blocks if block.key not in self.blocks]
+            required, available = self._estimate_bytes(missing), self._context.memory_byte_count
+            require_memory(
+                required, available, "the assigned rows", f"worker {self._context.node_id} has"
+            )
+            batches: dict[int, list[Block]] = {}
+            byte_count = 0
+            for block in missing:
+                batches.setdefault(
+                    byte_count // (READ_BATCH_BYTES_PER_THREAD * self.threads.count), []
+                ).append(block)
+                byte_count += block.reference.location.length
+            stored_count = sum(block.reference.location.length for block in self.blocks.values())
+            self._block_cache.reserve_capacity(CACHED_JOB_COUNT * (stored_count + byte_count))
+            # Batches are added in order, so that equal loads number the features equally.
+            turns = [asyncio.Event() for _ in range(len(batches) + 1)]
+            turns[0].set()
+            items = zip(batches.values(), turns, turns[1:], strict=False)
+            await map_concurrently(
+                lambda item: self._load_batch(*item, labels), items, CONCURRENT_READ_BATCHES
+            )
+            return byte_count
+
+    async def get_duals(
+        self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]
+    ) -> dict[int, Duals]:
+        """Return the duals in the states that groups name. Both mappings are by block id."""
+        duals, missing = {}, []
+        for group in groups:
+            state, missing_ids = group.state, []
+            for block_id in group.block_ids:
+                values = self._duals.get(blocks[block_id].key, {}).get(state)
+                if values is None:
+                    missing_ids.append(block_id)
+                else:
+                    duals[block_id] = values
+            if missing_ids:
+                missing.append(DualGroup(group.worker_id, group.chain, tuple(missing_ids)))
+        if missing:
+            duals.update(await read_duals(self._blobs, missing, blocks, READ_TIMEOUT))
+        for group in groups:
+            state = group.state
+            # Any other state is older, or belongs to an attempt that was not committed.
+            self._duals.update((blocks[key].key, {state: duals[key]}) for key in group.block_ids)
+        return duals
+
+    def stage_duals(
+        self, keys: Sequence[int], duals: Sequence[Duals], state: Digest | None
+    ) -> None:
+        for key, values in zip(keys, duals, strict=True):
+            self._duals.setdefault(key, {})[state] = values
+
+    def release_duals(self, keys: Collection[int]) -> None:
+        """Each is a view that keeps the duals of all blocks of its round in memory."""
+        for key in keys:
+            self._duals.pop(key, None)
+
+    def _estimate_bytes(self, added: Sequence[Block]) -> int:
+        references = [block.reference for block in (*self.blocks.values(), *added)]
+        return estimate_row_bytes(
+            sum(reference.row_count for reference in references),
+            sum(reference.nonzero_count for reference in references),
+            len(self.solver.matrix.dense_features),
+        )
+
+    async def _load_batch(
+        self,
+        blocks: Sequence[Block],
+        turn: asyncio.Event,
+        next_turn: asyncio.Event,
+        labels: tuple[float, float] | None,
+    ) -> None:
+        def add_blocks() -> None:
+            self.solver.add_blocks(dict(zip(map(select_block, blocks), rows, strict=True)), labels)
+            self.blocks = self.blocks | {block.key: block for block in blocks}
+
+        locations = [block.reference.location for block in blocks]
+        contents = await self._block_cache.get_ranges(locations, READ_TIMEOUT)
+        rows = await run_blocking(self.threads.map_items, decode_block, contents)
+        await turn.wait()
+        async with self.lock:
+            await run_blocking(add_blocks)
+        next_turn.set()
