@@ -9,6 +9,7 @@ from scipy.special import expit
 from sklearn.metrics import hinge_loss, log_loss, mean_squared_error, roc_auc_score
 
 from dualgap.cli.main import main
+from dualgap.data.evaluation import evaluate_files
 from dualgap.data.matrices import create_rows
 from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_sums, report_metrics
 from dualgap.data.model_file import (
@@ -20,7 +21,6 @@ from dualgap.data.model_file import (
 from dualgap.data.output_files import open_output
 from dualgap.data.readers import describe_source
 from dualgap.data.rows import slice_rows
-from dualgap.data.scoring import evaluate_files
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import FormatVersionError, InvalidInputError
 from tests.data.comparison import create_model, read_file, write_file

@@ -7,7 +7,6 @@ from benchmarks.matrices import convert_to_csr
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective, resolve_objective
 from dualgap.data.rows import compute_margins, concatenate_rows, slice_rows
-from dualgap.data.sampling import reweight_rows, reweight_summary
 from dualgap.data.summary import RowSummary, merge_summaries, summarize_rows
 from dualgap.errors import InvalidInputError
 from tests.data.comparison import assert_rows_equal, list_entries
@@ -77,16 +76,6 @@ def test_counts_and_offsets_exceed_int32():
 def test_margins_ignore_unknown_features():
     rows = create_rows([[1, 2, 1, 7]], [0])
     assert compute_margins(rows, np.array([10.0, 100.0]), 0.5).tolist() == [210.5]
-
-
-def test_sampled_negatives_get_the_inverse_rate_as_weight():
-    rows = create_rows(np.eye(3), [-1, 1, -1], [3, 1, 2])
-    reweighted = reweight_rows(rows, -1, 0.25)
-    assert reweighted.weights.tolist() == [12, 1, 8]
-    assert reweight_summary(summarize_rows(rows), -1, 0.25) == summarize_rows(reweighted)
-    for rate in (0, 1.5, np.nan):
-        with pytest.raises(InvalidInputError, match="negative-sampling-rate"):
-            reweight_rows(rows, -1, rate)
 
 
 @pytest.mark.parametrize(

@@ -47,12 +47,10 @@ class MetricSums(msgspec.Struct, frozen=True, array_like=True):
         return np.frombuffer(self.histogram, BIN_TYPE)
 
 
-def compute_metric_sums(
-    model: Model, rows: Rows, max_bin_count: int = DEFAULT_BIN_COUNT
-) -> MetricSums:
+def compute_metric_sums(model: Model, rows: Rows) -> MetricSums:
     if class_labels := model.metadata.class_labels:
         validate_labels(class_labels, rows.labels)
-    return sum_metrics(model, model.compute_margins(rows), rows.labels, rows.weights, max_bin_count)
+    return sum_metrics(model, model.compute_margins(rows), rows.labels, rows.weights)
 
 
 def sum_metrics(
@@ -146,11 +144,6 @@ def report_calibration(bins: NDArray[np.void]) -> dict[str, float | None]:
         "observed_positives": observed,
         "calibration_ratio": predicted / observed if observed else None,
     }
-
-
-def find_positives(metadata: ModelMetadata, labels: NDArray[np.float64]) -> NDArray[np.bool_]:
-    assert metadata.class_labels is not None
-    return np.asarray(labels == metadata.class_labels[1])
 
 
 def _split_histogram(bins: NDArray[np.void], part_count: int) -> list[NDArray[np.void]]:

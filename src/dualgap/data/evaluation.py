@@ -1,0 +1,111 @@
+"""Evaluates a model on files, in total and for each value of a column."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.data import metrics
+from dualgap.data.locations import AnyLocation
+from dualgap.data.metrics import MetricSums, merge_metric_sums, sum_metrics
+from dualgap.data.model_file import Model, ModelMetadata
+from dualgap.data.parallel import count_cores
+from dualgap.data.readers import list_partition_files, open_source, read_batches
+from dualgap.data.sampling import Floats, correct_rows, validate_sampling_rate
+from dualgap.data.specification import ReadOptions
+from dualgap.errors import InvalidInputError
+
+# The AUC is exact up to this number of distinct margins. Groups share as many histogram bins.
+MAX_BIN_COUNT = 2**20
+MIN_GROUP_BIN_COUNT = 256
+MAX_GROUP_COUNT = 100_000
+# Histograms are merged and groups are summed once per this many rows, which amortizes both.
+CHUNK_ROW_COUNT = 2**21
+
+
+def evaluate_files(
+    paths: Sequence[AnyLocation],
+    model: Model,
+    options: ReadOptions | None = None,
+    negative_sampling_rate: float = 1.0,
+    calibration_bins: int | None = None,
+    group_column: str | None = None,
+) -> dict[str, Any]:
+    """Return the fields of `evaluate` for the rows of all files."""
+    metadata = model.metadata
+    validate_sampling_rate(negative_sampling_rate)
+    metrics.validate_calibration_bins(metadata.objective.loss, calibration_bins)
+    if negative_sampling_rate != 1 and metadata.class_labels is None:
+        raise InvalidInputError("--negative-sampling-rate does not apply to the squared loss")
+    parts, groups, pending_row_count = list[MetricSums](), _GroupSums(model), 0
+    for path in list_partition_files(paths):
+        source = open_source(
+            path,
+            options or ReadOptions(),
+            metadata.specification,
+            class_labels=metadata.class_labels,
+            group_column=group_column,
+        )
+        for batch in read_batches(source, count_cores()):
+            rows = batch.rows
+            if metadata.class_labels and negative_sampling_rate != 1:
+                rows = correct_rows(rows, metadata.class_labels, negative_sampling_rate)
+            columns = model.compute_margins(rows), rows.labels, rows.weights
+            parts.append(sum_metrics(model, *columns, MAX_BIN_COUNT))
+            if group_column is not None:
+                groups.add_rows(batch.groups, columns)
+            pending_row_count += rows.row_count
+            if pending_row_count >= CHUNK_ROW_COUNT:
+                parts, pending_row_count = [merge_metric_sums(parts, MAX_BIN_COUNT)], 0
+                groups.sum_pending_rows()
+    total = merge_metric_sums(parts, MAX_BIN_COUNT)
+    fields = metrics.report_metrics(metadata, total, calibration_bins)
+    return fields if group_column is None else {**fields, "groups": groups.report_groups()}
+
+
+class _GroupSums:
+    def __init__(self, model: Model) -> None:
+        self._model = model
+        self._ids: dict[bytes, int] = {}
+        self._sums: dict[int, MetricSums] = {}
+        self._pending: list[tuple[NDArray[Any], ...]] = []
+
+    def add_rows(self, groups: Any, columns: tuple[Floats, Floats, Floats]) -> None:
+        """groups is a pyarrow DictionaryArray. columns are the margins, labels and weights."""
+        names = groups.dictionary.cast("binary").to_pylist()
+        ids = [self._ids.setdefault(name, len(self._ids)) for name in names]
+        if len(self._ids) > MAX_GROUP_COUNT:
+            raise InvalidInputError(f"the --group-by column has more than {MAX_GROUP_COUNT} values")
+        self._pending.append((np.take(ids, groups.indices), *columns))
+
+    def sum_pending_rows(self) -> None:
+        if not self._pending:
+            return
+        ids, margins, labels, weights = map(np.concatenate, zip(*self._pending, strict=True))
+        self._pending.clear()
+        bin_count = max(MIN_GROUP_BIN_COUNT, MAX_BIN_COUNT // len(self._ids))
+        order = np.argsort(ids)
+        for rows in np.split(order, np.flatnonzero(np.diff(ids[order])) + 1):
+            sums = sum_metrics(self._model, margins[rows], labels[rows], weights[rows], bin_count)
+            if previous := self._sums.get(group_id := int(ids[rows[0]])):
+                sums = merge_metric_sums([previous, sums], bin_count)
+            self._sums[group_id] = sums
+
+    def report_groups(self) -> list[dict[str, Any]]:
+        """Return the groups that have rows, largest first."""
+        self.sum_pending_rows()
+        groups = [
+            _report_group(self._model.metadata, name, self._sums[group_id])
+            for name, group_id in sorted(self._ids.items())
+            if group_id in self._sums
+        ]
+        return sorted(groups, key=lambda group: -group["row_count"])
+
+
+def _report_group(metadata: ModelMetadata, name: bytes, sums: MetricSums) -> dict[str, Any]:
+    fields = {"group": name.decode(errors="replace"), **metrics.report_metrics(metadata, sums)}
+    del fields["objective"]  # The penalty belongs to no group.
+    if metadata.objective.loss == "logistic":
+        fields |= metrics.report_calibration(sums.bins)
+    return fields
