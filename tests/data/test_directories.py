@@ -82,6 +82,11 @@ def test_partition_columns_are_part_of_the_identity(content, key):
     assert read_directory(ignore_columns=("hour",)) == [hash_row(key)] * 2
 
 
+def test_partition_column_may_start_with_an_underscore():
+    write_files(dict.fromkeys(["_slot=3/a", "_slot=3/b._COPYING_", "_temporary/a"], CSV))
+    assert read_directory() == [hash_row("site=a", "_slot=3")]
+
+
 def test_indexed_formats_ignore_partition_directories():
     write_files({"day=1/a": "1 3:1\n", "day=2/a": "1 3:1\n"})
     assert read_directory() == [{3: 1}] * 2

@@ -208,6 +208,7 @@ def test_predict_never_shifts_positional_columns(tmp_path, run_predict):
     assert run_predict(model, "5\ta\n6\tb\n", "--no-label") == expected
     for header in ("label\tx\ty\n", "click\tx\ty\n"):
         assert "the training files had none" in run_predict(model, header + path.read_text())
+    assert "had none" in run_predict(model, "x\ty\n5\ta\n6\tb\n", "--no-label")
     for label in ("", "?"):
         assert run_predict(model, f"{label}\t5\ta\n{label}\t6\tb\n") == expected
 

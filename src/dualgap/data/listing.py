@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import lzma
+import re
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -10,6 +11,8 @@ from collections.abc import Callable, Iterator, Sequence
 from dualgap.data.locations import AnyLocation, Location, parse_location, sort_naturally
 from dualgap.errors import InvalidInputError, InvalidRowError
 
+# Spark's rule, which skips _SUCCESS and .crc files but not the partition directory _slot=3.
+HIDDEN_NAME = re.compile(r"\..*|_[^=]*|.*\._COPYING_", re.DOTALL)
 # Only the log in these directories tells which files and rows belong to a table.
 TABLE_LOGS = {
     "_delta_log": "Delta Lake",
@@ -48,7 +51,7 @@ def walk_files(path: Location, check_directory: Callable[[Location], None]) -> I
         if any(child.name in TABLE_LOGS for child in children):
             check_directory(path)
         for child in sorted(children, key=lambda child: child.name):
-            if not child.name.startswith((".", "_")):  # Spark writes _SUCCESS and .crc files.
+            if not HIDDEN_NAME.fullmatch(child.name):
                 yield from walk_files(child, check_directory)
     elif path.is_file():
         yield path

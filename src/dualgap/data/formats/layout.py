@@ -155,7 +155,9 @@ def _is_header(record: Record, later_records: Sequence[Record], request: ReadReq
         if hashing.positional_column_count is None or DEFAULT_LABEL_COLUMN in names:
             return True
         if request.options.is_label_absent or label_column not in positions:
-            return False
+            kinds = _infer_kinds(later_records, len(names))
+            cells = [name for name, kind in zip(names, kinds, strict=True) if kind == "integer"]
+            return any(not (_is_number(cell) or cell in MISSING_NUMBERS) for cell in cells)
         # The labels of rows to score may be missing, or one placeholder such as "?".
         position = int(label_column)
         is_repeated = any(
