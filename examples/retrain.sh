@@ -30,12 +30,7 @@ version=$(
     python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])'
 )
 
-dualgap evaluate --dataset holdout --model ctr-staging --version "$version" --json |
-  python3 -c '
-import json, sys
-metrics = json.load(sys.stdin)
-if metrics["auc"] < float(sys.argv[1]) or not 0.8 < metrics["calibration_ratio"] < 1.25:
-    sys.exit(f"validation failed: {metrics}")
-' "$min_auc"
+dualgap evaluate --dataset holdout --model ctr-staging --version "$version" --calibration-bins 10 --json |
+  python3 "$(dirname "$0")/release_gate.py" "$min_auc"
 
 dualgap promote --model ctr --from "ctr-staging:$version"

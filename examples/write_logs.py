@@ -1,4 +1,4 @@
-"""Writes synthetic hourly click logs for retrain.sh: python write_logs.py DIRECTORY HOUR_COUNT."""
+"""Writes synthetic hourly click logs: python write_logs.py DIRECTORY HOUR_COUNT."""
 
 import csv
 import sys
@@ -14,7 +14,8 @@ def write_hour(path: Path, hour: int) -> None:
     effect_random, random = np.random.default_rng(0), np.random.default_rng(hour + 1)
     prices = random.uniform(0, 2, ROWS_PER_HOUR).round(2)
     columns = {"request_id": [f"{hour}-{row}" for row in range(ROWS_PER_HOUR)], "price": prices}
-    margins = -1.5 - 0.5 * prices
+    columns["position_bias"] = random.choice([0.5, 0.0, -0.5], ROWS_PER_HOUR)
+    margins = -1.5 - 0.5 * prices + columns["position_bias"]
     for name, cardinality in CARDINALITIES.items():
         keys = random.zipf(1.2, ROWS_PER_HOUR) % cardinality
         margins += effect_random.normal(0, 0.7, cardinality)[keys]

@@ -15,19 +15,28 @@ from tests.helpers import wait_until
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
 
-def test_sliding_window_from_raw_logs_to_rollback(shared_cluster, shared_client, tmp_path):
-    logs, launcher = tmp_path / "logs", tmp_path / "dualgap"
+@pytest.fixture
+def environment(shared_cluster, tmp_path):
+    launcher = tmp_path / "dualgap"
     launcher.write_text(f'#!/bin/sh\nexec {shlex.quote(sys.executable)} -m dualgap "$@"\n')
     launcher.chmod(0o755)
     search_path = [str(tmp_path), str(Path(sys.executable).parent), os.environ["PATH"]]
-    environment = os.environ | {
-        "PATH": ":".join(search_path),
-        "DUALGAP_CLUSTER": shared_cluster.url,
-    }
+    return os.environ | {"PATH": ":".join(search_path), "DUALGAP_CLUSTER": shared_cluster.url}
 
+
+@pytest.fixture
+def run_program(environment):
     def run_program(*command, exit_status=0):
         result = subprocess.run(command, env=environment, capture_output=True, text=True)
         assert result.returncode == exit_status, result.stderr
+
+    return run_program
+
+
+def test_sliding_window_from_raw_logs_to_rollback(
+    run_program, environment, shared_client, tmp_path
+):
+    logs = tmp_path / "logs"
 
     def retrain_model(hour_count, min_auc, exit_status=0):
         run_program(sys.executable, EXAMPLES / "write_logs.py", logs, str(hour_count))
@@ -61,7 +70,7 @@ def test_sliding_window_from_raw_logs_to_rollback(shared_cluster, shared_client,
         wait_until(lambda: score_requests()["version"] == 2)
         assert score_requests()["mean_probability"] != first["mean_probability"]
 
-        run_program(launcher, "promote", "--model", "ctr", "--from", "ctr:1")
+        run_program("dualgap", "promote", "--model", "ctr", "--from", "ctr:1")
         wait_until(lambda: score_requests() == first | {"version": 3})
 
 

@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Selects a click model's penalty on a holdout, gates the model per device, and releases it.
+#
+# Usage: DUALGAP_CLUSTER=URL pipeline.sh RUN_ID WINDOW HOLDOUT BACKUP_FILE
+#
+# WINDOW and HOLDOUT are files or directories of write_logs.py, as paths or s3:// URIs.
+# Repeating a run with the same RUN_ID repeats none of its effects.
+set -euo pipefail
+
+run_id=$1 window=$2 holdout=$3 backup_file=$4
+columns=(
+  --label-column clicked --numeric-columns price --ignore-columns request_id --features 65536
+  --offset-column position_bias --cross site,device --cross advertiser,country
+)
+
+dualgap import "$window" --dataset bids --replace --max-invalid-rows 10 "${columns[@]}"
+dualgap import "$holdout" --dataset bids-holdout --replace "${columns[@]}"
+
+# The priority suspends experiments. Only the best candidate becomes a version of bids-staging.
+version=$(
+  dualgap train --dataset bids --model bids-staging --job-id "bids-$run_id" --priority 10 \
+    --warm-start --half-life 12 --l2 3/n,10/n,30/n --validation-dataset bids-holdout --json |
+    python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])'
+)
+
+dualgap audit --model bids-staging --version "$version"
+dualgap evaluate "$holdout" --model bids-staging --version "$version" \
+  --group-by device --calibration-bins 10 --json |
+  python3 "$(dirname "$0")/release_gate.py" 0.6
+
+dualgap promote --model bids --from "bids-staging:$version"
+dualgap version pin --model bids                     # Retained until `dualgap version unpin`
+dualgap export --model bids --output "$backup_file"  # For `dualgap model load` into any cluster
