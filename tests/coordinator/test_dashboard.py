@@ -11,6 +11,7 @@ from playwright.sync_api import expect, sync_playwright
 
 from dualgap import Client, LocalCluster
 from dualgap.protocol.views import estimate_seconds_left
+from tests.client.problems import create_problem
 from tests.coordinator.helpers import (
     CERTIFIED_JOB,
     CERTIFIED_MODEL,
@@ -99,6 +100,20 @@ def test_the_job_names_its_inputs_and_the_served_version(page, url, certified_ve
     expect(page.locator(".stale")).to_have_count(0)
 
 
+def test_a_penalty_path_lists_its_candidates(page, url, client, unique_name):
+    body = {"id": unique_name, "model": unique_name, "dataset": DATASET}
+    body |= {"l2_path": ["10/n", "1/n"], "validation_dataset": unique_name}
+    client.import_matrix(unique_name, *create_problem(seed=9))
+    send_request("POST", f"{url}/v1/jobs", body).parse_json()
+    candidates = client.wait_for_job(unique_name).candidates
+    page.goto(f"{url}/#job={unique_name}")
+    expect(get_figure(page, "Penalties")).to_have_text("l2=10/n, 1/n")
+    assert len(candidates) == 2
+    for candidate in candidates:
+        line = f"l2={candidate.l2}: holdout loss {candidate.holdout_loss:#.6g}"
+        expect(page.locator("#job-message")).to_contain_text(line)
+
+
 def test_the_page_follows_a_job_through_worker_failures(page):
     with LocalCluster.start(None, 4) as cluster, Client(cluster.urls, retry_timeout=60) as client:
         url, health = cluster.url, page.locator("#health")
@@ -125,7 +140,8 @@ def test_the_page_follows_a_job_through_worker_failures(page):
         expect(get_figure(page, "State")).to_have_text("cancelled")
         expect(health).to_have_text("Healthy")
         points = page.locator(".curve").get_attribute("points").split()
-        assert len(points) == len(get_json(f"{url}/v1/jobs/next")["gap_history"])
+        job = get_json(f"{url}/v1/jobs/next")  # The stored history of a long job is a sample.
+        assert len(job["gap_history"]) <= len(points) == len(set(points)) <= job["rounds"]
 
 
 def test_a_dead_server_is_an_outage_also_for_a_new_page(page):

@@ -28,6 +28,7 @@ def create_job(job_id, commit_time=None, deadline_seconds=1.0, priority=0, **fie
         ([create_job("a", 995)], None, None),
         ([create_job("a", 980)], None, "a"),
         ([create_job("a", 980, deadline_seconds=30)], None, None),
+        ([create_job("a", 900, is_validating=True)], None, None),
         ([create_job("a", 100, state="certified")], None, None),
         ([create_job("a", submitted_at=900)], None, None),
         ([create_job("a", submitted_at=900)], "worker-0: disk full", "a"),
@@ -40,6 +41,12 @@ def create_job(job_id, commit_time=None, deadline_seconds=1.0, priority=0, **fie
 def test_only_the_current_job_can_stall(jobs, last_error, expected):
     snapshot = Snapshot(create_cluster_status(5), CommittedState(Root(), jobs, None), WALL_TIME)
     assert assess_health(snapshot, JobStatus(jobs[0], (), 0, last_error)).stalled_job == expected
+
+
+def test_a_job_that_reloads_its_blocks_is_not_stalled():
+    job = create_job("resumed", 900)
+    snapshot = Snapshot(create_cluster_status(5), CommittedState(Root(), [job], None), WALL_TIME)
+    assert assess_health(snapshot, JobStatus(job, (), 12)).stalled_job is None
 
 
 def test_outages_precede_tolerated_faults():

@@ -6,7 +6,7 @@ from typing import Any
 
 from dualgap.cli.client_options import add_client_arguments, create_client
 from dualgap.cli.input_options import add_input_arguments, reject_file_options
-from dualgap.cli.output import print_json, print_record, print_table
+from dualgap.cli.output import print_record
 from dualgap.cli.read_options import get_read_options
 from dualgap.data.evaluation import evaluate_files
 from dualgap.data.model_file import load_model
@@ -42,15 +42,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise InvalidInputError("--dataset and --version require --model in place of --weights")
     if arguments.dataset is not None and arguments.group_by is not None:
         raise InvalidInputError("--group-by needs FILE arguments; a dataset stores no columns")
-    fields = _compute_metrics(arguments)
-    if arguments.json:
-        print_json(fields)
-        return 0
-    tables = [fields.pop(name) for name in ("calibration_bins", "groups") if name in fields]
-    print_record(fields, is_json=False)
-    for records in tables:
-        print()
-        print_table(records, list(records[0]))
+    print_record(_compute_metrics(arguments), arguments.json)
     return 0
 
 

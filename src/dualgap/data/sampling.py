@@ -80,19 +80,10 @@ def correct_summary(
     )
 
 
-def reweight_rows(rows: "Rows", negative_label: float, negative_sampling_rate: float) -> "Rows":
-    validate_sampling_rate(negative_sampling_rate)
-    if negative_sampling_rate == 1:
-        return rows
-    weights = rows.weights.copy()
-    weights[rows.labels == negative_label] /= negative_sampling_rate
-    return dataclasses.replace(rows, weights=weights)
-
-
 def reweight_summary(
     summary: RowSummary, negative_label: float, negative_sampling_rate: float
 ) -> RowSummary:
-    """Return the summary of reweight_rows, up to rounding. max_weight becomes an upper bound."""
+    """Return the summary of correct_rows, up to rounding. max_weight becomes an upper bound."""
     validate_sampling_rate(negative_sampling_rate)
     label_weights = dict(summary.label_weights)
     if negative_sampling_rate == 1 or negative_label not in label_weights:

@@ -134,15 +134,15 @@ export function renderGapChart(rounds, targetGap) {
 
 export function renderPhaseChart(rounds, phases) {
   const area = getPlotArea("phase-chart");
-  const records = rounds.slice(-MAX_BAR_COUNT);
+  const records = rounds.filter(({ round }) => round > rounds.at(-1).round - MAX_BAR_COUNT);
   const legendItems = phases.map((phase, index) => createLegendItem(`phase-${index}`, phase));
   updateChildren("phase-legend", legendItems);
   if (!records.length) {
     renderChart("phase", area, [createPlaceholder(area, "No round has been committed")], []);
     return;
   }
-  const barCount = Math.max(MIN_BAR_COUNT, records.length);
-  const firstRound = records[0].round;
+  const firstRound = records[0].round; // A long history is a sample, so rounds can be missing.
+  const barCount = Math.max(MIN_BAR_COUNT, records.at(-1).round - firstRound + 1);
   const timeTicks = listTicks(0, Math.max(...records.map((record) => sumPhases(record, phases))) || 1);
   const scaleX = createScale(firstRound - 0.5, firstRound + barCount - 0.5, area.left, area.right);
   const scaleY = createScale(0, timeTicks.at(-1), area.bottom, area.top);

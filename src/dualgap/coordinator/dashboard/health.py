@@ -12,8 +12,8 @@ from dualgap.protocol.views import get_node_state
 
 # A job is stalled when it has committed nothing for this long and for two round deadlines.
 MIN_STALL_SECONDS = 10.0
-# The first round loads all rows, so it is allowed this long unless the leader reports an error.
-FIRST_ROUND_STALL_SECONDS = 300.0
+# Loading rows and validating a candidate may take this long, unless the leader reports an error.
+LOADING_STALL_SECONDS = 300.0
 MAX_NAMED_NODE_COUNT = 3
 
 
@@ -52,7 +52,7 @@ def assess_health(snapshot: Snapshot, progress: api.JobStatus | None) -> Health:
             item.submitted_at + item.elapsed_seconds for item in jobs if item.round_count
         ]
         idle_seconds = snapshot.wall_time - max([job.submitted_at, *commit_times])
-        if idle_seconds > _compute_stall_seconds(job, bool(error)):
+        if idle_seconds > _compute_stall_seconds(job, progress or api.JobStatus(job, ())):
             stalled_job = job.options.job_id
             outages.append(f"Job {stalled_job} is stalled" + (f": {error}" if error else ""))
     return Health(
@@ -60,9 +60,10 @@ def assess_health(snapshot: Snapshot, progress: api.JobStatus | None) -> Health:
     )
 
 
-def _compute_stall_seconds(job: Job, has_error: bool) -> float:
-    if not job.round_count and not has_error:
-        return FIRST_ROUND_STALL_SECONDS
+def _compute_stall_seconds(job: Job, progress: api.JobStatus) -> float:
+    is_loading = not job.round_count or progress.unloaded_block_count or job.is_validating
+    if is_loading and not progress.last_error:
+        return LOADING_STALL_SECONDS
     deadlines = [record.deadline_seconds for record in job.recent_rounds[-1:]]
     return max(MIN_STALL_SECONDS, 2 * sum(deadlines))
 

@@ -93,6 +93,8 @@ export function renderJob(committed, pinnedId, models) {
     Priority: job.options.priority,
   }));
   const messages = [
+    ...job.candidates.map((candidate) =>
+      `${formatPenalties(candidate)}: holdout loss ${candidate.holdout_loss?.toPrecision(6) ?? MISSING_VALUE}`),
     job.reason && `Reason: ${job.reason}`,
     job.unloaded_blocks && `Blocks that no worker has loaded: ${job.unloaded_blocks}`,
     job.last_error && `Last error: ${job.last_error}`,

@@ -109,7 +109,8 @@ async def _read_health_and_job(
     if job is None:
         return health, None
     rounds, _ = await read_if_available(coordinator.reader.read_rounds(job))
-    history = list_gap_history(rounds or ())
+    start_round = max((candidate.rounds or 0 for candidate in job.candidates), default=0)
+    history = list_gap_history([record for record in rounds or () if record.round > start_round])
     best_gaps = itertools.accumulate((entry["gap"] for entry in history), min)
     gaps = [(entry["seconds"], gap) for entry, gap in zip(history, best_gaps, strict=True)]
     known_round = query.get("after_round", "")[:18]
