@@ -1,0 +1,161 @@
+"""The objective, its optimum and the column sums of a Job, computed without the solver's code."""
+
+import numpy as np
+from scipy import optimize, sparse, special
+
+from dualgap.data.normalization import merge_entries
+from dualgap.solver.dense.block import decode_sums
+
+
+class Reference:
+    """The job's rows as a matrix of their nonempty columns."""
+
+    def __init__(self, job):
+        self.job, self.objective, self.rows = job, job.problem.objective, job.data.get_all_rows()
+        offsets, indices, values = merge_entries(self.rows)
+        self.features, columns = np.unique(indices, return_inverse=True)
+        shape = self.rows.row_count, len(self.features)
+        self.matrix = sparse.csr_array((values, columns, offsets), shape)
+        negative, positive = job.problem.class_labels or (0.0, 1.0)
+        self.labels = (self.rows.labels - negative) / (positive - negative)
+        self.base_margins = 0.0 if self.rows.base_margins is None else self.rows.base_margins
+
+    def compute_value(self, weights, intercept):
+        """Return P in extended precision. weights maps features to their weights."""
+        extended = np.longdouble
+        coefficients = np.array([weights.get(feature, 0) for feature in self.features], extended)
+        # Labels that are far from 0 must cancel with the intercept before any rounding.
+        center = extended(self.labels[0] * (self.objective.loss == "squared"))
+        margins = (
+            self.matrix.astype(extended) @ coefficients + (intercept - center) + self.base_margins
+        )
+        shares = self.rows.weights.astype(extended) / self.rows.weights.sum(dtype=extended)
+        magnitudes = abs(np.array(list(weights.values()), extended))
+        penalty = (
+            self.objective.l1 * magnitudes.sum() + self.objective.l2 * (magnitudes**2).sum() / 2
+        )
+        return shares @ self._compute_losses(margins, self.labels - center, 0)[0] + penalty
+
+    def find_optimum(self):
+        """Return P at an approximate minimizer, which is an upper bound on P*."""
+        shares, has_intercept = (
+            self.rows.weights / self.rows.weights.sum(),
+            self.objective.fit_intercept,
+        )
+        matrix, l1, l2 = self.matrix.toarray(), self.objective.l1, self.objective.l2
+        means = has_intercept * (shares @ matrix)
+        scales = 1 / np.sqrt(shares @ (matrix - means) ** 2 + l2 + l1**2)
+        matrix = (matrix - means) * scales
+        offset = has_intercept * (self.objective.loss == "squared") * (shares @ self.labels)
+
+        def evaluate_point(point, smoothing):
+            """point has the intercept, and the positive and negative parts of the weights."""
+            positive, negative = np.split(point[1:], 2)
+            margins = matrix @ (positive - negative) + point[0] + offset + self.base_margins
+            losses, slopes = self._compute_losses(margins, self.labels, smoothing)
+            weights = scales * (positive - negative)
+            value = (
+                shares @ losses + l1 * scales @ (positive + negative) + l2 * weights @ weights / 2
+            )
+            gradient = (shares * slopes) @ matrix + l2 * scales * weights
+            return value, np.r_[shares @ slopes, l1 * scales + gradient, l1 * scales - gradient]
+
+        point = np.zeros(1 + 2 * len(scales))
+        bounds = [(None, None) if has_intercept else (0, 0), *[(0, None)] * (len(point) - 1)]
+        options = {"ftol": 0, "gtol": 1e-10, "maxiter": 500, "maxcor": 30}
+        for smoothing in (0.1, 1e-2, 1e-3, 1e-4) if self.objective.loss == "hinge" else (0,):
+            point = optimize.minimize(
+                evaluate_point, point, smoothing, jac=True, bounds=bounds, options=options
+            ).x
+        weights = scales * np.subtract(*np.split(point[1:], 2))
+        intercept = point[0] + offset - means @ weights
+        return self.compute_value(dict(zip(self.features, weights, strict=True)), intercept)
+
+    def check_sums(self, version):
+        """Assert that the duals are feasible, and that every limb is the sum of the rows' terms."""
+        problem, scales = self.job.problem, self.job.problem.scales
+        duals = np.concatenate([version.duals[key] for key in self.job.data.blocks])
+        limits = self.rows.weights * scales.limit_scale
+        if problem.class_labels is None:
+            upper, lower = np.floor(limits), np.zeros(len(limits))
+            assert (abs(duals) <= upper).all()
+        else:
+            exact_upper = limits * self.labels.astype(np.longdouble)
+            limits = limits * np.where(self.labels % 1, 1 - 2.0**-50, 1)
+            upper, lower = np.floor(limits * self.labels), np.floor(limits * (1 - self.labels))
+            assert (upper <= exact_upper).all()
+            assert (lower <= self.rows.weights * scales.limit_scale - exact_upper).all()
+            assert ((-lower <= duals) & (duals <= upper)).all()
+        channels = np.array([duals, upper, lower, upper + lower], np.int64)
+
+        expected, entries = {}, self.matrix.tocsc()
+        for column, feature in enumerate(self.features.tolist()):
+            part = slice(*entries.indptr[column : column + 2])
+            coefficients, values = channels[:, entries.indices[part]], entries.data[part]
+            if feature not in problem.dense_features:
+                binary = coefficients[:3, values == 1].sum(axis=1).tolist()
+                arrays = coefficients[:, values != 1], values[values != 1]
+                limbs = binary + _sum_limbs(*arrays, scales.sparse, scales.squares)
+                if any(limbs):
+                    expected[feature] = limbs
+        actual = {}
+        for shard in version.shards:
+            binary, valued = shard.sums.binary, shard.sums.valued
+            limbs = np.zeros((len(binary.indices), 12), np.int64)
+            limbs[:, :3], limbs[valued.indices, 3:] = (
+                np.transpose(binary.limbs),
+                np.transpose(valued.limbs),
+            )
+            features = binary.indices.astype(int) * problem.shard_count + shard.index
+            actual.update(zip(features.tolist(), limbs.tolist(), strict=True))
+        assert actual == expected
+
+        columns = [np.ones(len(duals))] * problem.objective.fit_intercept
+        columns += [entries @ (self.features == feature) for feature in problem.dense_features]
+        dense_limbs = np.transpose(decode_sums(problem, version.state.dense).valued.limbs)
+        for values, (scale, fraction), limbs in zip(
+            columns, scales.dense, dense_limbs, strict=True
+        ):
+            expected = _sum_limbs(channels, values, (scale, fraction), (scale**2, fraction))
+            assert limbs[:8].tolist() == expected[:8]
+
+    def _compute_losses(self, margins, labels, smoothing):
+        """Return the losses and their slopes. A softplus of width smoothing replaces a hinge."""
+        if self.objective.loss == "squared":
+            return (margins - labels) ** 2 / 2, margins - labels
+        shift, width = (1, smoothing) if self.objective.loss == "hinge" else (0, 1)
+        excesses, shares = (
+            np.array([shift - margins, shift + margins]),
+            np.array([labels, 1 - labels]),
+        )
+        if not width:
+            return (shares * np.maximum(0, excesses)).sum(axis=0), None
+        slopes = shares * special.expit(excesses / width)
+        return (shares * width * np.logaddexp(0, excesses / width)).sum(axis=0), slopes[1] - slopes[
+            0
+        ]
+
+
+def _sum_limbs(channels, values, scales, square_scales):
+    limbs = []
+    for channel, coefficients in enumerate(channels):
+        value_scale, fraction_scale = square_scales if channel == 3 else scales
+        scaled = (values * values if channel == 3 else values) * value_scale
+        assert abs(scaled).max(initial=0) <= 1, "a limb could overflow"
+        product, error = _multiply_exactly(scaled, coefficients.astype(float))
+        high = np.rint(product)
+        low = np.rint((product - high + error) * fraction_scale)
+        limbs += (sum(limb.astype(np.int64).tolist()) for limb in (high, low))
+    return [*limbs, sum(channels[3].tolist())]
+
+
+def _multiply_exactly(left, right):
+    """Return the rounded product and its error, by Dekker's algorithm."""
+    halves = []
+    for factor in (left, right):
+        scaled = factor * (2.0**27 + 1)
+        halves += (high := scaled - (scaled - factor)), factor - high
+    left_high, left_low, right_high, right_low = halves
+    product = left * right
+    error = left_high * right_high - product + left_high * right_low + left_low * right_high
+    return product, error + left_low * right_low

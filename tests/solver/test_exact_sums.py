@@ -1,0 +1,109 @@
+"""The committed column sums must equal a recomputation from the committed duals, bit for bit."""
+
+from fractions import Fraction
+
+import msgspec
+import numpy as np
+import pytest
+
+from dualgap.data.objective import LOSSES
+from dualgap.data.rows import slice_rows
+from dualgap.errors import FormatVersionError
+from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.worker_solver import WorkerSolver
+from dualgap.solver.parameters import DualRepair
+from dualgap.solver.shard.state import DUALS_PART, FORMAT_VERSION, decode_shard_state
+from tests.solver.oracles import Reference
+from tests.solver.random_jobs import TRAITS, Job, create_data
+
+
+def check_rounds(job, round_count, run_round=None):
+    reference = Reference(job)
+    while round_count:
+        (run_round or job.run_round)()
+        if job.head.state.is_model:
+            reference.check_sums(job.head)
+            round_count -= 1
+
+
+@pytest.mark.parametrize("trait", TRAITS)
+@pytest.mark.parametrize("loss", LOSSES)
+def test_sums_are_exact_on_unusual_rows(loss, trait):
+    check_rounds(Job(create_data(loss, [trait], column_count=300), loss, 0.1, 0.1), 3)
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_sums_are_exact_after_threaded_passes(loss):
+    data = create_data(loss, ["weights"], row_count=60_000, column_count=1000)
+    job = Job(data, loss, worker_count=1, thread_count=4, gap=1e-12)
+    # Few features are frequent in a small first load, so the threads contend for shared records.
+    job.assign_blocks([[]])
+    job.solvers[0] = WorkerSolver(job.problem.dense_features, Threads(4))
+    job.solvers[0].matrix.add_blocks({-1: slice_rows(data.blocks[0], 0, 100)})
+    job.assign_blocks([list(data.blocks)])
+    check_rounds(job, 3)
+    assert job.run_round().reports[0].thread_count == 4
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_sums_are_exact_with_moved_blocks_and_absent_and_slow_workers(loss):
+    data = create_data(loss, ["sampling"], row_count=30_000, column_count=300)
+    job, random = Job(data, loss, thread_count=2, gap=1e-12), np.random.default_rng(1)
+    assert not job.run_round(slow=[0]).base.state.is_model and not job.head.state.is_model
+    check_rounds(job, 8, lambda: job.run_faulty_round(random))
+    reports = job.run_round(absent=[1], slow=[0]).reports
+    assert 0 < reports[0].processed_row_count < reports[0].row_count
+    Reference(job).check_sums(job.head)
+
+
+@pytest.mark.parametrize("shard_count", [2, 3])
+@pytest.mark.parametrize("loss", LOSSES)
+def test_sums_of_a_moving_window_equal_a_recomputation(loss, shard_count):
+    data = create_data(loss, ["weights", "sampling"], row_count=1200, column_count=2000)
+    job, random = Job(data.select_blocks(range(8)), loss), np.random.default_rng(0)
+    check_rounds(job, 3)
+    for start in (1, 4):
+        is_same_layout = shard_count == job.problem.shard_count
+        window = data.select_blocks(range(start, start + 8))
+        job = Job(window, loss, shard_count=shard_count, thread_count=2, previous=job)
+        assert job.problem.keeps_sums == is_same_layout
+        check_rounds(job, 3, lambda job=job: job.run_faulty_round(random))
+
+
+@pytest.mark.parametrize("trait", ["weights", "large_values"])
+def test_v_is_within_its_stated_error_of_the_rational_sum(trait):
+    job = Job(create_data("logistic", [trait], column_count=300), "logistic", shard_count=1)
+    list(job.run_rounds(3))
+    reference, (shard,) = Reference(job), job.head.shards
+    duals = np.concatenate([job.head.duals[key] for key in job.data.blocks]).astype(object)
+    values, errors = shard.sums.repair_shared(DualRepair())
+    assert np.count_nonzero(values) > 100
+    for feature, value, error in zip(shard.sums.binary.indices, values, errors, strict=True):
+        column = reference.matrix @ (reference.features == feature)
+        total = sum(Fraction(column[row]) * duals[row] for row in np.flatnonzero(column))
+        assert abs(total * Fraction(job.problem.scales.dual_unit) - Fraction(value)) <= error
+
+
+@pytest.mark.parametrize("trait", ["weights", "large_values", "empty_rows"])
+def test_job_continues_identically_from_stored_shards(trait):
+    data = create_data("logistic", [trait], row_count=30_000, column_count=300)
+    first, second = (Job(data, "logistic", 1, 1, shard_count=3) for _ in range(2))
+    for slow in ([0], [], [], [1], []):  # The first round stores incomplete statistics.
+        for job in (first, second):
+            job.run_round(slow=slow)
+        shards = [
+            decode_shard_state(job.problem, item.index, item.parts) for item in job.head.shards
+        ]
+        second.head = second.head._replace(shards=shards)
+        for expected, actual in zip(first.head.shards, shards, strict=True):
+            assert (actual.parts, actual.summary) == (expected.parts, expected.summary)
+            assert actual.weights.tobytes() == expected.weights.tobytes()
+
+
+def test_shard_with_another_format_version_is_refused():
+    job = Job(create_data("logistic"), "logistic")
+    parts = list(job.head.shards[0].parts)
+    fields = msgspec.msgpack.decode(parts[DUALS_PART]) | {"format_version": FORMAT_VERSION + 1}
+    parts[DUALS_PART] = msgspec.msgpack.encode(fields)
+    with pytest.raises(FormatVersionError, match=f"format version {FORMAT_VERSION + 1}"):
+        decode_shard_state(job.problem, 0, parts)
