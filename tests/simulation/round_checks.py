@@ -7,14 +7,18 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
-from dualgap.node.duals import DualIndex, split_duals
-from dualgap.protocol.manifest import Manifest, Plan, enumerate_blocks
+from dualgap.node.duals import DualIndex
+from dualgap.protocol.manifest import Manifest, Plan, create_weight_index, enumerate_blocks
 from dualgap.protocol.messages import Ready, RunAttempt
 from dualgap.protocol.records import BlockList
-from dualgap.solver.audit import Auditor, verify_step
-from dualgap.solver.certificate import Bounds
-from dualgap.solver.codecs import decode_integers
-from dualgap.solver.shard import assemble_weights, decode_shard_state
+from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_totals
+from dualgap.solver.certificate.bounds import Bounds
+from dualgap.solver.kernels.codecs import decode_integers
+from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.shard.state import decode_shard_state
+from dualgap.solver.shard.updates import StatisticsSum
+from dualgap.storage.weights import WeightIndex, decode_weight_part
 from tests.simulation.datasets import compute_objective, compute_optimum, create_original_rows
 from tests.simulation.violations import require_property
 
@@ -25,7 +29,6 @@ TOLERANCE = 1e-12
 @dataclass(frozen=True)
 class AuditedModel:
     plan: Plan
-    shards: list
     weights: np.ndarray
     intercept: float
     bounds: Bounds
@@ -65,11 +68,11 @@ class RoundChecker:
         )
         block_ids = sorted(block_id for group in manifest.groups for block_id in group.block_ids)
         require_property(
-            block_ids == list(range(len(self._get_blocks(manifest.plan)))),
+            block_ids == list(range(len(self._get_blocks(manifest)))),
             "update",
             f"round {manifest.round} has duals for blocks {block_ids}",
         )
-        attempts = self._reports[base_digest].values()
+        attempts = [*self._reports[base_digest].values(), {}]  # A round may need no worker.
         require_property(
             any(self._is_result_of_reports(base, manifest, reports) for reports in attempts),
             "update",
@@ -78,7 +81,7 @@ class RoundChecker:
 
     def check_version(self, version):
         if version.manifest not in self.models:
-            self.models[version.manifest] = self._audit_manifest(version.manifest)
+            self.models[version.manifest] = self._audit_version(version)
         is_certified = version.gap is not None and version.gap <= version.target_gap
         require_property(version.certified == is_certified, "gap", f"wrong flag in {version}")
         if version.gap is not None:
@@ -117,43 +120,61 @@ class RoundChecker:
                     return False
             if group := ready.staged_group:
                 expected_states.update(dict.fromkeys(group.block_ids, group.state))
-        return map_block_states(manifest) == expected_states
+        block_ids = range(len(self._get_blocks(manifest)))  # The first model drops retired blocks.
+        return map_block_states(manifest) == {key: expected_states[key] for key in block_ids}
 
-    def _audit_manifest(self, digest):
+    def _audit_version(self, version):
         """Recompute the model from the rows that the client generated and the committed duals."""
         replicas = self._replicas
-        manifest = replicas.get_record(digest, Manifest)
+        manifest = replicas.get_record(version.manifest, Manifest)
         plan = replicas.get_record(manifest.plan, Plan)
-        shards = [
-            decode_shard_state(plan.problem, index, list(map(replicas.get_content, parts)))
-            for index, parts in enumerate(manifest.shards)
-        ]
-        auditor = Auditor(plan.problem, manifest.controller, shards)
-        rows = create_original_rows(tuple(partition.identity for partition in plan.partitions))
-        auditor.add_block(rows, self._read_duals(manifest))
-        result = auditor.finish_audit()
-        require_property(
-            not result.mismatches, "model", f"round {manifest.round}: {result.mismatches}"
+        problem, model = plan.problem, self._read_model(version.weights)
+        is_same = replicas.get_record(version.weights, WeightIndex) == create_weight_index(
+            plan, manifest
         )
-        if base := self.models.get(manifest.base):
-            pairs = zip(base.shards, shards, strict=True)
-            require_property(
-                all(verify_step(previous, shard, manifest.step) for previous, shard in pairs),
-                "model",
-                f"the anchor of round {manifest.round} does not follow from its base",
-            )
-        model = assemble_weights(plan.problem, [shard.get_weights() for shard in shards])
-        return AuditedModel(plan, shards, *model, result.bounds)
+        require_property(is_same, "model", f"round {manifest.round} serves other weights")
+        base = replicas.get_record(manifest.base, Manifest)
+        auditor = RowAuditor(problem, manifest.solver, *model, Threads())
+        rows = create_original_rows(tuple(partition.identity for partition in plan.partitions))
+        auditor.add_blocks({0: rows}, [BlockSelection(0)], [self._read_duals(manifest)])
+        row_audit, updates = auditor.finish_audit()
+        shard_audits = []
+        for index, update in enumerate(updates):
+            total = StatisticsSum()
+            total.add_update(update, 1)
+            shard = self._read_shard(problem, manifest, index)
+            base_shard = self._read_shard(problem, base, index) if base.round else None
+            shard_audits.append(audit_shard(shard, total, base_shard, base.solver, manifest.step))
+        mismatches, bounds = audit_totals(
+            problem, manifest.solver, [row_audit], shard_audits, base.solver, manifest.step
+        )
+        require_property(not mismatches, "model", f"round {manifest.round}: {mismatches}")
+        return AuditedModel(plan, *model, bounds)
 
-    def _get_blocks(self, plan_digest):
-        if plan_digest not in self._blocks:
-            partitions = self._replicas.get_record(plan_digest, Plan).partitions
+    def _read_shard(self, problem, manifest, index):
+        parts = list(map(self._replicas.get_content, manifest.shards[index]))
+        return decode_shard_state(problem, index, parts)
+
+    def _read_model(self, digest):
+        index = self._replicas.get_record(digest, WeightIndex)
+        weights = np.zeros(index.feature_count)
+        parts = (decode_weight_part(self._replicas.get_content(part)) for part in index.parts)
+        for features, values in (*parts, *index.extra_weights):
+            weights[features] = values
+        return weights, index.intercept
+
+    def _get_blocks(self, manifest):
+        """Until the first model, the blocks that a warm start subtracts follow the others."""
+        key = manifest.plan, manifest.solver.is_model
+        if key not in self._blocks:
+            plan = self._replicas.get_record(manifest.plan, Plan)
+            partitions = plan.partitions + (() if key[1] else plan.retired_partitions)
             lists = [self._replicas.get_record(item.block_list, BlockList) for item in partitions]
-            self._blocks[plan_digest] = enumerate_blocks(partitions, lists)
-        return self._blocks[plan_digest]
+            self._blocks[key] = enumerate_blocks(partitions, lists)
+        return self._blocks[key]
 
     def _read_duals(self, manifest):
-        blocks, duals = self._get_blocks(manifest.plan), {}
+        blocks, duals = self._get_blocks(manifest), {}
         for group in manifest.groups:
             links = [self._decode_link(link) for link in group.chain]
             for block_id in group.block_ids:
@@ -170,7 +191,7 @@ class RoundChecker:
             index = content[link.offset : link.offset + link.length]
             for chunk in msgspec.msgpack.decode(index, type=DualIndex).chunks:
                 integers = decode_integers(content[chunk.offset : chunk.offset + chunk.length])
-                parts = split_duals(integers, chunk.row_counts)
+                parts = np.split(integers, np.cumsum(chunk.row_counts[:-1]))
                 values.update(zip(chunk.block_keys, parts, strict=True))
             self._dual_links[link] = values
         return self._dual_links[link]

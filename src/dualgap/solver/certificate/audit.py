@@ -7,9 +7,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from dualgap.data.rows import Rows
-from dualgap.solver.certificate.bounds import Bounds, compute_bounds, summarize_columns
+from dualgap.solver.certificate.bounds import (
+    Bounds,
+    compute_bounds,
+    merge_column_summaries,
+    summarize_columns,
+)
 from dualgap.solver.certificate.row_sums import SUM_COUNT
-from dualgap.solver.dense.block import DenseBlock, choose_dense_repair, decode_vector
+from dualgap.solver.dense.block import DenseBlock, choose_dense_repair
 from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import VALUED_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
@@ -18,11 +23,12 @@ from dualgap.solver.local.block_scanner import BlockScanner, create_sparse_sums,
 from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
 from dualgap.solver.local.model import LocalModel
 from dualgap.solver.local.scans import SparseSums
-from dualgap.solver.parameters import ShardStep, StepKind
+from dualgap.solver.parameters import ColumnSummary, ShardStep, StepKind
 from dualgap.solver.problem import Problem
-from dualgap.solver.shard.state import ShardState, create_shard_sums
+from dualgap.solver.shard.state import WEIGHTS_PART, ShardState, create_shard_sums
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import SolverState, choose_dual_repair, summarize_model
+from dualgap.storage.weights import decode_weight_part
 
 
 class RowAudit(msgspec.Struct, frozen=True):
@@ -32,6 +38,11 @@ class RowAudit(msgspec.Struct, frozen=True):
     infeasible_count: int
     row_sums: tuple[float, ...]
     dense_sums: bytes
+
+
+class ShardAudit(msgspec.Struct, frozen=True):
+    mismatches: list[str]
+    summary: ColumnSummary
 
 
 class RowAuditor:
@@ -45,11 +56,8 @@ class RowAuditor:
         intercept: float,
         threads: Threads,
     ) -> None:
-        self._problem, self._weights, self._repair = (
-            problem,
-            weights,
-            choose_dual_repair(problem, state),
-        )
+        self._problem, self._weights = problem, weights
+        self._repair = choose_dual_repair(problem, state)
         self._dense_weights = np.append(
             [intercept] * problem.objective.fit_intercept, weights[list(problem.dense_features)]
         )
@@ -70,9 +78,8 @@ class RowAuditor:
         matrix.add_blocks(rows)
         count, start = matrix.numbering.count, self._weight_count
         self._sparse_weights, self._weight_count = extend_array(self._sparse_weights, count), count
-        self._sparse_weights[start:count, 0] = self._weights[
-            matrix.numbering.get_features()[start:]
-        ]
+        new_features = matrix.numbering.get_features()[start:]
+        self._sparse_weights[start:count, 0] = self._weights[new_features]
         self._sums = SparseSums(*map(extend_array, self._sums, (count, matrix.slots.count)))
         settings = create_row_settings(self._problem, matrix.frequent_count, False)
         scanner = BlockScanner(
@@ -81,93 +88,89 @@ class RowAuditor:
         if len(stored) != scanner.table.first_rows[-1]:
             raise ValueError(f"got {len(stored)} duals for {scanner.table.first_rows[-1]} rows")
         self._row_sums += scanner.evaluate_rows(self._repair, stored, never_expire)[1]
-        scanner, feasible = (
-            BlockScanner(matrix, selection, settings, self._dense_weights),
-            stored.copy(),
-        )
-        self._dense_sums += scanner.add_statistics(
-            self._problem, 1.0, 1, feasible, self._sums, never_expire
-        )[1].dense_sums
+        scanner = BlockScanner(matrix, selection, settings, self._dense_weights)
+        feasible = stored.copy()  # Adding them clips the duals to their limits.
+        _, sums = scanner.add_statistics(self._problem, 1.0, 1, feasible, self._sums, never_expire)
+        self._dense_sums += sums.dense_sums
         self._infeasible_count += int(np.count_nonzero(feasible != stored))
         self._row_count += len(stored)
         matrix.remove_blocks(rows)
 
     def finish_audit(self) -> tuple[RowAudit, list[bytes]]:
         """Also return an update for the StatisticsSum of each shard."""
-        audit = RowAudit(
-            self._row_count,
-            self._infeasible_count,
-            tuple(self._row_sums.tolist()),
-            self._dense_sums.tobytes(),
-        )
-        return audit, LocalModel(self._matrix, self._problem.shard_count).encode_statistics(
-            self._sums
-        )
+        counts = self._row_count, self._infeasible_count
+        audit = RowAudit(*counts, tuple(self._row_sums.tolist()), self._dense_sums.tobytes())
+        model = LocalModel(self._matrix, self._problem.shard_count)
+        return audit, model.encode_statistics(self._sums)
 
 
 def audit_shard(
     shard: ShardState,
     total: StatisticsSum,
-    base: ShardState,
+    base: ShardState | None,
     base_state: SolverState,
     step: ShardStep,
-) -> list[str]:
-    """Return the mismatches of shard, which step derived from base. total covers every row."""
-    sums = create_shard_sums(shard.sums.problem, total.binary.get_table(), total.valued.get_table())
-    tables = zip((sums.binary, sums.valued), (shard.sums.binary, shard.sums.valued), strict=True)
-    if not all(
-        np.array_equal(left.indices, right.indices) and np.array_equal(left.limbs, right.limbs)
-        for left, right in tables
-    ):
-        return [f"shard {shard.index}: the column sums recomputed from rows and duals differ"]
-    expected = (
-        base
-        if step.kind == StepKind.CALIBRATE
-        else base.apply_step(sums, base_state.proximal, step)
-    )
-    comparisons = {
-        "weights": expected.weights.tobytes() == shard.weights.tobytes(),
-        "anchor": expected.anchor.tobytes() == shard.anchor.tobytes(),
-        "summary": summarize_columns(sums, step.repair, shard.weights) == shard.summary,
+) -> ShardAudit:
+    """total covers every row. step derived shard from base, or from a state that is not stored."""
+    problem = shard.sums.problem
+    sums = create_shard_sums(problem, total.binary.get_table(), total.valued.get_table())
+    features, weights = decode_weight_part(shard.parts[WEIGHTS_PART])
+    positions = shard.columns.positions[shard.weights != 0].astype(np.int64)
+    checks = {
+        "the column sums differ from those of the rows and duals": all(
+            np.array_equal(left.indices, right.indices) and np.array_equal(left.limbs, right.limbs)
+            for left, right in ((sums.binary, shard.sums.binary), (sums.valued, shard.sums.valued))
+        ),
+        "the served weights differ from the committed ones": (
+            np.array_equal(shard.columns.positions, sums.binary.indices)
+            and np.array_equal(features, positions * problem.shard_count + shard.index)
+            and np.array_equal(weights, shard.weights[shard.weights != 0])
+        ),
     }
-    return [
-        f"shard {shard.index}: the {name} recomputed from rows and duals differ"
-        for name, is_equal in comparisons.items()
-        if not is_equal
-    ]
+    if all(checks.values()):
+        expected = base or shard
+        if base and step.kind != StepKind.CALIBRATE:
+            expected = base.apply_step(sums, base_state.proximal, step)
+        checks = {
+            "the weights and the anchor do not follow from the previous round": (
+                np.array_equal(expected.weights, shard.weights)
+                and np.array_equal(expected.anchor, shard.anchor)
+            ),
+            "the terms of the bounds differ from those of the sums and weights": (
+                summarize_columns(sums, step.repair, shard.weights) == shard.summary
+            ),
+        }
+    mismatches = [f"shard {shard.index}: {cause}" for cause, holds in checks.items() if not holds]
+    return ShardAudit(mismatches, shard.summary or ColumnSummary())
 
 
 def audit_totals(
     problem: Problem,
     state: SolverState,
-    audits: Sequence[RowAudit],
+    rows: Sequence[RowAudit],
+    shards: Sequence[ShardAudit],
     base_state: SolverState,
     step: ShardStep,
 ) -> tuple[list[str], Bounds]:
-    """Return the mismatches outside the shards, and bounds that are true if nothing mismatches.
-
-    The caller also compares state.sparse_summary and the stored weights with those of the shards.
-    """
-    dense_sums = np.sum(
-        [np.frombuffer(audit.dense_sums, np.int64) for audit in audits], axis=0
-    ).tobytes()
-    updated = replace(base_state.dense, sums=dense_sums)
-    expected = DenseBlock(problem, base_state.dense, base_state.proximal).apply_step(updated, step)
-    row_count, infeasible_count = (
-        sum(audit.row_count for audit in audits),
-        sum(audit.infeasible_count for audit in audits),
-    )
+    """Return all mismatches, and bounds that are true if there is none."""
+    sums = np.sum([np.frombuffer(audit.dense_sums, np.int64) for audit in rows], axis=0).tobytes()
+    block = DenseBlock(problem, base_state.dense, base_state.proximal)
+    expected = block.apply_step(replace(base_state.dense, sums=sums), step)
+    row_count = sum(audit.row_count for audit in rows)
+    infeasible_count = sum(audit.infeasible_count for audit in rows)
     checks = {
-        f"{row_count} rows were audited; expected {problem.row_count}": row_count
-        == problem.row_count,
+        f"{row_count} rows were audited, not {problem.row_count}": row_count == problem.row_count,
         f"{infeasible_count} duals are outside their feasible range": not infeasible_count,
-        "the dense sums recomputed from rows and duals differ": dense_sums == state.dense.sums,
-        "the dense weights recomputed from rows and duals differ": np.array_equal(
-            *(decode_vector(item.weights) for item in (expected, state.dense))
+        "the dense sums differ from those of the rows and duals": sums == state.dense.sums,
+        "the dense weights and their anchor do not follow from the previous round": (
+            (expected.weights, expected.anchor) == (state.dense.weights, state.dense.anchor)
         ),
-        "the repair of the duals' sum differs": step.repair
-        == choose_dense_repair(problem, state.dense),
+        "the terms of the bounds differ from those of the shards": (
+            step.repair == choose_dense_repair(problem, state.dense)
+            and merge_column_summaries([shard.summary for shard in shards]) == state.sparse_summary
+        ),
     }
-    row_sums = np.sum([audit.row_sums for audit in audits], axis=0).tolist()
-    bounds = compute_bounds(problem, summarize_model(problem, state)[0], row_sums)
-    return [message for message, holds in checks.items() if not holds], bounds
+    mismatches = [cause for cause, holds in checks.items() if not holds]
+    mismatches += [cause for shard in shards for cause in shard.mismatches]
+    row_sums = np.sum([audit.row_sums for audit in rows], axis=0).tolist()
+    return mismatches, compute_bounds(problem, summarize_model(problem, state)[0], row_sums)
