@@ -1,11 +1,10 @@
 """Minimal records for protocol tests."""
 
-import numpy as np
-
 from dualgap.protocol.attempt import list_states
 from dualgap.protocol.manifest import DualGroup
 from dualgap.protocol.messages import Ready
-from dualgap.solver.evaluation import SUM_COUNT
+from dualgap.solver.certificate.row_sums import SUM_COUNT
+from dualgap.solver.parameters import WorkerReport
 from dualgap.storage.blob_client import BlobRange
 
 ATTEMPT_ID = (2, 5)
@@ -25,9 +24,8 @@ def create_report(groups=(), attempt_id=ATTEMPT_ID, base=BASE, block_values=None
         base=base,
         starting_states=list_states(groups),
         staged_group=None,
-        report=None,
+        report=WorkerReport(1, 1, (sum(block_values.values()),) * SUM_COUNT),
         evaluated_block_ids=tuple(block_values),
-        block_sums=np.repeat(np.array([*block_values.values()], float), SUM_COUNT).tobytes(),
     )
 
 

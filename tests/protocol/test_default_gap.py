@@ -16,7 +16,7 @@ def plan_gap(labels, **options):
     summary = summarize_rows(create_rows(np.eye(len(labels), 2), labels, None))
     dataset = Dataset(FeatureSpecification(), (Partition("id", "name", "", summary, 2),))
     options = JobOptions("job", "model", ("rows",), **options)
-    return create_plan(options, {"rows": dataset}, (), None).problem.target_gap
+    return create_plan(options, {"rows": dataset}, 1, None).problem.target_gap
 
 
 @pytest.mark.parametrize(

@@ -3,15 +3,11 @@ import pytest
 from dualgap.data.summary import merge_summaries
 from dualgap.protocol.block_table import create_block_table
 from dualgap.protocol.manifest import (
-    DualGroup,
-    Manifest,
     enumerate_blocks,
-    is_assignment_unchanged,
     replace_groups,
     select_groups,
 )
 from dualgap.protocol.records import BlockList, BlockReference, Partition
-from dualgap.solver.controller_state import ControllerState
 from dualgap.storage.blob_client import BlobRange
 from tests.protocol.builders import create_group, run_steps
 
@@ -78,20 +74,3 @@ def test_worker_gets_committed_state_of_its_blocks(block_ids, expected):
 def test_round_replaces_only_included_blocks(staged, expected_remainder):
     groups = replace_groups(create_groups(COMMITTED), create_groups(staged))
     assert describe_groups(groups) == staged | expected_remainder
-
-
-@pytest.mark.parametrize(
-    ("included", "assignment", "expected"),
-    [
-        ("ab", {"a": [0, 2], "b": [1, 3]}, True),
-        ("a", {"a": [0, 2]}, True),
-        ("a", {"a": [0, 2], "b": [1, 3]}, False),
-        ("ab", {"a": [0, 2]}, False),
-        ("ab", {"a": [0], "b": [1, 2, 3]}, False),
-        ("ab", {"a": [0, 2], "c": [1, 3]}, False),
-    ],
-)
-def test_assignment_changes_with_any_worker_or_block(included, assignment, expected):
-    groups = (DualGroup("a", (), (0, 2)), DualGroup("b", (), (1, 3)))
-    manifest = Manifest("plan", 3, groups, (), ControllerState(), included_workers=tuple(included))
-    assert is_assignment_unchanged(manifest, select_groups(groups, assignment)) == expected

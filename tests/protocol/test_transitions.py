@@ -15,7 +15,7 @@ from dualgap.errors import (
 from dualgap.protocol import transitions
 from dualgap.protocol.records import Job, JobOptions, Root, RoundRecord, Version
 from dualgap.protocol.validation import validate_name
-from dualgap.solver.certificate import Bounds
+from dualgap.solver.certificate.bounds import Bounds
 
 TARGET_GAP = 0.1
 

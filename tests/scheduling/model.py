@@ -12,7 +12,7 @@ def create_table(block_counts, row_counts=25_000, first_key=0):
     rows = np.broadcast_to(row_counts, len(block_counts))[partitions]
     keys = np.arange(first_key, first_key + len(rows), dtype=np.uint64)
     return BlockTable(
-        b"", np.zeros(len(rows) + 1, int), keys, rows, 40 * rows, 150 * rows, partitions
+        b"", len(rows), np.zeros(len(rows) + 1, int), keys, rows, 40 * rows, 150 * rows, partitions
     )
 
 
