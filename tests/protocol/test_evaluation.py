@@ -27,7 +27,9 @@ CASES = {
 
 def create_evaluation(penalty=0.0):
     summary = summarize_rows(create_rows(np.ones((7, 1)), np.arange(7) % 2))
-    problem = create_problem(Objective("logistic", 0.0, 0.1, False), "anchored", 1e-4, summary, 1, 1)
+    problem = create_problem(
+        Objective("logistic", 0.0, 0.1, False), "anchored", 1e-4, summary, 1, 1
+    )
     state = replace(create_solver_state(problem), sparse_summary=ColumnSummary(penalty))
     return Evaluation(BASE, problem, state, 3)
 

@@ -17,12 +17,12 @@ def record_attempts(*attempts):
 
 
 @pytest.mark.parametrize(("worker_count", "slow_count"), [(100, 1), (400, 4)])
-def test_one_attempt_equalizes_workers_of_different_speeds(worker_count, slow_count):
+def test_two_attempts_equalize_workers_of_different_speeds(worker_count, slow_count):
     """An attempt takes 1 s and a pass of 2.3 s, at speeds that differ up to 2x, or at a fifth."""
     slowdowns = np.geomspace(2**-0.5, 2**0.5, worker_count)
     slowdowns[:slow_count] = 5
     seconds = {str(index): 3.3 * slowdown for index, slowdown in enumerate(slowdowns)}
-    shares = np.array([*record_attempts(seconds).compute_shares(seconds).values()])
+    shares = np.array([*record_attempts(seconds, seconds).compute_shares(seconds).values()])
     assert not shares[:slow_count].any()
     times = (slowdowns * (1 + 2.3 * shares / shares.mean()))[slow_count:]
     assert times.max() < 1.12 * np.median(times)
@@ -41,6 +41,14 @@ def test_share_falls_only_after_consecutive_slow_attempts():
 )
 def test_noise_changes_no_share(seconds):
     assert set(record_attempts(seconds).compute_shares("abcde").values()) == {1}
+
+
+def test_few_shares_change_when_all_times_vary_by_chance():
+    throughput, generator = Throughput(), np.random.default_rng(0)
+    for _ in range(20):
+        seconds = {str(index): generator.uniform(0.5, 3) for index in range(100)}
+        throughput.record_attempt(seconds)
+    assert sum(share != 1 for share in throughput.compute_shares(seconds).values()) <= 20
 
 
 def test_worker_without_a_share_is_measured_again():

@@ -1,6 +1,7 @@
 """Runs one attempt of a phase on the workers, and collects their reports until it closes."""
 
 import math
+import random
 import statistics
 from collections import Counter
 from collections.abc import Collection, Mapping
@@ -106,11 +107,12 @@ class AttemptRunner:
             return attempt
 
         def start_calls() -> Steps[None]:
-            for worker_id, worker_groups in groups.items():
+            # On shared cores the first workers finish first, which must not look like throughput.
+            for worker_id in random.Random(request.attempt_id[1]).sample(list(groups), len(groups)):
                 worker_request = replace(
                     request,
                     incarnation=workers[worker_id].incarnation,
-                    groups=worker_groups,
+                    groups=groups[worker_id],
                     selected_block_ids=selected_ids.get(worker_id),
                 )
                 tasks.start_task(

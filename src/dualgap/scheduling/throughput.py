@@ -57,12 +57,16 @@ class Throughput:
         if median == math.inf:
             return
         for worker_id, worker_seconds in seconds.items():
-            samples = self._samples.setdefault(worker_id, deque(maxlen=SAMPLE_COUNT))
             ratio = (median + NOISE_SECONDS) / (worker_seconds + NOISE_SECONDS)
-            samples.append(ratio**SHARE_EXPONENT)
-            prior = self._speeds.get(worker_id, 1.0) if len(samples) == SAMPLE_COUNT else 1.0
-            self._set_speed(worker_id, min(max(samples), max(min(samples), prior)))
+            samples = self._samples.setdefault(worker_id, deque(maxlen=SAMPLE_COUNT))
+            samples.append(max(ratio**SHARE_EXPONENT, 1e-3))
             del self._idle_counts[worker_id]
+        windows = [self._samples[worker_id] for worker_id in seconds]
+        spreads = [max(samples) / min(samples) for samples in windows if len(samples) > 1]
+        noise_factor = statistics.median(spreads or [1 / MIN_SHARE])
+        for worker_id, samples in zip(seconds, windows, strict=True):
+            prior = self._speeds.get(worker_id, 1.0) if len(samples) == SAMPLE_COUNT else 1.0
+            self._set_speed(worker_id, min(max(samples), max(min(samples), prior)), noise_factor)
         for worker_id in self._speeds.keys() - seconds.keys():
             self._idle_counts[worker_id] += 1
             if self._idle_counts[worker_id] >= MAX_IDLE_ATTEMPTS:
@@ -72,7 +76,8 @@ class Throughput:
         for estimates in (self._speeds, self._samples, self._loads, self._idle_counts):
             estimates.pop(worker_id, None)
 
-    def _set_speed(self, worker_id: str, speed: float) -> None:
+    def _set_speed(self, worker_id: str, speed: float, noise_factor: float = 1.0) -> None:
+        """noise_factor is the typical ratio between the samples of one worker."""
         previous = self._speeds.get(worker_id, 1.0)
-        if max(speed, previous) > MIN_CHANGE_FACTOR * min(speed, previous):
+        if max(speed, previous) > max(MIN_CHANGE_FACTOR, noise_factor) * min(speed, previous):
             self._speeds[worker_id] = speed
