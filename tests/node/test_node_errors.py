@@ -7,7 +7,7 @@ import pytest
 from dualgap.server.shard_host import ShardHost
 from dualgap.transport import messages
 from dualgap.transport.calls import Router
-from dualgap.worker.block_set import BlockSet
+from dualgap.worker.row_store import RowStore
 from tests.simulation import loop
 from tests.simulation.history import History
 from tests.simulation.network import MemoryNetwork
@@ -15,9 +15,9 @@ from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
 HANDLERS = [
-    (BlockSet, "load_blocks"),
-    (BlockSet, "assign_blocks"),
-    (ShardHost, "pull_model"),
+    (RowStore, "load_rows"),
+    (RowStore, "get_duals"),
+    (ShardHost, "pull_parts"),
     (ShardHost, "push_update"),
     (ShardHost, "apply_step"),
 ]

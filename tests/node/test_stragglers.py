@@ -13,11 +13,9 @@ from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
-pytestmark = pytest.mark.usefixtures("single_pass")
-
 WORKER_COUNT = 8
 CONSTANTS = {
-    "solver.local_problem._NONZEROS_PER_POLL": 4,
+    "solver.local.pass_runner.MIN_CALL_ROWS": 8,
     "protocol.planning.MIN_SHARD_FEATURES": 4,
 }
 
@@ -128,7 +126,7 @@ def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
     assert not experiment.evicted_ids
 
 
-@pytest.mark.parametrize("message", ["PullModel", "PushUpdate", "SumUpdates", "ApplyStep"])
+@pytest.mark.parametrize("message", ["PullParts", "PushUpdate", "SumUpdates", "ApplyStep"])
 def test_shard_of_a_paused_server_moves_within_the_attempt(experiment, message):
     paused = []
 

@@ -6,7 +6,7 @@ import pytest
 
 from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
-from dualgap.worker.block_set import BlockSet
+from dualgap.worker.row_store import RowStore
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -22,15 +22,15 @@ def run_two_jobs(monkeypatch, idle_seconds=0.0, deleted=(), loses_worker=False, 
         activities=(),
         initial_partitions=("p0", "p1", "p2"),
         read_seconds=50.0,
-        constants={"worker.node.MATRIX_RETENTION_SECONDS": RETENTION_SECONDS},
+        constants={"worker.node.ROW_RETENTION_SECONDS": RETENTION_SECONDS},
     )
-    simulation, loaded_blocks, load_batch = Simulation(scenario), [], BlockSet._load_batch
+    simulation, loaded_blocks, load_batch = Simulation(scenario), [], RowStore._load_batch
     client, states = simulation.client, simulation.history.states
 
-    async def load_batch_slowly(self, blocks):
+    async def load_batch_slowly(self, blocks, *arguments):
         loaded_blocks.extend(blocks)
         await asyncio.sleep(LOAD_SECONDS)
-        await load_batch(self, blocks)
+        await load_batch(self, blocks, *arguments)
 
     async def run_job(name, **options):
         job_options = JobOptions(name, name, ("window",), gap=0.01, **options)
@@ -51,7 +51,7 @@ def run_two_jobs(monkeypatch, idle_seconds=0.0, deleted=(), loses_worker=False, 
         await asyncio.sleep(idle_seconds)
         await run_job("second", **options)
 
-    monkeypatch.setattr(BlockSet, "_load_batch", load_batch_slowly)
+    monkeypatch.setattr(RowStore, "_load_batch", load_batch_slowly)
     simulation.run_scenario(run_jobs)
     return states[-1].find_job("second"), len(loaded_blocks)
 
@@ -63,7 +63,7 @@ def run_two_jobs(monkeypatch, idle_seconds=0.0, deleted=(), loses_worker=False, 
         ({"fit_intercept": False}, 0),
         ({"idle_seconds": RETENTION_SECONDS - 1}, 0),
         ({"idle_seconds": 2 * RETENTION_SECONDS}, BLOCK_COUNT),
-        ({"loss": "squared"}, BLOCK_COUNT),
+        ({"loss": "squared"}, 0),
     ],
 )
 def test_second_job_decodes_only_blocks_that_are_not_retained(
@@ -73,12 +73,12 @@ def test_second_job_decodes_only_blocks_that_are_not_retained(
 
 
 @pytest.mark.parametrize("identity", ["p0", "p2"])
-def test_matrix_is_reused_after_a_partition_is_deleted(monkeypatch, identity):
+def test_rows_are_reused_after_a_partition_is_deleted(monkeypatch, identity):
     # Balancing may move one block to another worker.
     assert run_two_jobs(monkeypatch, deleted=(identity,))[1] <= 1
 
 
-def test_matrix_with_appended_blocks_is_reused(monkeypatch):
+def test_blocks_of_a_lost_worker_stay_with_their_new_owners(monkeypatch):
     assert run_two_jobs(monkeypatch, loses_worker=True)[1] == 0
 
 
