@@ -49,9 +49,3 @@ def shared_client(shared_cluster):
 @pytest.fixture
 def unique_name():
     return f"test-{secrets.token_hex(6)}"
-
-
-@pytest.fixture
-def single_pass(monkeypatch):
-    """Make small jobs run one pass per round, as large ones do."""
-    monkeypatch.setattr("dualgap.solver.controller._MAX_PASS_COUNT", 1)

@@ -46,12 +46,12 @@ def test_missing_weights_of_a_retained_version_are_not_reported_as_collected():
     history, client = simulation.history, simulation.client
     history.replicas.check_durability = lambda references: None
 
-    async def lose_manifest():
+    async def lose_weights():
         await wait_until(lambda: history.states[-1].find_version("staging", "certified"))
         version = history.states[-1].find_version("staging", "certified")
         for server in simulation.cluster.list_machines("server"):
-            server.node._blob_service._store.remove_blob(version.manifest)
+            server.node._blob_service._store.remove_blob(version.weights)
         await client.download_version("server-0", version)
 
     with pytest.raises(UnavailableError, match="no known server has the weights"):
-        simulation.run_scenario(lose_manifest)
+        simulation.run_scenario(lose_weights)

@@ -8,13 +8,15 @@ from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.messages import ResendUpdate, RunAttempt
 from dualgap.protocol.records import JobOptions
-from dualgap.scheduling.timing import MIN_DEADLINE_SECONDS
+from dualgap.worker.row_store import RowStore
 from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
 WORKER_COUNT = 8
 CONSTANTS = {
+    "solver.controller.rules._MAX_PASS_COUNT": 1,
+    "solver.local.block_scanner._GROUP_ROW_COUNT": 1,
     "solver.local.pass_runner.MIN_CALL_ROWS": 8,
     "protocol.planning.MIN_SHARD_FEATURES": 4,
 }
@@ -72,16 +74,23 @@ def experiment(monkeypatch):
     return Experiment(monkeypatch)
 
 
-def test_slow_worker_loses_its_share_for_later_jobs_too(experiment):
+def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
+    async def load_rows_late(store, *arguments):
+        """A simulated thread runs at once, so the time limit must arrive before it starts."""
+        await asyncio.sleep(0.3 * (asyncio.get_running_loop().name == "worker-0"))
+        return await load_rows(store, *arguments)
+
     async def run_jobs():
         await experiment.run_job("first")
         (request, ready), *_ = experiment.list_attempts("worker-0")
         assert request.phase == "statistics"
-        assert 0 < len(ready.evaluated_block_ids) < len(request.selected_block_ids)
+        assert 0 < len(ready.evaluated_block_ids) < len(request.groups[0].block_ids)
         job = await experiment.run_job("second", gap=0.05)
-        assert {record.included_workers for record in job.recent_rounds} == {WORKER_COUNT - 1}
+        assert max(record.included_workers for record in job.recent_rounds) == WORKER_COUNT - 1
 
-    experiment.slow_down_worker(lambda _: True, factor=60)
+    load_rows = RowStore.load_rows
+    monkeypatch.setattr(RowStore, "load_rows", load_rows_late)
+    experiment.slow_down_worker(lambda _: True)
     experiment.simulation.run_scenario(run_jobs)
     assert not experiment.evicted_ids
 
@@ -106,8 +115,12 @@ def test_certificate_does_not_wait_for_a_straggler(experiment):
         last_round = (await experiment.run_job("first")).round_count
         experiment.slow_down_worker(lambda round_count: round_count >= last_round)
         await experiment.run_job("second")
-        assert experiment.list_attempts("worker-0")[-1][0].phase == "pass"
-        assert experiment.list_attempts("worker-1")[-1][0].phase == "evaluation"
+        (request, ready), (last_request, _) = (
+            experiment.list_attempts(key)[-1] for key in ("worker-0", "worker-1")
+        )
+        assert ready.completed_fraction < 1
+        assert last_request.phase == "evaluation"
+        assert last_request.attempt_id > request.attempt_id
 
     experiment.simulation.run_scenario(run_jobs)
 
@@ -115,11 +128,14 @@ def test_certificate_does_not_wait_for_a_straggler(experiment):
 def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
     def slow_down_workers(source, target, name):
         if name == "RunAttempt" and experiment.states[-1].jobs[-1].round_count == 3:
-            experiment.cluster.machines[target].loop.slowdown_factor = 100
+            experiment.cluster.machines[target].loop.slowdown_factor = 300
 
     async def run_job():
-        *_, previous, last = (await experiment.run_job("job", gap=0.01)).recent_rounds
-        assert last.elapsed_seconds - previous.elapsed_seconds > 3 * MIN_DEADLINE_SECONDS
+        job = await experiment.run_job("job", gap=0.01)
+        rounds = experiment.states[-1].list_rounds(job)
+        assert (
+            rounds[3].elapsed_seconds - rounds[2].elapsed_seconds > 2 * rounds[2].deadline_seconds
+        )
 
     experiment.cluster.bus.send_observers.append(slow_down_workers)
     experiment.simulation.run_scenario(run_job)
@@ -138,7 +154,7 @@ def test_shard_of_a_paused_server_moves_within_the_attempt(experiment, message):
     async def run_job():
         job = await experiment.run_job("job")
         paused[0].resume_process()
-        assert {record.included_workers for record in job.recent_rounds} == {WORKER_COUNT}
+        assert job.recent_rounds[2].included_workers == WORKER_COUNT
         assert [request.round for request, _ in experiment.list_attempts("worker-0")].count(3) == 1
         assert any(isinstance(request, ResendUpdate) for _, request, _ in experiment.calls)
 

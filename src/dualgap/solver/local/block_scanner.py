@@ -27,6 +27,8 @@ from dualgap.solver.problem import Problem
 
 # Small blocks are processed in groups of this many rows, and large ones in runs of this length.
 _GROUP_ROW_COUNT, _RUN_LENGTH = 4096, 256
+# A scan that lags its clock by this much will not finish in time, so others take over at once.
+_MAX_LAG = 0.2
 NO_WEIGHTS = np.zeros((0, 1))
 
 
@@ -150,7 +152,8 @@ class BlockScanner:
             nonlocal group_count
             while True:
                 with lock:
-                    if group_count == len(self._starts) - 1 or (group_count and clock() >= 1):
+                    progress = group_count / (len(self._starts) - 1)
+                    if progress == 1 or (progress and clock() >= min(1, progress + _MAX_LAG)):
                         return
                     start, stop = self._starts[group_count : group_count + 2]
                     group_count += 1
