@@ -10,6 +10,9 @@ TEST_PROCESSES ?= $(shell echo $$(( 5 * $$(nproc) / 4 )))
 # A fault test's cluster needs two cores. On one, its readers leave little CPU time for rounds.
 FAULT_TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 
+# Debian 12 installs etcd 3.4, and some tests also run 3.5.
+export ETCD_35_DIRECTORY ?= $(abspath .venv/etcd/usr/bin)
+
 # Otherwise every test process compiles every test module.
 unexport PYTHONDONTWRITEBYTECODE
 MAKEFLAGS += --no-print-directory
@@ -21,7 +24,7 @@ demo: .venv/installed
 	$(BIN)/dualgap demo
 
 test: .venv/installed
-	@$(MAKE) --jobs $(COMPILED) system-packages lint
+	@$(MAKE) --jobs $(COMPILED) system-packages $(ETCD_35_DIRECTORY)/etcd lint
 	$(PYTEST) --numprocesses $(TEST_PROCESSES) --maxprocesses 16 --ignore tests/faults
 	$(PYTEST) --numprocesses $(FAULT_TEST_PROCESSES) --maxprocesses 8 tests/faults
 
@@ -35,6 +38,9 @@ lint: .venv/installed-dev
 system-packages:
 	@command -v etcd >/dev/null && command -v chromium >/dev/null || \
 		($(SUDO) apt-get update -qq && $(SUDO) apt-get install -y -qq etcd-server chromium)
+
+$(ETCD_35_DIRECTORY)/etcd: | system-packages
+	.ci/unpack-etcd .venv/etcd
 
 .venv/installed: pyproject.toml
 	$(PYTHON) -m venv .venv

@@ -1,4 +1,4 @@
-"""Clusters of real processes with three etcd members, started through the CLI."""
+"""Clusters of real processes on etcd, started through the CLI."""
 
 import contextlib
 import http.client
@@ -100,19 +100,29 @@ class ProxiedCluster(Cluster):
     The Raft traffic between etcd members is not proxied.
     """
 
-    def __init__(self, directory: Path, worker_count: int, server_count: int) -> None:
+    def __init__(
+        self, directory: Path, worker_count: int, server_count: int, member_count: int = 3
+    ) -> None:
         super().__init__(directory)
         self.network = ProxyNetwork(self.pids)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._reservations = PortReservations()
+        self.ready_ports: dict[str, int] = {}
         self._arguments: dict[str, list[str]] = {}
-        counts = {"metadata": 3, "coordinator": 3, "server": server_count, "worker": worker_count}
+        counts = {
+            "metadata": member_count,
+            "coordinator": 3,
+            "server": server_count,
+            "worker": worker_count,
+        }
         for role, count in counts.items():
             self.roles.update((f"{role}-{index}", role) for index in range(count))
         self.ports = ports = {
             node_id: self._reservations.reserve_unused_port() for node_id in self.roles
         }
-        proxies = {node_id: self.network.add_proxy(node_id, ports[node_id]) for node_id in ports}
+        self.proxies = proxies = {
+            node_id: self.network.add_proxy(node_id, ports[node_id]) for node_id in ports
+        }
         members = self.list_nodes("metadata")
         peer_ports = ",".join(str(self._reservations.reserve_unused_port()) for _ in members)
         for node_id, role in self.roles.items():
@@ -126,8 +136,15 @@ class ProxiedCluster(Cluster):
                 f"--listen={HOST}:{ports[node_id]}",
                 f"--advertise={HOST}:{advertised[node_id]}",
                 f"--metadata-endpoints={endpoints}",
-                *([f"--peer-ports={peer_ports}"] if role == "metadata" else []),
             ]
+            ready_port = ports[node_id]
+            if role == "metadata":
+                ready_port = self._reservations.reserve_unused_port()
+                self._arguments[node_id] += [
+                    f"--peer-ports={peer_ports}",
+                    f"--ready-port={ready_port}",
+                ]
+            self.ready_ports[node_id] = ready_port
             if role == "coordinator":
                 self.urls[node_id] = f"http://{HOST}:{ports[node_id]}"
         directory.mkdir(parents=True, exist_ok=True)
@@ -174,7 +191,7 @@ class ProxiedCluster(Cluster):
     def _is_listening(self, node_id: str) -> bool:
         self.require_running_nodes()
         with socket.socket() as connection:
-            return connection.connect_ex((HOST, self.ports[node_id])) == 0
+            return connection.connect_ex((HOST, self.ready_ports[node_id])) == 0
 
     def wait_for_voting_member(self, node_id: str) -> None:
         """Wait until an etcd member serves linearizable reads, which a learner refuses."""
@@ -189,6 +206,21 @@ class ProxiedCluster(Cluster):
             return False
 
         wait_until(is_voting, f"the promotion of {node_id}")
+
+    def read_readiness(self, node_id: str) -> tuple[int, str]:
+        """Return the status and body of /v1/ready, with status 0 if the node does not answer."""
+        connection = http.client.HTTPConnection(HOST, self.ready_ports[node_id], timeout=10)
+        with contextlib.closing(connection), contextlib.suppress(OSError):
+            connection.request("GET", "/v1/ready")
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+        return 0, ""
+
+    def wait_until_ready(self, node_ids: Iterable[str]) -> None:
+        for node_id in node_ids:
+            wait_until(
+                lambda key=node_id: self.read_readiness(key)[0] == 200, f"readiness of {node_id}"
+            )
 
     def kill_nodes(self, node_ids: Collection[str]) -> None:
         super().kill_nodes(node_ids)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 from collections import Counter
 
@@ -168,7 +169,7 @@ class FaultInjector:
         await asyncio.sleep(fault.seconds)
         machine.loop.slowdown_factor = 1
 
-    async def _restart_machines(self, machines, seconds, loses_power=True, snapshots=None):
+    async def restart_machines(self, machines, seconds, loses_power=True, snapshots=None):
         for machine in machines:
             machine.begin_outage(loses_power)
             if snapshots is not None:
@@ -185,13 +186,13 @@ class FaultInjector:
         await gather_results(map(restart_machine, machines))
 
     async def _inject_kill(self, fault, machine):
-        await self._restart_machines([machine], fault.seconds, loses_power=False)
+        await self.restart_machines([machine], fault.seconds, loses_power=False)
 
     async def _inject_power_loss(self, fault, machine):
-        await self._restart_machines([machine], fault.seconds)
+        await self.restart_machines([machine], fault.seconds)
 
     async def _inject_cluster_power_loss(self, fault, machine):
-        await self._restart_machines(self._cluster.machines.values(), fault.seconds)
+        await self.restart_machines(self._cluster.machines.values(), fault.seconds)
 
     async def _inject_torn_write(self, fault, machine):
         """Stop a server between a write and its fsync."""
@@ -206,18 +207,18 @@ class FaultInjector:
         loop.call_later(TRIGGER_TIMEOUT, resolve_future, halted)
         await halted
         disk.before_sync = None
-        await self._restart_machines([machine], fault.seconds, self._random.random() < 0.7)
+        await self.restart_machines([machine], fault.seconds, self._random.random() < 0.7)
 
     async def _inject_empty_disk(self, fault, machine):
         machine = self._select_damaged_server(machine)
-        await self._restart_machines([machine], fault.seconds, snapshots=[{}, {}])
+        await self.restart_machines([machine], fault.seconds, snapshots=[{}, {}])
 
     async def _inject_replacement(self, fault, machine):
         """Start an empty server with a new node id at the address of the old one."""
         machine = self._select_damaged_server(machine)
         machine.node_id = f"{machine.address}.{self.fault_counts[fault.kind]}"
         self._replacement_ids.setdefault(machine, []).append(machine.node_id)
-        await self._restart_machines([machine], fault.seconds, snapshots=[{}, {}])
+        await self.restart_machines([machine], fault.seconds, snapshots=[{}, {}])
 
     async def _inject_server_loss(self, fault, machine):
         """Destroy one server permanently, if the others can hold all replicas."""
@@ -225,7 +226,7 @@ class FaultInjector:
         if scenario.server_count > scenario.replica_count and self.fault_counts[fault.kind] == 1:
             machine = self._select_damaged_server(machine)
             machine.begin_outage(loses_power=True)
-            await self._restart_machines([machine], fault.seconds, snapshots=[{}, {}])
+            await self.restart_machines([machine], fault.seconds, snapshots=[{}, {}])
             self._scheduler.control_loop.create_task(
                 self._declare_servers_lost(
                     lambda: [machine.address, *self._replacement_ids.get(machine, ())]
@@ -249,7 +250,16 @@ class FaultInjector:
         }
         await self._wait_for_trigger(fault)
         machine = self._select_damaged_server(machine)
-        await self._restart_machines([machine], fault.seconds, snapshots=snapshots[machine])
+        await self.restart_machines([machine], fault.seconds, snapshots=snapshots[machine])
+
+    async def _inject_double_fault(self, fault, machine):
+        """One server is down while another restarts with its own, an old or an empty disk."""
+        choose = self._random.choice
+        stop = choose([self._inject_pause, self._inject_kill, self._inject_power_loss])
+        restart = choose([self._inject_kill, self._inject_old_disk, self._inject_empty_disk])
+        first, second = self._random.sample(self._cluster.list_machines("server"), 2)
+        longer = dataclasses.replace(fault, seconds=3 * fault.seconds)
+        await gather_results([stop(longer, first), restart(fault, second)])
 
     async def _inject_corruption(self, fault, machine):
         disk = self._select_damaged_server(machine).disks[self._random.random() < 0.2]

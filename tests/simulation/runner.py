@@ -48,7 +48,7 @@ class Simulation:
         self.history = History(cluster)
         self.client = CheckedClient(cluster, self.history)
         self._workload = Workload(cluster, self.history, self.client)
-        self._injector = FaultInjector(cluster, self.history, self.client)
+        self.injector = FaultInjector(cluster, self.history, self.client)
 
     def run_scenario(self, inject_faults=None, is_verbose=False):
         """Raise Violation if a check fails. inject_faults replaces the scenario's faults."""
@@ -64,7 +64,7 @@ class Simulation:
             warnings.filterwarnings("ignore", "coroutine .* was never awaited")
             try:
                 scheduler.run_coroutine(
-                    self._run_phases(inject_faults or self._injector.inject_faults)
+                    self._run_phases(inject_faults or self.injector.inject_faults)
                 )
             except BaseExceptionGroup as group:
                 raise _get_first_error(group) from None
@@ -81,7 +81,7 @@ class Simulation:
             warm_starts=sum(job.warm_start_version is not None for job in state.jobs),
         )
         counts.update(f"jobs_{job.state}" for job in state.jobs)
-        counts.update(f"fault_{kind}" for kind in self._injector.fault_counts.elements())
+        counts.update(f"fault_{kind}" for kind in self.injector.fault_counts.elements())
         return counts
 
     async def _run_phases(self, inject_faults):

@@ -17,6 +17,7 @@ REPLICATED_FAULT_KINDS = (
     "corruption",
     "rollback",
     "duplicate_node",
+    "double_fault",
 )
 ROUND_REQUESTS = (
     *("LoadBlocks", "RunAttempt", "PullModel", "PushUpdate", "PutBlob", "SumUpdates"),
@@ -114,7 +115,7 @@ def generate_scenario(seed, fault_kinds=None):
         seed=seed,
         replica_count=3 if is_replicated else 1,
         coordinator_count=choose([1, 2, 2, 3] if is_replicated else [1, 1, 2]),
-        server_count=choose([3, 3, 4, 5] if is_replicated else [1, 2]),
+        server_count=choose([3, 3, 4, 5, 5, 6] if is_replicated else [1, 2]),
         worker_count=choose([1, 2, 2, 3, 3, 4]),
         zone_count=choose([1, 3]),
         latency_seconds=choose([0.002, 0.005, 0.01, 0.02]),

@@ -8,6 +8,9 @@ import pytest
 from dualgap.errors import UnavailableError
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
+from dualgap.storage.records import decode_record
+from dualgap.storage.root_record import RootRecord
+from dualgap.storage.root_register import ROOT_KEY
 from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Fault, Scenario
@@ -77,12 +80,17 @@ def test_restarted_worker_finds_leader_whose_registration_was_lost():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_job_waits_for_servers_whose_registrations_were_lost(seed):
-    simulation = Simulation(Scenario(seed, server_count=6, target_gap=0.01))
+    simulation = Simulation(Scenario(seed, server_count=8, target_gap=0.01))
     cluster = simulation.cluster
 
     async def inject_faults():
         await wait_until(lambda: simulation.history.rounds.models)
-        servers_without_mark = cluster.list_machines("server")[3:]
+        record = decode_record(cluster.metadata.read_value(ROOT_KEY), RootRecord)
+        servers_without_mark = [
+            machine
+            for machine in cluster.list_machines("server")
+            if all(machine.node_id != holder.node_id for holder in record.all_holders)
+        ]
         for machine in servers_without_mark:
             machine.begin_outage(loses_power=False)
         cluster.metadata.discard_revisions(1000)

@@ -14,9 +14,9 @@ from dualgap.coordinator.reads import StateReader
 from dualgap.node import cluster_binding, leader_link
 from dualgap.protocol import evaluation, transitions
 from dualgap.protocol.attempt import Attempt
-from dualgap.protocol.manifest import Manifest
 from dualgap.server.shard_host import ShardHost
 from dualgap.server.staged_updates import StagedUpdates
+from dualgap.storage import marks
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.mark_client import MarkClient
 from dualgap.storage.marks import MarkService
@@ -25,6 +25,7 @@ from dualgap.storage.placement import ServerSet
 from dualgap.worker.block_set import BlockSet
 from tests.node import test_cluster_binding
 from tests.node import test_replication_status as status_tests
+from tests.simulation import test_double_faults
 from tests.simulation.metadata import MetadataClient
 from tests.simulation.runner import Simulation
 from tests.simulation.scenario import EAGER_COLLECTION, Fault, Scenario, generate_scenario
@@ -42,7 +43,7 @@ def acknowledge_before_fsync(monkeypatch):
 
 
 def acknowledge_one_replica(monkeypatch):
-    monkeypatch.setattr(ServerSet, "majority_count", 1)
+    monkeypatch.setattr(ServerSet, "acknowledgement_count", 1)
 
 
 def accept_late_update(monkeypatch):
@@ -140,7 +141,7 @@ def collect_referenced_blob(monkeypatch):
     original = garbage_collector.list_references
 
     def list_references(record):
-        if isinstance(record, Manifest):
+        if hasattr(record, "groups"):
             groups = tuple(replace(group, chain=group.chain[-1:]) for group in record.groups)
             record = replace(record, groups=groups)
         return original(record)
@@ -226,6 +227,14 @@ def skip_silent_mark_holder(monkeypatch):
     monkeypatch.setattr(MarkService, "_lost_node_ids", all_node_ids, raising=False)
 
 
+def skip_two_of_five_mark_holders(monkeypatch):
+    monkeypatch.setattr(marks, "count_optional_peers", lambda holders: 2)
+
+
+def acknowledge_two_replicas(monkeypatch):
+    monkeypatch.setattr(ServerSet, "acknowledgement_count", 2)
+
+
 def report_unconfirmed_scan(monkeypatch):
     monkeypatch.setattr(garbage_collector.GarbageCollector, "_probe_servers", skip_check)
 
@@ -283,7 +292,13 @@ SCRIPTED_MUTATIONS = {
     ),
     count_one_server_twice: test_blobs.test_server_with_two_addresses_is_one_replica,
     skip_silent_mark_holder: partial(
-        test_root_register.test_holder_with_a_stale_disk_reads_both_peers_first, False, False
+        test_root_register.test_holder_with_a_stale_disk_reads_its_peers_first, 4, False, False
+    ),
+    skip_two_of_five_mark_holders: partial(
+        test_root_register.test_holder_with_a_stale_disk_reads_its_peers_first, 5, False, False
+    ),
+    acknowledge_two_replicas: partial(
+        test_double_faults.test_blob_survives_both_faults_although_one_server_is_slow, 0
     ),
     report_unconfirmed_scan: partial(
         status_tests.test_count_is_never_zero_after_a_server_has_stopped, status_tests.kill_server

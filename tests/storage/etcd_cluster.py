@@ -1,4 +1,4 @@
-"""Three `dualgap metadata` processes on loopback."""
+"""`dualgap metadata` processes on loopback."""
 
 import asyncio
 import contextlib
@@ -31,34 +31,39 @@ async def wait_until_exited(process):
 
 
 class EtcdCluster:
-    def __init__(self, directory, tls_directory=None):
-        self.directories = [directory / f"metadata-{index}" for index in range(3)]
+    def __init__(self, directory, tls_directory=None, member_count=3):
+        self.indices = range(member_count)
+        self.directories = [directory / f"metadata-{index}" for index in self.indices]
         self.tls_directory = tls_directory
         self.tls = load_tls(tls_directory).client if tls_directory else None
         self.reservations = PortReservations()
-        self.ports = [self.reservations.reserve_unused_port() for _ in range(6)]
+        self.ports, self.peer_ports, self.ready_ports = (
+            [self.reservations.reserve_unused_port() for _ in self.indices] for _ in range(3)
+        )
         scheme = "https" if tls_directory else "http"
-        self.endpoints = [f"{scheme}://127.0.0.1:{port}" for port in self.ports[:3]]
+        self.endpoints = [f"{scheme}://127.0.0.1:{port}" for port in self.ports]
         self.store = open_metadata_store(self.endpoints, self.tls)
         self.processes = {}
 
     async def __aenter__(self):
-        self.start_members(0, 1, 2)
+        self.start_members(*self.indices)
         return self
 
     async def __aexit__(self, *exception_info):
         await self.kill_members(*self.processes)
         await self.store.close()
 
-    def start_members(self, *indices):
+    def start_members(self, *indices, member_count=None, **options):
+        """member_count limits the endpoints that the members know. options are for Popen."""
         for index in indices:
             command = [*DUALGAP_COMMAND, "metadata"]
             command += ["--data-directory", self.directories[index]]
             command += ["--listen", f"127.0.0.1:{self.ports[index]}"]
-            command += ["--metadata-endpoints", ",".join(self.endpoints)]
-            command += ["--peer-ports", ",".join(map(str, self.ports[3:]))]
+            command += ["--metadata-endpoints", ",".join(self.endpoints[:member_count])]
+            command += ["--peer-ports", ",".join(map(str, self.peer_ports[:member_count]))]
+            command += ["--ready-port", str(self.ready_ports[index])]
             command += ["--tls-directory", self.tls_directory] if self.tls_directory else []
-            self.processes[index] = subprocess.Popen(command, process_group=0)
+            self.processes[index] = subprocess.Popen(command, process_group=0, **options)
 
     async def kill_members(self, *indices):
         """Kill only the supervisors, and require that their etcd processes exit too."""
@@ -88,7 +93,7 @@ class EtcdCluster:
             await store.close()
 
     async def read_from_all_members(self, key):
-        return [await self.read_from_member(index, key) for index in range(3)]
+        return [await self.read_from_member(index, key) for index in self.indices]
 
     async def replace_value(self, expected, value):
         assert await retry_operation(self.store.swap_value, "key", expected, value) == value

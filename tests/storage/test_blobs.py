@@ -133,16 +133,35 @@ async def test_paused_replica_delays_one_read_and_is_used_again_after_it_resumes
     assert len(await cluster.list_stamps(await client.put_blob(b"other", 1, 5.0))) == 3
 
 
-@pytest.mark.parametrize(("replica_count", "max_duration"), [(1, 0.25), (3, 0.02)])
+@pytest.mark.parametrize(
+    ("server_count", "replica_count", "max_duration"), [(5, 1, 0.25), (3, 3, 0.02), (5, 3, 0.25)]
+)
 @use_virtual_time
-async def test_put_does_not_wait_for_a_paused_server(replica_count, max_duration):
-    cluster = MemoryCluster(5, replica_count)
+async def test_put_does_not_wait_for_a_paused_server(server_count, replica_count, max_duration):
+    cluster = MemoryCluster(server_count, replica_count)
     client = cluster.create_client()
     cluster.paused.add(rank_addresses(cluster, b"content")[0])
     assert await measure_duration(client.put_blob(b"content", 1, 5.0)) < max_duration
     await asyncio.sleep(0.5)
     assert await measure_duration(client.put_blob(b"content", 2, 5.0)) < 0.02
-    assert len(await cluster.list_stamps(compute_digest(b"content"))) == replica_count
+    assert len(await cluster.list_stamps(compute_digest(b"content"))) == min(
+        replica_count, server_count - 1
+    )
+
+
+@pytest.mark.parametrize(("stopped_count", "expected_count"), [(0, 3), (1, 3), (2, 3), (3, 2)])
+@use_virtual_time
+async def test_put_waits_for_three_servers_unless_all_others_fail(stopped_count, expected_count):
+    cluster = MemoryCluster(5)
+    *running, slow = rank_addresses(cluster, b"content")[: 5 - stopped_count]
+    for address in cluster.servers.keys() - {*running, slow}:
+        cluster.stop_server(address)
+    cluster.paused.update([*running[2:], slow])
+    put = asyncio.create_task(cluster.create_client().put_blob(b"content", 1, 5.0))
+    await asyncio.sleep(3)
+    assert not put.done()
+    cluster.paused.remove(slow)
+    assert len(await cluster.list_stamps(await put)) == expected_count
 
 
 @use_virtual_time

@@ -100,11 +100,11 @@ def test_member_does_not_join_another_cluster_at_the_address_of_a_stopped_member
             await other.replace_value(None, b"other")
             await other.read_from_all_members("key")
             cluster = EtcdCluster(tmp_path / "own")
-            cluster.ports[2::3], cluster.endpoints[2] = other.ports[2::3], other.endpoints[2]
+            cluster.peer_ports[2], cluster.endpoints[2] = other.peer_ports[2], other.endpoints[2]
             store = open_metadata_store(cluster.endpoints[:1], None)
             cluster.start_members(0)
             try:
-                await wait_until_listening(cluster.ports[3])
+                await wait_until_listening(cluster.peer_ports[0])
                 for _ in range(3):
                     with pytest.raises(UnavailableError):
                         await store.list_values("key")

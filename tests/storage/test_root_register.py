@@ -140,17 +140,24 @@ async def test_rolled_back_store_refuses_reads_until_it_is_restored(recovery, is
 
 @pytest.mark.parametrize("is_store_erased", [False, True])
 @pytest.mark.parametrize("is_disk_empty", [False, True])
+@pytest.mark.parametrize("server_count", [4, 5])
 @use_virtual_time
-async def test_holder_with_a_stale_disk_reads_both_peers_first(is_disk_empty, is_store_erased):
-    cluster = MemoryCluster(5)
+async def test_holder_with_a_stale_disk_reads_its_peers_first(
+    server_count, is_disk_empty, is_store_erased
+):
+    """s0 and the paused holders are the bare majority that has the last commit."""
+    cluster = MemoryCluster(server_count)
+    paused, lagging = (["s1", "s3"], ["s2", "s4"]) if server_count == 5 else (["s1"], ["s2"])
     register = cluster.create_register()
     await advance_pointer(register)
     old_values = {} if is_store_erased else dict(cluster.metadata.values)
     old_disk = MemoryDisk() if is_disk_empty else cluster.disks["s0"].copy_durable_state()
-    cluster.stop_server("s2")
+    for address in lagging:
+        cluster.stop_server(address)
     pointer = await advance_pointer(register)
-    cluster.start_server("s2")
-    cluster.paused.add("s1")
+    for address in lagging:
+        cluster.start_server(address)
+    cluster.paused.update(paused)
     cluster.start_server("s0", old_disk)
     cluster.metadata.values = old_values
     for operation in register.read_pointer, register.recover_pointer:
@@ -178,6 +185,44 @@ async def test_cluster_recovers_from_a_power_loss_that_destroys_one_holder():
             await register.declare_holder_lost(node_id)
     await register.declare_holder_lost("s0")
     assert await register.recover_pointer() == pointer
+
+
+@use_virtual_time
+async def test_five_holders_recover_from_that_power_loss_without_an_operator():
+    cluster = MemoryCluster(5)
+    pointer = await advance_pointer(cluster.create_register(), 3)
+    for address in cluster.servers:
+        cluster.start_server(address, MemoryDisk() if address == "s1" else None)
+    cluster.stop_server("s0")
+    cluster.metadata.values = {}
+    assert await cluster.create_register().recover_pointer() == pointer
+
+
+@use_virtual_time
+async def test_holders_follow_the_number_of_servers_and_their_zones():
+    async def list_holders(duration):
+        await run_maintenance(register, duration)
+        assert await advance_pointer(register) == await cluster.create_register().read_pointer()
+        return sorted(item.node_id for item in (await read_root_record(cluster.metadata)).holders)
+
+    cluster = MemoryCluster(3)
+    register = cluster.create_register()
+    await advance_pointer(register)
+    cluster.start_server("s3", MemoryDisk())
+    assert await list_holders(1) == ["s0", "s1", "s2"]
+    cluster.start_server("s4", MemoryDisk())
+    assert await list_holders(1) == ["s0", "s1", "s2", "s3", "s4"]
+    cluster.stop_server("s0")
+    cluster.update_server("s0", is_live=False)
+    assert len(await list_holders(50)) == 5
+    assert await list_holders(15) == ["s1", "s2", "s3"]
+    for address in "b0", "b1", "b2", "c0":
+        cluster.start_server(address, MemoryDisk())
+        cluster.update_server(address, zone=address[0])
+    assert await list_holders(1) == ["b0", "b1", "c0", "s1", "s2"]
+    for address in "b0", "b1", "b2", "s1":
+        cluster.update_server(address, is_draining=True)
+    assert await list_holders(1) == ["c0", "s2", "s3"]
 
 
 def move_holder(cluster):
@@ -236,9 +281,9 @@ async def test_mark_survives_the_replacement_of_every_holder(replacement):
 
 @use_virtual_time
 async def test_erased_store_with_unknown_holders_is_not_a_new_cluster():
-    cluster = MemoryCluster(6)
+    cluster = MemoryCluster(8)
     await advance_pointer(cluster.create_register())
-    for address in "s0", "s1", "s2":
+    for address in "s0", "s1", "s2", "s3", "s4":
         del cluster.servers[address]
     await cluster.create_client().put_blob(b"content", 1, 5.0)
     cluster.metadata.values = {}
@@ -354,11 +399,11 @@ class RegisterHistory:
             await asyncio.sleep(0.5)
 
 
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", range(14))
 @use_virtual_time
 async def test_register_is_linearizable_under_random_faults(seed):
     generator = random.Random(seed)
-    cluster = MemoryCluster(generator.choice([3, 4, 6]), seed=seed)
+    cluster = MemoryCluster(generator.choice([3, 4, 5, 6]), seed=seed)
     cluster.latency = 0.02
     store, history = cluster.metadata, RegisterHistory()
     clients = [history.run_leader, history.run_reader] * 2

@@ -48,16 +48,15 @@ def _add_start_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--metadata",
         choices=METADATA_KINDS,
-        help="sqlite (default) keeps 1 replica; etcd runs 3 members and keeps 3 replicas",
+        help="sqlite (default) keeps 1 replica; etcd keeps 3, and has 5 members with 5 servers",
     )
     parser.add_argument(
         "--tls-directory", type=Path, metavar="DIR", help="the node credential from `dualgap certs`"
     )
     parser.add_argument(
         "--import-directory",
-        type=Path,
         metavar="DIR",
-        help="the only directory that `dualgap import --on-workers` may read",
+        help="the only directory or URI that `dualgap import --on-workers` may read",
     )
 
 
@@ -110,6 +109,7 @@ def _describe_node(node: LocalNode, leader_id: str | None) -> dict[str, Any]:
         "pid": node.pid,
         "running": node.is_running,
         "address": node.address,
+        "ready_url": node.ready_url,
         "data_directory": str(node.data_directory),
         "log_file": str(node.log_path),
     }

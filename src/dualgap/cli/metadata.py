@@ -1,4 +1,4 @@
-"""Run one of the three etcd members that hold the leader lease and the root pointer."""
+"""Run one of the five (or three) etcd members that hold the leader lease and the root pointer."""
 
 import argparse
 
@@ -16,6 +16,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_ports,
         metavar="PORT,...",
         help="Raft ports, in the order of --metadata-endpoints (default: each port plus 1)",
+    )
+    parser.add_argument(
+        "--ready-port",
+        type=int,
+        metavar="PORT",
+        help="serves /v1/ready (default: the port plus 50)",
     )
 
 

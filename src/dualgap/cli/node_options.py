@@ -12,6 +12,7 @@ from dualgap.cluster.settings import (
     format_sqlite_endpoint,
     validate_thread_count,
 )
+from dualgap.data.locations import resolve_directory
 from dualgap.data.parallel import count_cores
 from dualgap.errors import InvalidInputError
 from dualgap.transport.addresses import (
@@ -25,7 +26,9 @@ DEFAULT_PORTS = {"coordinator": 7400, "server": 7401, "worker": 7402, "metadata"
 
 
 def add_node_arguments(parser: argparse.ArgumentParser, role: NodeRole) -> None:
-    parser.set_defaults(role=role, import_directory=None, peer_ports=None, threads=None)
+    parser.set_defaults(
+        role=role, import_directory=None, peer_ports=None, ready_port=None, threads=None
+    )
     parser.add_argument(
         "--data-directory",
         type=Path,
@@ -80,10 +83,6 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         raise InvalidInputError(
             f"other nodes cannot connect to --listen {arguments.listen} --advertise {advertise}"
         )
-    if arguments.import_directory and not arguments.import_directory.is_dir():
-        raise InvalidInputError(
-            f"--import-directory {arguments.import_directory} is not a directory"
-        )
     validate_thread_count(arguments.threads)
     return NodeSettings(
         role=arguments.role,
@@ -95,8 +94,10 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         node_id=arguments.node_id,
         zone=arguments.zone,
         tls_directory=arguments.tls_directory and arguments.tls_directory.resolve(),
-        import_directory=arguments.import_directory and arguments.import_directory.resolve(),
+        import_directory=arguments.import_directory
+        and resolve_directory(arguments.import_directory),
         peer_ports=arguments.peer_ports,
+        ready_port=arguments.ready_port,
         thread_count=arguments.threads or count_cores(),
     )
 
@@ -112,7 +113,7 @@ def _resolve_endpoints(arguments: argparse.Namespace) -> tuple[str, ...]:
     if arguments.role == "coordinator":
         return (format_sqlite_endpoint(arguments.data_directory),)
     raise InvalidInputError(
-        "--metadata-endpoints is required: the URLs of the 3 metadata nodes, or the sqlite:///PATH "
+        "--metadata-endpoints is required: the URLs of all metadata nodes, or the sqlite:///PATH "
         "that a coordinator logs when it starts"
     )
 

@@ -1,7 +1,6 @@
 """Run a worker: it caches blocks of rows and runs the local solver on them."""
 
 import argparse
-from pathlib import Path
 
 from dualgap.cli.node_options import add_node_arguments, run_role_command
 
@@ -13,9 +12,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument(
         "--import-directory",
-        type=Path,
         metavar="DIR",
-        help="the only directory that `dualgap import --on-workers` may read (default: none)",
+        help="the only directory or URI that `dualgap import --on-workers` may read",
     )
 
 

@@ -15,9 +15,15 @@ from urllib.parse import urlsplit
 from dualgap.cluster.processes import kill_on_parent_exit
 from dualgap.errors import InvalidInputError
 from dualgap.storage.etcd_gateway import GATEWAY_HOST
-from dualgap.storage.metadata import ETCD_MEMBER_COUNT
+from dualgap.storage.metadata import MAX_VOTER_COUNT, MIN_VOTER_COUNT
 from dualgap.transport.addresses import format_address, parse_address
 from dualgap.transport.tls import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
+
+# 3.4 is no longer maintained, and is accepted for existing clusters.
+SUPPORTED_MINOR_VERSIONS = range(4, 8)
+_VERSION_ADVICE = "install etcd 3.5 to 3.7 (Debian: etcd-server)"
+# Far enough from the client port for members that share a host.
+READY_PORT_OFFSET = 50
 
 
 @dataclass(frozen=True)
@@ -33,22 +39,22 @@ class EtcdSettings:
     endpoints: tuple[str, ...]
     peer_ports: tuple[int, ...] | None = None
     tls_directory: Path | None = None
+    ready_port: int | None = None
 
     def __post_init__(self) -> None:
         pattern = re.compile(rf"{self.scheme}://[^/]+:\d+")
         valid_endpoints = set(filter(pattern.fullmatch, self.endpoints))
-        is_complete = len(valid_endpoints) == len(self.endpoints) == ETCD_MEMBER_COUNT
+        count = len(self.endpoints)
+        is_complete = len(valid_endpoints) == count and count in (MIN_VOTER_COUNT, MAX_VOTER_COUNT)
         if not is_complete or self.endpoint not in self.endpoints:
             raise InvalidInputError(
-                f"--metadata-endpoints must be {ETCD_MEMBER_COUNT} distinct "
+                f"--metadata-endpoints must be {MAX_VOTER_COUNT} or {MIN_VOTER_COUNT} distinct "
                 f"{self.scheme}://HOST:PORT that include this member, {self.endpoint}; "
                 f"got {','.join(self.endpoints)!r}"
             )
-        if self.peer_ports is not None and len(self.peer_ports) != ETCD_MEMBER_COUNT:
-            raise InvalidInputError(
-                f"--peer-ports needs {ETCD_MEMBER_COUNT} ports, got {self.peer_ports}"
-            )
-        if len({*self.endpoints, *self.peer_urls}) != 2 * ETCD_MEMBER_COUNT:
+        if self.peer_ports is not None and len(self.peer_ports) != count:
+            raise InvalidInputError(f"--peer-ports needs {count} ports, got {self.peer_ports}")
+        if len({*self.endpoints, *self.peer_urls}) != 2 * count:
             raise InvalidInputError(
                 f"peer URLs {','.join(self.peer_urls)} overlap each other or a client URL: "
                 "set --peer-ports"
@@ -69,6 +75,11 @@ class EtcdSettings:
         return [f"{prefix}:{port}" for (prefix, _, _), port in zip(parts, ports, strict=True)]
 
     @property
+    def initial_peer_urls(self) -> list[str]:
+        """The members that form a new cluster. Its id derives from them, also after growth."""
+        return self.peer_urls[:MIN_VOTER_COUNT]
+
+    @property
     def peer_url(self) -> str:
         return self.peer_urls[self.endpoints.index(self.endpoint)]
 
@@ -87,15 +98,45 @@ class EtcdSettings:
         return str(host), int(port)
 
 
-def find_etcd_executable() -> str:
+def _find_executable() -> str:
     if (path := shutil.which("etcd")) is None:
-        raise InvalidInputError("etcd is not on PATH: install etcd 3.4 (Debian: etcd-server)")
+        raise InvalidInputError(f"etcd is not on PATH: {_VERSION_ADVICE}")
     return path
+
+
+def parse_minor_version(text: str) -> int | None:
+    match = re.search(r"(?<![\d.])3\.(\d+)\.\d", text)
+    return int(match[1]) if match else None
+
+
+def _run_version_command(command: Sequence[str]) -> int:
+    """Return the minor version. etcd parses all other flags before it prints that and exits."""
+    try:
+        result = subprocess.run(
+            [*command, "--version"], capture_output=True, text=True, env=_build_environment()
+        )
+    except OSError as error:
+        raise InvalidInputError(f"cannot run {command[0]}: {error}; {_VERSION_ADVICE}") from error
+    line = (result.stderr if result.returncode else result.stdout).partition("\n")[0]
+    version = parse_minor_version(line)
+    if result.returncode or version is None or version not in SUPPORTED_MINOR_VERSIONS:
+        raise InvalidInputError(f"{command[0]} is not supported ({line!r}): {_VERSION_ADVICE}")
+    return version
+
+
+def read_minor_version() -> int:
+    """Raise InvalidInputError unless the etcd on PATH has a supported version."""
+    return _run_version_command([_find_executable()])
+
+
+def validate_command(settings: EtcdSettings) -> int:
+    """Like read_minor_version, and also require that etcd accepts the member's flags."""
+    return _run_version_command(_build_command(settings, ()))
 
 
 def _build_command(settings: EtcdSettings, existing_peer_urls: Sequence[str]) -> list[str]:
     host, port = settings.resolve_listen_address()
-    peer_urls = existing_peer_urls or settings.peer_urls
+    peer_urls = existing_peer_urls or settings.initial_peer_urls
     options: dict[str, object] = {
         "name": urlsplit(settings.peer_url).netloc,
         "data-dir": settings.etcd_directory,
@@ -117,13 +158,14 @@ def _build_command(settings: EtcdSettings, existing_peer_urls: Sequence[str]) ->
         "log-level": "error",
     }
     if settings.tls_directory is not None:
-        options["experimental-peer-skip-client-san-verification"] = "true"
+        stage = "experimental-" if read_minor_version() < 6 else ""
+        options[f"{stage}peer-skip-client-san-verification"] = "true"
         for prefix in "", "peer-":
             options[f"{prefix}client-cert-auth"] = "true"
             options[f"{prefix}trusted-ca-file"] = settings.tls_directory / AUTHORITY_FILE
             options[f"{prefix}cert-file"] = settings.tls_directory / CERTIFICATE_FILE
             options[f"{prefix}key-file"] = settings.tls_directory / KEY_FILE
-    return [find_etcd_executable(), *(f"--{name}={value}" for name, value in options.items())]
+    return [_find_executable(), *(f"--{name}={value}" for name, value in options.items())]
 
 
 def _build_environment() -> dict[str, str]:

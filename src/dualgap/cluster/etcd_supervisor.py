@@ -6,22 +6,40 @@ A member cannot tell whether its disk is current, so each start is one of three 
 2. They have none and a disk exists, as after a power loss: start from it. If that disk is old,
    etcd can roll back, which the high-water mark detects and repairs.
 3. They have none and the disk is empty: wait, unless all members are new.
+
+A member whose data can never be part of a quorum again discards it. If all do, they form a new
+cluster, which is a rollback to the empty store.
 """
 
 import asyncio
 import contextlib
 import logging
 import shutil
-import ssl
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 
 from aiohttp import web
 
-from dualgap.cluster.etcd_process import EtcdSettings, find_etcd_executable, run_etcd
+from dualgap.cluster.etcd_process import (
+    READY_PORT_OFFSET,
+    EtcdSettings,
+    parse_minor_version,
+    run_etcd,
+    validate_command,
+)
+from dualgap.cluster.etcd_views import (
+    MemberView,
+    Views,
+    is_new_cluster,
+    is_quorum_lost,
+    is_quorum_possible,
+)
+from dualgap.cluster.ready_route import add_ready_route
 from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.storage.etcd_gateway import EtcdGateway, Message
 from dualgap.storage.etcd_store import create_read_transaction
+from dualgap.storage.metadata import MIN_VOTER_COUNT
+from dualgap.transport.http import create_application
 from dualgap.transport.tls import load_tls
 
 __all__ = ["EtcdSettings", "supervise_etcd"]
@@ -32,109 +50,137 @@ CALL_TIMEOUT = 2.0
 POLL_INTERVAL = 0.1
 HEALTH_CHECK_INTERVAL = 1.0
 RESTART_DELAY = 0.5
-# Two running members elect a leader within 2 s, or within 4 s after a split vote.
+# A majority of running members elects a leader within 2 s, or within 4 s after a split vote.
 ELECTION_TIMEOUT = 6.0
 UNHEALTHY_TIMEOUT = 15.0
+SILENCE_TIMEOUT = 10.0
+# etcd exits with this status only when the other members report that it was removed.
+REMOVED_EXIT_STATUS = 0
 
-# The list that one member reports: None if it is unreachable or foreign, empty if its disk is.
-MemberView = list[Message] | None
 
-
-async def supervise_etcd(settings: EtcdSettings) -> None:
+async def supervise_etcd(settings: EtcdSettings, report_started: Callable[[], None]) -> None:
     """Run the member until cancelled, and restart it whenever it exits or stops serving."""
-    find_etcd_executable()
-    settings.data_directory.mkdir(parents=True, exist_ok=True)
-    tls = None if settings.tls_directory is None else load_tls(settings.tls_directory)
-    gateway = EtcdGateway(None if tls is None else tls.client)
-    supervisor = _Supervisor(settings, gateway, None if tls is None else tls.server)
-    try:
-        while True:
-            try:
-                await supervisor.run_member(await supervisor.prepare_start())
-            except UnavailableError as error:
-                logger.warning("etcd_rejoin_failed error=%s", error)
-            await asyncio.sleep(RESTART_DELAY)
-    finally:
-        await gateway.close()
-
-
-def _is_new_cluster(view: MemberView) -> bool:
-    """A member publishes its client URLs through the log, so a new cluster has none."""
-    return view is not None and not any(member.get("clientURLs") for member in view)
-
-
-def _has_majority_without(view: MemberView, peer_url: str) -> bool:
-    if _is_new_cluster(view):
-        return False  # A learner that has not received the log yet lists itself as a voter.
-    voters = [member for member in view or () if not member.get("isLearner")]
-    return 2 * sum(peer_url not in voter["peerURLs"] for voter in voters) > len(voters)
+    if validate_command(settings) == 4:
+        logger.warning("etcd_not_maintained version=3.4")
+    await _Supervisor(settings).run(report_started)
 
 
 class _Supervisor:
-    def __init__(
-        self, settings: EtcdSettings, gateway: EtcdGateway, server_tls: ssl.SSLContext | None
-    ) -> None:
+    def __init__(self, settings: EtcdSettings) -> None:
         self._settings = settings
-        self._gateway = gateway
-        self._server_tls = server_tls
-        self._other_endpoints = [url for url in settings.endpoints if url != settings.endpoint]
+        self._tls = tls = load_tls(settings.tls_directory) if settings.tls_directory else None
+        self._gateway = EtcdGateway(tls.client if tls else None)
+        self._other_endpoints = dict(zip(settings.peer_urls, settings.endpoints, strict=True))
+        del self._other_endpoints[settings.peer_url]
+        self._silent_times: dict[str, float] = {}  # Since when each peer has not answered.
 
-    async def prepare_start(self) -> list[str]:
+    async def run(self, report_started: Callable[[], None]) -> None:
+        settings = self._settings
+        application = create_application(settings.advertise)
+        add_ready_route(application, self._require_ready)
+        port = settings.ready_port or settings.resolve_listen_address()[1] + READY_PORT_OFFSET
+        try:
+            async with self._serve_application(application, {"--ready-port": port}):
+                report_started()
+                while True:
+                    try:
+                        await self._run_member(await self._prepare_start())
+                    except UnavailableError as error:
+                        logger.warning("etcd_rejoin_failed error=%s", error)
+                    await asyncio.sleep(RESTART_DELAY)
+        finally:
+            await self._gateway.close()
+
+    async def _require_ready(self) -> None:
+        if not await self._has_quorum(self._settings.endpoint):
+            advice = await self._gateway.describe_outage(list(self._other_endpoints.values()))
+            raise UnavailableError(f"this etcd member does not vote in a quorum yet; {advice}")
+
+    async def _prepare_start(self) -> list[str]:
         """Wait until etcd may start, and return the peer URLs of the cluster if it rejoins."""
-        has_log = any(self._settings.etcd_directory.glob("member/wal/*.wal"))
+        settings = self._settings
+        has_log = any(settings.etcd_directory.glob("member/wal/*.wal"))
+        may_initialize = not has_log and settings.peer_url in settings.initial_peer_urls
         deadline = get_loop_time() + ELECTION_TIMEOUT
         logger.info("etcd_waiting_for_members has_log=%s", has_log)
-        async with contextlib.nullcontext() if has_log else self._serve_empty_view():
+        async with self._occupy_ports(has_log):
             while True:
                 views = await self._read_views()
-                is_quorum_possible = all(views) and any(
-                    _has_majority_without(view, self._settings.peer_url) for view in views
-                )
-                if has_log and (not is_quorum_possible or get_loop_time() > deadline):
+                if has_log and (not is_quorum_possible(views) or get_loop_time() > deadline):
                     return []
-                if not has_log and all(map(_is_new_cluster, views)):
+                if may_initialize and all(map(is_new_cluster, views.values())):
                     return []
-                if endpoint := await self._find_quorum_endpoint(views):
-                    return await self._rejoin_cluster(endpoint)
+                if peer_url := await self._find_quorum_member(views):
+                    await self._require_compatible_version(peer_url)
+                    return await self._rejoin_cluster(self._other_endpoints[peer_url])
                 await asyncio.sleep(POLL_INTERVAL)
 
-    async def run_member(self, existing_peer_urls: Sequence[str]) -> None:
-        """Return when etcd exits, or fails for UNHEALTHY_TIMEOUT while the others have a quorum."""
+    async def _run_member(self, existing_peer_urls: Sequence[str]) -> None:
+        """Return when etcd exits, or when it cannot become part of a quorum."""
+        own_url = self._settings.peer_url
         with run_etcd(self._settings, existing_peer_urls) as process:
             logger.info("etcd_started pid=%d is_learner=%s", process.pid, bool(existing_peer_urls))
-            unhealthy_duration = 0.0
-            while process.poll() is None and unhealthy_duration < UNHEALTHY_TIMEOUT:
-                start_time = get_loop_time()
-                endpoint = None
-                if not await self._has_quorum(self._settings.endpoint):
-                    endpoint = await self._find_quorum_endpoint(await self._read_views())
-                if endpoint is None:
-                    unhealthy_duration = 0.0
-                    await asyncio.sleep(HEALTH_CHECK_INTERVAL)
+            unhealthy_duration = lost_duration = 0.0
+            while (
+                (exit_status := process.poll()) is None
+                and unhealthy_duration < UNHEALTHY_TIMEOUT
+                and lost_duration < ELECTION_TIMEOUT
+            ):
+                start_time, peer_url, is_lost = get_loop_time(), None, False
+                if await self._has_quorum(self._settings.endpoint):
+                    self._silent_times = {}
                 else:
-                    await self._promote_learner(endpoint)
-                    await asyncio.sleep(POLL_INTERVAL)
-                    # The limit excludes time during which this process was paused.
-                    unhealthy_duration += min(get_loop_time() - start_time, CALL_TIMEOUT)
-            logger.warning("etcd_restarting exit_status=%s", process.poll())
+                    views = await self._read_views()
+                    if peer_url := await self._find_quorum_member(views):
+                        await self._promote_learner(self._other_endpoints[peer_url])
+                    else:
+                        is_lost = is_quorum_lost(own_url, await self._read_view(own_url), views)
+                await asyncio.sleep(POLL_INTERVAL if peer_url else HEALTH_CHECK_INTERVAL)
+                # The limits exclude time during which this process was paused.
+                duration = min(get_loop_time() - start_time, 2 * CALL_TIMEOUT)
+                unhealthy_duration = unhealthy_duration + duration if peer_url else 0.0
+                lost_duration = lost_duration + duration if is_lost else 0.0
+        is_obsolete = exit_status == REMOVED_EXIT_STATUS or lost_duration >= ELECTION_TIMEOUT
+        logger.warning("etcd_restarting exit_status=%s discards_data=%s", exit_status, is_obsolete)
+        if is_obsolete:
+            self._discard_disk()
 
-    @contextlib.asynccontextmanager
-    async def _serve_empty_view(self) -> AsyncIterator[None]:
-        """Answer on etcd's peer port, to tell an empty member from a stopped one."""
+    def _occupy_ports(self, has_log: bool) -> contextlib.AbstractAsyncContextManager[None]:
+        """Prove that etcd can listen, and let others tell a waiting member from a stopped one."""
 
         async def report_view(request: web.Request) -> web.Response:
-            return web.json_response([])
+            return web.json_response([], status=503 if has_log else 200)
+
+        async def report_version(request: web.Request) -> web.Response:
+            return web.json_response({})
 
         application = web.Application()
-        application.router.add_get("/members", report_view)
+        application.add_routes(
+            [web.get("/members", report_view), web.get("/version", report_version)]
+        )
+        ports = {
+            "--listen": self._settings.resolve_listen_address()[1],
+            "--peer-ports": self._settings.peer_port,
+        }
+        return self._serve_application(application, ports)
+
+    @contextlib.asynccontextmanager
+    async def _serve_application(
+        self, application: web.Application, ports: dict[str, int]
+    ) -> AsyncIterator[None]:
+        """ports has the option that sets each port as its key."""
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=POLL_INTERVAL)
         await runner.setup()
+        host, tls = self._settings.resolve_listen_address()[0], self._tls
         try:
-            host, port = self._settings.resolve_listen_address()[0], self._settings.peer_port
-            await web.TCPSite(runner, host, port, ssl_context=self._server_tls).start()
-        except OSError as error:
-            raise InvalidInputError(f"cannot listen on {self._settings.listen}: {error}") from error
-        try:
+            for option, port in ports.items():
+                try:
+                    await web.TCPSite(
+                        runner, host, port, ssl_context=tls.server if tls else None
+                    ).start()
+                except (OSError, OverflowError) as error:
+                    message = f"cannot listen on port {port} of {host} (see {option}): {error}"
+                    raise InvalidInputError(message) from error
             yield
         finally:
             await runner.cleanup()
@@ -142,18 +188,21 @@ class _Supervisor:
     async def _call_member(self, endpoint: str, method: str, body: Message) -> Message:
         return await self._gateway.call_member(endpoint, method, body, CALL_TIMEOUT)
 
-    async def _read_views(self) -> list[MemberView]:
-        async def read_view(peer_url: str) -> MemberView:
-            try:
-                view = await self._gateway.read_members(peer_url, CALL_TIMEOUT)
-            except UnavailableError:
-                return None
-            # etcd would add this member to any cluster, also to another one at a peer's address.
-            listed_urls = {url for member in view for url in member["peerURLs"]}
-            return view if listed_urls.issubset(self._settings.peer_urls) else None
+    async def _read_view(self, peer_url: str) -> MemberView:
+        try:
+            view = await self._gateway.read_members(peer_url, CALL_TIMEOUT)
+        except UnavailableError:
+            return None
+        # etcd would add this member to any cluster, also to another one at a peer's address.
+        listed_urls = {url for member in view for url in member["peerURLs"]}
+        return view if listed_urls.issubset(self._settings.peer_urls) else None
 
-        peer_urls = [url for url in self._settings.peer_urls if url != self._settings.peer_url]
-        return await gather_results(map(read_view, peer_urls))
+    async def _read_views(self) -> Views:
+        results = await gather_results(map(self._read_view, self._other_endpoints))
+        views, now = dict(zip(self._other_endpoints, results, strict=True)), get_loop_time()
+        silent_urls = [url for url, view in views.items() if view is None]
+        self._silent_times = {url: self._silent_times.get(url, now) for url in silent_urls}
+        return views
 
     async def _has_quorum(self, endpoint: str) -> bool:
         try:
@@ -162,23 +211,51 @@ class _Supervisor:
             return False
         return True
 
-    async def _find_quorum_endpoint(self, views: Sequence[MemberView]) -> str | None:
-        for endpoint, view in zip(self._other_endpoints, views, strict=True):
-            if view and await self._has_quorum(endpoint):
-                return endpoint
+    async def _find_quorum_member(self, views: Views) -> str | None:
+        for peer_url, view in views.items():
+            if view and await self._has_quorum(self._other_endpoints[peer_url]):
+                return peer_url
         return None
 
-    async def _find_own_member(self, endpoint: str) -> Message | None:
+    async def _require_compatible_version(self, peer_url: str) -> None:
+        """etcd joins a cluster of its own minor version or the preceding one."""
+        version = validate_command(self._settings)  # The program may have been replaced.
+        text = await self._gateway.read_cluster_version(peer_url, CALL_TIMEOUT)
+        # A new cluster reports 3.0.0 until it has learned the version of every member.
+        if (cluster_version := parse_minor_version(text)) and version - cluster_version not in (
+            0,
+            1,
+        ):
+            raise InvalidInputError(
+                f"etcd 3.{version} cannot join a cluster of version {text}: install etcd "
+                f"3.{cluster_version} or 3.{cluster_version + 1}"
+            )
+
+    async def _list_members(self, endpoint: str) -> dict[str, Message]:
         members = (await self._call_member(endpoint, "cluster/member/list", {}))["members"]
-        return next((item for item in members if self._settings.peer_url in item["peerURLs"]), None)
+        return {member["peerURLs"][0]: member for member in members}
 
     async def _rejoin_cluster(self, endpoint: str) -> list[str]:
-        if member := await self._find_own_member(endpoint):
-            await self._call_member(endpoint, "cluster/member/remove", {"ID": member["ID"]})
+        """First remove a long silent member: etcd would wait for its version without a timeout."""
+        own_url, members = self._settings.peer_url, await self._list_members(endpoint)
+        own_member = members.pop(own_url, None)
+        for peer_url, silent_time in self._silent_times.items():
+            is_removable = peer_url in members and len(members) > MIN_VOTER_COUNT
+            if is_removable and get_loop_time() - silent_time > SILENCE_TIMEOUT:
+                await self._remove_member(endpoint, members.pop(peer_url))
+        for peer_url, member in members.items():
+            if member.get("isLearner"):
+                raise UnavailableError(f"etcd admits one learner, and {peer_url} is one")
+        if own_member:
+            await self._remove_member(endpoint, own_member)
         self._discard_disk()
-        request = {"peerURLs": [self._settings.peer_url], "isLearner": True}
+        request = {"peerURLs": [own_url], "isLearner": True}
         reply = await self._call_member(endpoint, "cluster/member/add", request)
         return [member["peerURLs"][0] for member in reply["members"]]
+
+    async def _remove_member(self, endpoint: str, member: Message) -> None:
+        await self._call_member(endpoint, "cluster/member/remove", {"ID": member["ID"]})
+        logger.info("etcd_member_removed peer_url=%s", member["peerURLs"][0])
 
     def _discard_disk(self) -> None:
         """Delete etcd's directory, with a rename first so that a crash leaves no part of it."""
@@ -190,7 +267,7 @@ class _Supervisor:
     async def _promote_learner(self, endpoint: str) -> None:
         # etcd refuses the promotion until the learner has caught up.
         with contextlib.suppress(UnavailableError):
-            member = await self._find_own_member(endpoint)
+            member = (await self._list_members(endpoint)).get(self._settings.peer_url)
             if member and member.get("isLearner"):
                 await self._call_member(endpoint, "cluster/member/promote", {"ID": member["ID"]})
                 logger.info("etcd_learner_promoted member_id=%s", member["ID"])

@@ -78,8 +78,10 @@ def _assign_ports(nodes: list[NodeEntry], reservations: PortReservations) -> lis
             stale_keys.append(get_registration_key(node.role, node.node_id))
             if node.role == "coordinator":
                 stale_keys.append(LEASE_KEY)
-        port_count = 2 if node.role == "metadata" else 1
-        node.ports = [reservations.reserve_unused_port() for _ in range(port_count)]
+        node.ports = []
+    for node in nodes:
+        while len(node.ports) < (3 if node.role == "metadata" else 1):
+            node.ports = [*node.ports, reservations.reserve_unused_port()]
     return stale_keys
 
 
@@ -110,8 +112,9 @@ def _create_settings(directory: Path, layout: Layout, nodes: list[NodeEntry]) ->
             core_count=core_counts[node.role],
             node_id=node.node_id,
             tls_directory=Path(layout.tls_directory) if layout.tls_directory else None,
-            import_directory=Path(layout.import_directory) if layout.import_directory else None,
+            import_directory=layout.import_directory,
             peer_ports=tuple(member.ports[1] for member in members),
+            ready_port=node.ports[-1],
             caches_blocks=not layout.is_temporary,
             thread_count=thread_counts[node.role],
         )

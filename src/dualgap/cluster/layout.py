@@ -20,7 +20,7 @@ from dualgap.cluster.versioned_files import (
 )
 from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
-from dualgap.storage.metadata import ETCD_MEMBER_COUNT
+from dualgap.storage.metadata import REPLICA_COUNT, count_voters
 
 LAYOUT_FILE = "cluster.json"
 LOG_DIRECTORY = "logs"
@@ -29,7 +29,7 @@ MAX_NODES_PER_ROLE = 2000
 
 
 class NodeEntry(msgspec.Struct):
-    """The launcher sets ports and process. An etcd member's second port is its Raft port."""
+    """The launcher sets ports and process. An etcd member has a client, Raft and ready port."""
 
     node_id: str
     role: NodeRole
@@ -61,8 +61,9 @@ class Layout(VersionedRecord):
         share = max(1, count_cores() // len(self.list_nodes(role)))
         return self.thread_count or share if role == "worker" else share
 
-    def format_url(self, node: NodeEntry) -> str:
-        return f"{'https' if self.tls_directory else 'http'}://{node.address}"
+    def format_url(self, node: NodeEntry, port_index: int = 0) -> str:
+        scheme = "https" if self.tls_directory else "http"
+        return f"{scheme}://{LOOPBACK_HOST}:{node.ports[port_index]}"
 
 
 def write_layout(directory: Path, layout: Layout) -> None:
@@ -101,7 +102,7 @@ def lock_layout(directory: Path) -> Iterator[None]:
 def plan_layout(
     previous: Layout | None, metadata: str | None, requested_counts: dict[NodeRole, int | None]
 ) -> Layout:
-    """Return a new layout, or previous with another worker count. None selects the default."""
+    """Return a new layout, or previous with other counts. None selects the default."""
     counts = {role: count for role, count in requested_counts.items() if count is not None}
     for role, count in counts.items():
         if not 1 <= count <= MAX_NODES_PER_ROLE:
@@ -111,11 +112,13 @@ def plan_layout(
         counts = _add_default_counts(previous.metadata, counts)
     else:
         counts = _add_stored_counts(previous, metadata, counts)
+    if previous.metadata == "etcd" and (not previous.nodes or requested_counts.get("server")):
+        counts["metadata"] = count_voters(counts["server"])
     existing_nodes = {node.node_id: node for node in previous.nodes}
     nodes = [
         existing_nodes.get(f"{role}-{index}") or NodeEntry(f"{role}-{index}", role)
         for role in get_args(NodeRole)
-        for index in range(counts[role])
+        for index in range(counts.get(role, 0))
     ]
     return msgspec.structs.replace(previous, nodes=nodes)
 
@@ -123,7 +126,7 @@ def plan_layout(
 def _add_default_counts(metadata: str, counts: dict[NodeRole, int]) -> dict[NodeRole, int]:
     if metadata not in METADATA_KINDS:
         raise InvalidInputError(f"--metadata must be sqlite or etcd, got {metadata!r}")
-    replica_count = ETCD_MEMBER_COUNT if metadata == "etcd" else 1
+    replica_count = REPLICA_COUNT if metadata == "etcd" else 1
     if counts.get("server", replica_count) < replica_count:
         raise InvalidInputError(
             f"--metadata etcd needs at least {replica_count} servers, got {counts['server']}"
@@ -134,7 +137,6 @@ def _add_default_counts(metadata: str, counts: dict[NodeRole, int]) -> dict[Node
     # only add work.
     server_count = min(math.ceil(worker_count / 4), core_count // 4)
     return {
-        "metadata": ETCD_MEMBER_COUNT if metadata == "etcd" else 0,
         "coordinator": replica_count,
         "server": max(server_count, replica_count),
         "worker": worker_count,
@@ -149,6 +151,9 @@ def _add_stored_counts(
         raise ConflictError(f"the cluster was created with --metadata {layout.metadata}")
     stored_counts = {role: len(layout.list_nodes(role)) for role in get_args(NodeRole)}
     for role, count in counts.items():
-        if role != "worker" and count != stored_counts[role]:
+        adds_servers = (
+            role == "server" and layout.metadata == "etcd" and count > stored_counts[role]
+        )
+        if role != "worker" and count != stored_counts[role] and not adds_servers:
             raise ConflictError(f"the cluster was created with --{role}s {stored_counts[role]}")
     return stored_counts | counts

@@ -31,9 +31,10 @@ from dualgap.cluster.processes import (
     kill_process_groups,
 )
 from dualgap.cluster.settings import NodeRole, validate_thread_count
-from dualgap.cluster.status_query import query_status, require_voting_members
+from dualgap.cluster.status_query import query_status, require_ready_nodes
+from dualgap.data.locations import resolve_directory
 from dualgap.data.parallel import count_cores
-from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.protocol.api import ClusterStatus
 from dualgap.transport.tls import TlsContext, load_tls
 
@@ -53,6 +54,7 @@ class LocalNode:
     role: NodeRole
     address: str
     url: str
+    ready_url: str
     data_directory: Path
     log_path: Path
     process: ProcessIdentity
@@ -90,7 +92,7 @@ class LocalCluster:
         *,
         thread_count: int | None = None,
         tls_directory: Path | None = None,
-        import_directory: Path | None = None,
+        import_directory: Path | str | None = None,
         is_detached: bool = False,
         on_launch: Callable[[], None] = lambda: None,
     ) -> Self:
@@ -104,13 +106,12 @@ class LocalCluster:
         """
         validate_thread_count(thread_count)
         if metadata == "etcd":
-            from dualgap.cluster.etcd_process import find_etcd_executable  # Imports aiohttp.
+            from dualgap.cluster.etcd_process import read_minor_version  # Imports aiohttp.
 
-            find_etcd_executable()
+            read_minor_version()
         if tls_directory is not None:
             load_tls(tls_directory)
-        if import_directory is not None and not import_directory.is_dir():
-            raise InvalidInputError(f"--import-directory {import_directory} is not a directory")
+        import_location = None if import_directory is None else resolve_directory(import_directory)
 
         def create_layout(previous: Layout | None) -> Layout:
             layout = plan_layout(
@@ -120,8 +121,7 @@ class LocalCluster:
             )
             if tls_directory is not None:
                 layout.tls_directory = str(tls_directory.resolve())
-            if import_directory is not None:
-                layout.import_directory = str(import_directory.resolve())
+            layout.import_directory = import_location or layout.import_directory
             layout.thread_count = thread_count or layout.thread_count
             layout.owner = None if is_detached else identify_process(os.getpid())
             layout.is_temporary = directory is None
@@ -165,6 +165,7 @@ class LocalCluster:
                 role=node.role,
                 address=node.address,
                 url=layout.format_url(node),
+                ready_url=f"{layout.format_url(node, -1)}/v1/ready",
                 data_directory=self.directory / node.node_id,
                 log_path=self._log_directory / f"{node.node_id}.log",
                 process=node.process,
@@ -200,7 +201,7 @@ class LocalCluster:
     def wait_until_ready(
         self, timeout: float = READY_TIMEOUT_SECONDS, node_ids: Collection[str] | None = None
     ) -> None:
-        """Return when the nodes (by default all) are live, or in the case of etcd members, vote."""
+        """Return when the nodes (by default all) are live, and the voters among them vote."""
         deadline = time.monotonic() + timeout
         layout = read_layout(self.directory)
         nodes = [node for node in layout.nodes if node_ids is None or node.node_id in node_ids]
@@ -210,8 +211,10 @@ class LocalCluster:
                 live_ids = {node.node_id for node in self.get_status().nodes if node.is_live}
                 pending_nodes = [node for node in nodes if node.node_id not in live_ids]
                 if all(node.role == "metadata" for node in pending_nodes):
-                    endpoints = [layout.format_url(node) for node in pending_nodes]
-                    require_voting_members(endpoints, _load_node_credential(layout))
+                    if layout.metadata == "etcd":
+                        voters = [node for node in nodes if node.role in ("metadata", "server")]
+                        urls = [layout.format_url(node, -1) for node in voters]
+                        require_ready_nodes(urls, _load_node_credential(layout))
                     return
                 cause = f"the leader has no heartbeat from {pending_nodes[-1].node_id}"
             except UnavailableError as error:
@@ -322,6 +325,8 @@ def _retire_layout(previous: Layout, layout: Layout) -> bool:
             raise ConflictError(
                 f"the cluster is running with {name}={getattr(previous, name)}; stop it first"
             )
+    if len(previous.list_nodes("metadata")) != len(layout.list_nodes("metadata")):
+        raise ConflictError("the cluster is running with fewer etcd members; stop it first")
     retained_ids = {node.node_id for node in layout.nodes}
     kill_process_groups(node.process for node in previous.nodes if node.node_id not in retained_ids)
     return True

@@ -57,8 +57,6 @@ async def _serve_metadata(
 ) -> None:
     from dualgap.cluster.etcd_supervisor import EtcdSettings, supervise_etcd
 
-    # A member may need its peers before it can listen, and they may be stopped.
-    report_ready()
     await supervise_etcd(
         EtcdSettings(
             data_directory=settings.data_directory,
@@ -67,7 +65,9 @@ async def _serve_metadata(
             endpoints=settings.metadata_endpoints,
             peer_ports=settings.peer_ports,
             tls_directory=settings.tls_directory,
-        )
+            ready_port=settings.ready_port,
+        ),
+        report_ready,
     )
 
 

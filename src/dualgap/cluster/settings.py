@@ -35,6 +35,7 @@ class NodeSettings:
 
     Without node_id the node uses the id in its data directory, or one derived from advertise.
     peer_ports are the Raft ports of the etcd members, in the order of metadata_endpoints.
+    ready_port serves a metadata node's /v1/ready, because etcd has the port of listen.
     caches_blocks is False in a temporary cluster, whose workers share the servers' disk.
     """
 
@@ -47,8 +48,9 @@ class NodeSettings:
     node_id: str | None = None
     zone: str = ""
     tls_directory: Path | None = None
-    import_directory: Path | None = None
+    import_directory: str | None = None
     peer_ports: tuple[int, ...] | None = None
+    ready_port: int | None = None
     caches_blocks: bool = True
     thread_count: int = 1
 

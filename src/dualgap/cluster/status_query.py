@@ -4,10 +4,10 @@ import asyncio
 from collections.abc import Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
+from urllib.error import HTTPError
 
 from dualgap.errors import UnavailableError
 from dualgap.protocol.api import ClusterStatus, GetStatus
-from dualgap.storage.metadata_factory import open_metadata_store
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import TlsContext
 
@@ -20,18 +20,17 @@ def query_status(addresses: Sequence[str], tls: TlsContext | None) -> ClusterSta
     return _run_in_new_thread(_query_coordinators(addresses, tls))
 
 
-def require_voting_members(endpoints: Sequence[str], tls: TlsContext | None) -> None:
-    """Raise UnavailableError unless each etcd member serves a read, which a learner does not."""
+def require_ready_nodes(urls: Sequence[str], tls: TlsContext | None) -> None:
+    """Raise UnavailableError unless /v1/ready succeeds on the node at each URL."""
+    from urllib.request import HTTPSHandler, ProxyHandler, build_opener  # Slow to import.
 
-    async def read_from_members() -> None:
-        for endpoint in endpoints:
-            store = open_metadata_store([endpoint], tls.client if tls else None)
-            try:
-                await store.read_value("health")
-            finally:
-                await store.close()
-
-    _run_in_new_thread(read_from_members())
+    opener = build_opener(ProxyHandler({}), HTTPSHandler(context=tls.client if tls else None))
+    for url in urls:
+        try:
+            opener.open(f"{url}/v1/ready", timeout=STATUS_TIMEOUT_SECONDS).close()
+        except OSError as error:
+            cause = error.read().decode() if isinstance(error, HTTPError) else error
+            raise UnavailableError(f"the node at {url} is not ready: {cause}") from error
 
 
 def _run_in_new_thread(coroutine: Coroutine[None, None, Result]) -> Result:

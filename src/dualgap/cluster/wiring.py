@@ -6,21 +6,24 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 
+import msgspec
 import psutil
 from aiohttp import web
 
 from dualgap.cluster.peer_connections import connect_to_peers
+from dualgap.cluster.ready_route import add_ready_route
 from dualgap.cluster.settings import NodeSettings
 from dualgap.coordinator import http as coordinator_http
 from dualgap.coordinator.node import Coordinator
 from dualgap.data.parallel import count_cores
 from dualgap.node.context import NodeContext
+from dualgap.node.readiness import CheckReadiness
 from dualgap.server import http as server_http
 from dualgap.server.node import Server
 from dualgap.storage.disk import FileDisk
 from dualgap.storage.metadata_factory import open_metadata_store
 from dualgap.tasks import TaskSet
-from dualgap.transport.calls import Router
+from dualgap.transport.calls import Access, Router
 from dualgap.transport.http import add_cluster_check, create_application, run_application
 from dualgap.transport.listener import bind_socket, open_listener
 from dualgap.transport.tcp import TcpNetwork
@@ -60,9 +63,9 @@ async def serve_role(
             thread_count=settings.thread_count,
         )
         node, application = _create_node(settings, context)
-        create_http_protocol = None
-        if application is not None:
-            create_http_protocol = await stack.enter_async_context(run_application(application))
+        check = (CheckReadiness.__name__, msgspec.msgpack.encode(CheckReadiness()), Access.READER)
+        add_ready_route(application, lambda: router.dispatch_request(*check))
+        create_http_protocol = await stack.enter_async_context(run_application(application))
         async with open_listener(listening_socket, network, router, create_http_protocol):
             report_ready()
             with TaskSet() as tasks:
@@ -73,11 +76,11 @@ async def serve_role(
 
 def _create_node(
     settings: NodeSettings, context: NodeContext
-) -> tuple[Coordinator | Server | Worker, web.Application | None]:
+) -> tuple[Coordinator | Server | Worker, web.Application]:
     directory = settings.data_directory
-    if settings.role == "worker":
-        return Worker(context, FileDisk(directory / "cache"), settings.caches_blocks), None
     application = create_application(context.address)
+    if settings.role == "worker":
+        return Worker(context, FileDisk(directory / "cache"), settings.caches_blocks), application
     if settings.role == "server":
         server = Server(context, FileDisk(directory / "blobs"), FileDisk(directory / "marks"))
         add_cluster_check(application, server.binding.admit_caller)

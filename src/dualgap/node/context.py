@@ -3,7 +3,6 @@
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from pathlib import Path
 
 from dualgap.storage.metadata import MetadataStore
 from dualgap.transport.calls import Network, Router
@@ -27,7 +26,7 @@ class NodeContext:
     router: Router
     metadata: MetadataStore
     scheme: str = "http"
-    import_directory: Path | None = None
+    import_directory: str | None = None
     memory_byte_count: int | None = None
     thread_count: int = 1
     get_wall_time: Callable[[], float] = time.time

@@ -14,6 +14,7 @@ from dualgap.errors import ForeignClusterError, UnavailableError
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
 from dualgap.node.context import NodeContext
 from dualgap.node.duplicate_nodes import require_stopped_process
+from dualgap.node.readiness import CheckReadiness, require_ready_role
 from dualgap.protocol.api import Role
 from dualgap.protocol.heartbeats import (
     MIN_HEARTBEAT_SECONDS,
@@ -26,7 +27,7 @@ from dualgap.protocol.heartbeats import (
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.metadata import MetadataStore
 from dualgap.storage.placement import ServerInfo, ServerSet
-from dualgap.transport.calls import Request
+from dualgap.transport.calls import Access, Request
 
 logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
@@ -96,11 +97,13 @@ class LeaderLink:
         self._is_training = False
         self._last_work_time = 0.0
         self._poll_seconds = 0.0
-        self._has_had_leader = False
         # A number in [0, 1) that spreads the polls of different nodes over time.
         self._jitter = xxh32_intdigest(context.node_id.encode()) / 2**32
         self._refusal: str | None = None
+        self._join_error = "it is starting"
+        self._has_leader = False
         context.router.add_handler(GetIdentity, self._get_identity)
+        context.router.add_handler(CheckReadiness, self._check_readiness, Access.READER)
 
     def record_work(self) -> None:
         self._last_work_time = get_loop_time()
@@ -133,6 +136,16 @@ class LeaderLink:
     async def _get_identity(self, request: GetIdentity) -> NodeIdentity:
         return self.identity
 
+    async def _check_readiness(self, request: CheckReadiness) -> None:
+        if not self.joined.is_set():
+            raise UnavailableError(f"this node has not joined the cluster: {self._join_error}")
+        await require_ready_role(self._context, self.identity.role, self.blobs.server_set)
+        if not self._has_leader:
+            addresses = ", ".join(self._coordinator_addresses)
+            raise UnavailableError(
+                f"no coordinator answers as the leader: start one of [{addresses}]"
+            )
+
     async def _join_cluster(self) -> None:
         start_time = get_loop_time()
         await self._retry_join_step(self.binding.bind_store, start_time)
@@ -149,6 +162,7 @@ class LeaderLink:
             try:
                 return await run_step()
             except UnavailableError as error:
+                self._join_error = str(error)
                 if get_loop_time() >= warning_time:
                     logger.warning("join_delayed error=%r", str(error))
                     warning_time = get_loop_time() + JOIN_WARNING_SECONDS
@@ -199,12 +213,12 @@ class LeaderLink:
 
     async def _follow_one_leader(self) -> bool:
         """Try each coordinator, unreachable ones last. Return whether one was the leader."""
-        self._has_had_leader = False
         counts = self._unanswered_counts
         for address in sorted(self._coordinator_addresses, key=lambda key: bool(counts.get(key))):
             if redirect_address := await self._send_heartbeats(address):
                 await self._send_heartbeats(redirect_address)
-            if self._has_had_leader:
+            has_had_leader, self._has_leader = self._has_leader, False
+            if has_had_leader:
                 return True
         return False
 
@@ -261,7 +275,7 @@ class LeaderLink:
                 self._poll_seconds = 0.0 if is_worker else get_loop_time() - start_time
                 return reply.address
             await self.binding.adopt_cluster_id(reply.cluster_id)
-            self._leader_address, self._has_had_leader = address, True
+            self._leader_address, self._has_leader = address, True
             self._is_training = reply.is_training
             if reply.server_set is not None:
                 self.blobs.server_set, self._server_set_id = reply.server_set, reply.server_set_id

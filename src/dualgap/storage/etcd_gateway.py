@@ -1,11 +1,13 @@
 """Calls to etcd's JSON gateway."""
 
 import ssl
+from collections.abc import Sequence
 from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 
+from dualgap.concurrency import gather_results
 from dualgap.errors import UnavailableError
 
 Message = dict[str, Any]
@@ -14,6 +16,7 @@ Reply = TypeVar("Reply")
 # Without TLS, supervised members accept only this Host header. No browser can resolve the name,
 # so no web page can send a request to them.
 GATEWAY_HOST = "dualgap.invalid"
+PROBE_TIMEOUT = 0.2
 
 
 class EtcdGateway:
@@ -32,6 +35,25 @@ class EtcdGateway:
     async def read_members(self, peer_url: str, timeout: float) -> list[Message]:
         """Unlike the gateway, a peer URL also answers before its member has reached a quorum."""
         return await self._send_request(f"{peer_url}/members", None, list[Message], timeout)
+
+    async def read_cluster_version(self, peer_url: str, timeout: float) -> str:
+        reply = await self._send_request(f"{peer_url}/version", None, Message, timeout)
+        return str(reply.get("etcdcluster"))
+
+    async def describe_outage(self, endpoints: Sequence[str]) -> str:
+        """Name the members to start. One that has never had a quorum does not reply either."""
+
+        async def describe_member(endpoint: str) -> str:
+            try:
+                await self._send_request(f"{endpoint}/version", None, Message, PROBE_TIMEOUT)
+            except UnavailableError as error:
+                if isinstance(error.__cause__, TimeoutError):
+                    return f"the metadata node at {endpoint} is paused, cut off or starting"
+                return f"start the metadata node at {endpoint}"
+            return ""
+
+        causes = await gather_results(map(describe_member, endpoints))
+        return "; ".join(filter(None, causes)) or "the metadata nodes are running"
 
     async def _send_request(
         self, url: str, body: Message | None, reply_type: type[Reply], timeout: float

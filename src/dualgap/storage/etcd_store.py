@@ -1,4 +1,4 @@
-"""A MetadataStore on an etcd 3.4 cluster, with failover between its members."""
+"""A MetadataStore on an etcd cluster, with failover between its members."""
 
 import asyncio
 import ssl
@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from dualgap.concurrency import get_loop_time
 from dualgap.errors import ForeignClusterError, UnavailableError
 from dualgap.storage.etcd_gateway import EtcdGateway, Message
-from dualgap.storage.metadata import ETCD_MEMBER_COUNT, OPERATION_TIMEOUT
+from dualgap.storage.metadata import OPERATION_TIMEOUT, REPLICA_COUNT
 from dualgap.tasks import CompletionQueue, TaskSet
 
 KEY_PREFIX = b"dualgap/"
@@ -61,7 +61,7 @@ class EtcdStore:
     """
 
     def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
-        self.replica_count = ETCD_MEMBER_COUNT
+        self.replica_count = REPLICA_COUNT
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._gateway = EtcdGateway(tls)
         self._preferred_index = 0
@@ -89,7 +89,7 @@ class EtcdStore:
                 if 2 * votes[store_id] > len(self._endpoints):
                     self._store_id = store_id
                     return store_id
-        raise UnavailableError(f"no majority of etcd members answered: {cause}")
+        raise await self._create_outage_error(f"no majority of etcd members answered: {cause}")
 
     async def read_value(self, key: str) -> bytes | None:
         reply, _ = await self._call_cluster("kv/txn", create_read_transaction(key))
@@ -163,4 +163,8 @@ class EtcdStore:
                     else:
                         self._preferred_index = indices[task]
                         return reply, len(indices)
-        raise UnavailableError(f"etcd is unavailable after timeout={OPERATION_TIMEOUT} s: {cause}")
+        cause = f"etcd is unavailable after timeout={OPERATION_TIMEOUT} s: {cause}"
+        raise await self._create_outage_error(cause)
+
+    async def _create_outage_error(self, cause: str) -> UnavailableError:
+        return UnavailableError(f"{cause}; {await self._gateway.describe_outage(self._endpoints)}")

@@ -7,13 +7,13 @@ from dualgap.concurrency import gather_results
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.root_record import (
-    HOLDER_MAJORITY,
     MarkHolder,
     MarkReply,
     PeekMark,
     RaiseMark,
     RootRecord,
     SkipHolder,
+    count_majority,
 )
 from dualgap.tasks import CompletionQueue, TaskSet
 
@@ -39,7 +39,8 @@ def select_newest(records: Iterable[RootRecord]) -> RootRecord:
 
 def _has_quorum(record: RootRecord, replies: dict[MarkHolder, MarkReply]) -> bool:
     return all(
-        len({replies[holder].node_id for holder in holders if holder in replies}) >= HOLDER_MAJORITY
+        len({replies[holder].node_id for holder in holders if holder in replies})
+        >= count_majority(holders)
         for holders in (record.holders, record.outgoing_holders or record.holders)
     )
 
@@ -65,7 +66,7 @@ def _find_majority_fork(
     previous_holders = record.outgoing_holders or record.holders
     marks = [replies[holder].mark for holder in previous_holders if holder in replies]
     for mark in marks:
-        if mark != record and marks.count(mark) >= HOLDER_MAJORITY:
+        if mark != record and marks.count(mark) >= count_majority(previous_holders):
             return mark
     raise SplitVoteError(f"no record with revision={record.revision} has a majority of holders")
 
@@ -113,7 +114,7 @@ class MarkClient:
             try:
                 reply = replies[holders[task]] = task.result()
             except UnavailableError as error:
-                causes.append(str(error))
+                causes.append(f"{holders[task].node_id}: {error}")
                 continue
             self._peek_counts[reply.node_id] = reply.peek_count
             if _is_marked(reply.mark, replies):
@@ -124,24 +125,25 @@ class MarkClient:
         if _has_quorum(record, replies):
             return _find_majority_fork(record, replies, addresses), replies.values()
         raise UnavailableError(
-            f"no majority of mark holders confirmed sequence={record.pointer.sequence}: "
-            + "; ".join(causes)
+            f"no majority of mark holders confirmed sequence={record.pointer.sequence}; "
+            f"start the servers that do not answer ({'; '.join(causes)})"
         )
 
     async def require_all_votes(self, record: RootRecord) -> None:
         """Raise UnavailableError unless every holder has caught up to the marked record."""
-        await gather_results(
-            self._blobs.network.call(self.resolve_address(holder), RaiseMark(record), PEEK_TIMEOUT)
-            for holder in record.all_holders
-        )
+        network, request = self._blobs.network, RaiseMark(record)
+        addresses = map(self.resolve_address, record.all_holders)
+        calls = [network.call(address, request, PEEK_TIMEOUT) for address in addresses]
+        for task in list(map(self._calls.start_task, calls)):  # A failure cancels no other call.
+            await task
 
     async def declare_holder_lost(self, node_id: str, stored: RootRecord) -> None:
         """Let the running servers continue without a holder. stored may be rolled back."""
         addresses = [server.address for server in self._blobs.server_set.servers]
         addresses += map(self.resolve_address, stored.holders)
         marks = await self.peek_marks(dict.fromkeys(addresses))
-        if len(marks) < HOLDER_MAJORITY:
-            raise UnavailableError(f"{len(marks)} servers answered, {HOLDER_MAJORITY} are required")
+        if len(marks) < 2:
+            raise UnavailableError(f"{len(marks)} servers answered, 2 are required")
         holders = {
             holder.node_id: holder
             for record in (*marks.values(), stored)

@@ -17,6 +17,7 @@ from dualgap.storage.root_record import (
     RaiseMark,
     RootRecord,
     SkipHolder,
+    count_optional_peers,
 )
 from dualgap.storage.root_register import read_root_record
 from dualgap.tasks import Batcher
@@ -54,8 +55,8 @@ class MarkService:
     """Runs on every server, and is idle until a RaiseMark request names it as a holder.
 
     A server cannot tell whether its disk is current, so after every start it reads the marks of
-    its peers before it answers RaiseMark. A silent peer may have the only copy of the newest mark,
-    so no timeout ends that wait: only an operator can declare the peer lost.
+    its peers before it answers RaiseMark. Silent peers beyond count_optional_peers may have the
+    only copies of the newest mark, so no timeout ends that wait: only an operator's decision does.
     """
 
     def __init__(
@@ -69,7 +70,7 @@ class MarkService:
         self._newest_requested = INITIAL_RECORD
         self._peek_count = 0
         self._lost_node_ids: tuple[str, ...] = ()
-        self._catch_up_error = "it has not read both peers yet"
+        self._catch_up_error = "it has not read its peers yet"
         self._loaded = asyncio.Event()
         self._requested = asyncio.Event()
         self._caught_up = asyncio.Event()
@@ -110,11 +111,12 @@ class MarkService:
             queried = addresses
             if select_newest([newest, *records]).holders != newest.holders:
                 continue
-            for peer, address in zip(peers, addresses, strict=True):
-                if address not in marks:
-                    if peer.node_id not in self._lost_node_ids:
-                        raise UnavailableError(describe_absent_holder(peer, address))
-                    records.append(await read_root_record(self._metadata))
+            silent = [item for item in zip(peers, addresses, strict=True) if item[1] not in marks]
+            awaited = [item for item in silent if item[0].node_id not in self._lost_node_ids]
+            if len(awaited) > count_optional_peers(newest.holders):
+                raise UnavailableError("; ".join(describe_absent_holder(*item) for item in awaited))
+            if awaited != silent:
+                records.append(await read_root_record(self._metadata))
 
     async def _resolve_fork(self, newest: RootRecord, records: list[RootRecord]) -> RootRecord:
         """After a rollback, peers can have different records of one revision: the store decides."""

@@ -3,8 +3,15 @@
 from typing import Protocol
 
 OPERATION_TIMEOUT = 2.0
-# Blobs and coordinators have as many replicas, so each survives the same failures.
-ETCD_MEMBER_COUNT = 3
+# On etcd, blobs have this many replicas.
+REPLICA_COUNT = 3
+# The numbers of etcd members and of mark holders. With five, one may be down while another
+# restarts, because a restarted voter does not count until it has caught up.
+MIN_VOTER_COUNT, MAX_VOTER_COUNT = 3, 5
+
+
+def count_voters(server_count: int) -> int:
+    return MAX_VOTER_COUNT if server_count >= MAX_VOTER_COUNT else MIN_VOTER_COUNT
 
 
 class MetadataStore(Protocol):

@@ -1,5 +1,6 @@
 """Chooses a blob's servers by rendezvous hashing, spread over zones."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -30,6 +31,15 @@ class ServerSet(msgspec.Struct, frozen=True):
     def majority_count(self) -> int:
         return self.replica_count // 2 + 1
 
+    @property
+    def acknowledgement_count(self) -> int:
+        """All replicas if another server can substitute for a slow one, and else a majority.
+
+        With all three, a blob stays readable while one server is down and another loses its disk.
+        """
+        usable_count = len({server.address for server in self.servers if server.accepts_blobs})
+        return self.replica_count if usable_count > self.replica_count else self.majority_count
+
 
 class GetServerSet(Request[ServerSet], frozen=True):
     """Return the servers that a coordinator knows. Needs no leader."""
@@ -44,13 +54,11 @@ def rank_servers(servers: Iterable[ServerInfo], digest: Digest) -> list[ServerIn
 def select_servers(
     ranked: Sequence[ServerInfo], count: int, occupied: Iterable[ServerInfo] = ()
 ) -> list[ServerInfo]:
-    """Return up to count of ranked, preferring zones that differ from each other and occupied."""
-    zones = {server.zone for server in occupied}
-    selected: list[ServerInfo] = []
-    skipped: list[ServerInfo] = []
-    for server in ranked:
-        if len(selected) >= count:
-            return selected
-        (skipped if server.zone in zones else selected).append(server)
-        zones.add(server.zone)
-    return (selected + skipped)[:count]
+    """Return up to count of ranked, so that with occupied they are spread evenly over the zones."""
+    zone_counts = Counter(server.zone for server in occupied)
+
+    def count_predecessors(server: ServerInfo) -> int:
+        zone_counts[server.zone] += 1
+        return zone_counts[server.zone]
+
+    return sorted(ranked, key=count_predecessors)[:count]

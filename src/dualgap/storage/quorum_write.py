@@ -1,4 +1,4 @@
-"""Writes one blob to a majority of its replicas."""
+"""Writes one blob to its replicas."""
 
 import asyncio
 
@@ -37,13 +37,19 @@ class QuorumWrite:
         self._acknowledged: dict[str, ServerInfo] = {}
 
     async def write_blob(self) -> None:
-        """Return after a majority has acknowledged. The other calls continue in the background."""
+        """Return after acknowledgement_count replies, or a majority if all other servers failed.
+
+        The remaining calls continue in the background.
+        """
+        expected_count = self._server_set.acknowledgement_count
         errors: list[UnavailableError] = []
         backoff_factor = 1
         for index in range(self._server_set.replica_count):
-            self._start_call(is_required=index < self._server_set.majority_count)
-        while len(self._acknowledged) < self._server_set.majority_count:
+            self._start_call(is_required=index < expected_count)
+        while len(self._acknowledged) < expected_count:
             if not self._pending:
+                if len(self._acknowledged) >= self._server_set.majority_count:
+                    return
                 raise self._create_error(errors)
             task = await self._calls.poll_task(self._hedge_delay * backoff_factor)
             if task is None:

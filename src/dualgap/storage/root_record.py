@@ -6,9 +6,6 @@ from msgspec.structs import replace
 from dualgap.storage.digests import Digest
 from dualgap.transport.calls import Request
 
-HOLDER_COUNT = 3
-HOLDER_MAJORITY = 2
-
 
 class RootPointer(msgspec.Struct, frozen=True):
     sequence: int
@@ -23,6 +20,18 @@ class MarkHolder(msgspec.Struct, frozen=True, array_like=True):
 
     node_id: str
     address: str
+
+
+def count_majority(holders: tuple[MarkHolder, ...]) -> int:
+    return len(holders) // 2 + 1
+
+
+def count_optional_peers(holders: tuple[MarkHolder, ...]) -> int:
+    """Return how many peers a restarted holder may omit: 0 among three holders, 1 among five.
+
+    Without its own disk, each marked record is on count_majority - 1 peers, and it must read one.
+    """
+    return count_majority(holders) - 2
 
 
 class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -16,7 +16,12 @@ from dualgap.storage.holder_selection import HolderSelector, select_initial_hold
 from dualgap.storage.mark_client import MarkClient, SplitVoteError, select_newest
 from dualgap.storage.metadata import MetadataStore
 from dualgap.storage.records import decode_record, encode_record
-from dualgap.storage.root_record import HOLDER_MAJORITY, INITIAL_RECORD, RootPointer, RootRecord
+from dualgap.storage.root_record import (
+    INITIAL_RECORD,
+    RootPointer,
+    RootRecord,
+    count_optional_peers,
+)
 from dualgap.tasks import Batcher
 
 __all__ = ["ROOT_KEY", "RootPointer", "RootRegister", "read_root_record"]
@@ -119,7 +124,7 @@ class RootRegister:
         await self._marks.declare_holder_lost(node_id, await read_root_record(self._metadata))
 
     async def maintain_holders(self) -> None:
-        """Restore a rolled-back store, and replace at most one draining or lost holder."""
+        """Restore a rolled-back store, and adapt the holders to the live servers."""
         if not self._has_marks:
             return
         base = self._marked_record
@@ -131,12 +136,13 @@ class RootRegister:
         now = get_loop_time()
         holders = self._selector.select_holders(base.holders, self._blobs.server_set.servers, now)
         if holders == base.holders and not base.outgoing_holders:
-            # In an idle cluster, a restarted holder must catch up while both peers still answer.
+            # In an idle cluster, a restarted holder must catch up while its peers still answer.
             with contextlib.suppress(UnavailableError):
                 await self.require_all_holders()
             return
-        # A new holder must read both peers before it votes.
-        if len(await self._marks.peek_marks(holder.address for holder in holders)) < len(holders):
+        # A new holder must read its peers before it votes.
+        marks = await self._marks.peek_marks(holder.address for holder in holders)
+        if len(holders) - len(marks) > count_optional_peers(holders):
             return
         async with self._write_lock:
             current = await self._recover_record()
@@ -240,9 +246,9 @@ class RootRegister:
         newest = select_newest([record, *own_marks])
         if newest != INITIAL_RECORD:
             return newest
-        if len(servers) - len(marks) >= HOLDER_MAJORITY:
+        if len(silent := sorted(servers.keys() - marks.keys())) > 1:
             raise UnavailableError(
-                f"only {len(marks)} of {len(servers)} servers confirmed that the cluster is new"
+                f"the cluster may not be new: start the servers at {', '.join(silent)}"
             )
         # An erased store also loses the registrations, so the holders may not be known yet.
         listings = await gather_results(

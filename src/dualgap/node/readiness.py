@@ -1,0 +1,36 @@
+"""Decides whether a node has resumed its duties, so that the next one may be restarted."""
+
+from dualgap.errors import UnavailableError
+from dualgap.node.context import NodeContext
+from dualgap.protocol.api import CountResponses, Role
+from dualgap.storage.blob_messages import FindBlobs
+from dualgap.storage.metadata import count_voters
+from dualgap.storage.placement import ServerSet
+from dualgap.storage.root_record import RaiseMark
+from dualgap.storage.root_register import read_root_record
+from dualgap.transport.calls import Request
+
+READINESS_TIMEOUT = 5.0
+
+
+class CheckReadiness(Request[None], frozen=True):
+    """Raises UnavailableError with the cause unless the node is ready."""
+
+
+async def require_ready_role(context: NodeContext, role: Role, server_set: ServerSet) -> None:
+    """A coordinator must answer a read. A server must serve blobs, and vote if it is needed."""
+    network = context.network
+    if role == "coordinator":
+        await network.call(context.address, CountResponses(), READINESS_TIMEOUT)
+    if role != "server":
+        return
+    await network.call(context.address, FindBlobs([]), READINESS_TIMEOUT)
+    record = await read_root_record(context.metadata)
+    usable_count = len({server.address for server in server_set.servers if server.accepts_blobs})
+    if record.outgoing_holders or 0 < len(record.holders) < count_voters(usable_count):
+        raise UnavailableError("the leader is changing the holders of the high-water mark")
+    if any(
+        context.node_id == item.node_id or context.address == item.address
+        for item in record.holders
+    ):
+        await network.call(context.address, RaiseMark(record), READINESS_TIMEOUT)
