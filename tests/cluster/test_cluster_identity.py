@@ -145,7 +145,7 @@ def test_clients_refuse_another_cluster_at_their_url(tmp_path):
         for _ in range(2):  # The second cluster has a higher version number.
             assert_datasets(second, ["rows"])
 
-        client._connection.retry_timeout = reader._client._connection.retry_timeout = 2.0
+        client._connection.retry_timeout = reader._connection.retry_timeout = 2.0
         assert not reader.refresh_model()
         assert "another cluster" in str(reader.last_error)
         with pytest.raises(UnavailableError, match="another cluster"):
