@@ -89,6 +89,7 @@ def test_refusal_names_the_file_that_admits_a_server_without_its_id(tmp_path, st
     with LocalCluster.start(None, 1, server_count=1) as cluster:
         directory = tmp_path / "server"
         shutil.copytree(FIXTURE_DIRECTORIES[0] / "cluster/server-1/blobs", directory / "blobs")
+        next((directory / "blobs").glob("cluster-*")).unlink()
         server = start_node("server", directory, cluster.directory)
         output = server.communicate(timeout=EXIT_TIMEOUT)[1]
         (directory / re.search(r"has blobs but no cluster id.* file (\S+)", output)[1]).touch()

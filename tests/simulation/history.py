@@ -104,7 +104,8 @@ class History:
         for job in state.root.jobs:
             old_job = previous.find_job(job.options.job_id)
             if old_job is None:
-                self._require_request(api.SubmitJob, job.options)
+                gap = None if job.has_default_gap else job.options.gap
+                self._require_request(api.SubmitJob, replace(job.options, gap=gap))
             elif job.state == "cancelled" and old_job.is_active:
                 self._require_request(api.CancelJob, job.options.job_id)
         trained_models = [job.options.model for job in previous.root.jobs if job.is_active]

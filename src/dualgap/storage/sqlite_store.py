@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from xxhash import xxh3_64_hexdigest
 
-from dualgap.concurrency import get_loop_time, run_disk_operation
+from dualgap.concurrency import get_loop_time, run_blocking
 from dualgap.errors import UnavailableError
 from dualgap.storage.metadata import OPERATION_TIMEOUT
 
@@ -55,7 +55,7 @@ class _Session:
         while True:
             try:
                 async with self._lock:
-                    return await run_disk_operation(lambda: operation(self._open_connection()))
+                    return await run_blocking(lambda: operation(self._open_connection()))
             except (sqlite3.DatabaseError, OSError) as error:
                 # SQLite bypasses its busy handler where waiting could deadlock, as when two
                 # processes enable WAL mode at once, so the retry loop is here.
@@ -67,7 +67,7 @@ class _Session:
         async with self._lock:
             if self._connection is not None:
                 connection, self._connection = self._connection, None
-                await run_disk_operation(connection.close)
+                await run_blocking(connection.close)
 
     def _open_connection(self) -> sqlite3.Connection:
         if self._connection is None:
