@@ -76,6 +76,9 @@ class HedgedRead:
         for item in self._select_unread(ranges):
             if item.blob in self._absent_blobs:
                 raise MissingBlobError(f"no server stores blob {item.blob}")
+            servers = self._server_set.servers
+            if silent := [one.node_id for one in servers if not self._health.is_responsive(one)]:
+                cause += f"; start the servers that do not answer ({', '.join(silent)})"
             raise UnavailableError(f"cannot read blob {item.blob}: {cause}")
         return [self._contents[item.digest] for item in ranges]
 
