@@ -26,3 +26,4 @@ The leader had 148 MiB after 2,200 rounds and 1,069 MiB after 10,000. Every 64 r
 a new blob, and one LRU cache of 64 records kept the superseded copies. The job archive had the same pattern.
 A chain of history blobs would keep every round, but garbage collection would visit it link by link, and `job show`
 would still load all of it. The history is now a sample of at most 1,000 rounds, and each record type has a small cache.
+The coordinator's RSS on 2,000 rows is 96, 106, 107 and 108 MiB after 100, 2,200, 5,000 and 10,000 rounds, and 109 MiB after 500 more jobs.

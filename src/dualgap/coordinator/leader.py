@@ -12,6 +12,7 @@ from dualgap.coordinator.job_queue import JobQueue
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.preloader import Preloader
 from dualgap.coordinator.term import TICK_SECONDS, Term
+from dualgap.coordinator.weight_migration import migrate_weights
 from dualgap.errors import UnavailableError
 from dualgap.node.duplicate_nodes import require_stopped_process
 from dualgap.node.leader_link import list_registered_nodes
@@ -67,7 +68,13 @@ class Leader:
     async def run_term(self) -> None:
         """Raise UnavailableError when the term must end."""
         await gather_results(
-            [self._run_clock(), self._run_maintenance(), self._jobs.run(), self._collector.run()]
+            [
+                self._run_clock(),
+                self._run_maintenance(),
+                self._jobs.run(),
+                self._collector.run(),
+                migrate_weights(self._term),
+            ]
         )
 
     def list_worker_addresses(self) -> list[str]:
