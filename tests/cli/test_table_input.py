@@ -69,3 +69,11 @@ def test_cross_learns_an_interaction(run_on_cluster, unique_name):
     run_on_cluster(f"train a.csv --cross a,b --features 999 --model {unique_name} --output m.npz")
     assert run_on_cluster("evaluate a.csv --weights m.npz --json").fields["auc"] == 1
     assert predict_row({"a": 1, "b": 0}, load_model("m.npz")) > 0.9
+
+
+def test_warm_start_keeps_hashing_version_1(run_on_cluster, unique_name):
+    Path("a.csv").write_text("label,flag\n1,True\n0,False\n")
+    Path("b.csv").write_text("label,flag\n1,True\n0,False\n1,False\n")
+    run_on_cluster(f"train a.csv --hashing-version 1 --features 99 --model {unique_name}")
+    run_on_cluster(f"train b.csv --warm-start --model {unique_name} --output m.npz")
+    assert load_model("m.npz").metadata.specification.hashing.version == 1

@@ -1,0 +1,138 @@
+"""Input from an S3 server on loopback.
+
+The commands run as processes with dummy credentials, an explicit endpoint and no metadata service,
+so that they contact no other address.
+"""
+
+import json
+import os
+import subprocess
+
+import boto3
+import pandas as pd
+import pytest
+from moto.server import ThreadedMotoServer
+
+from dualgap.cli.main import main
+from dualgap.data.locations import format_location, parse_location
+from dualgap.errors import InvalidInputError
+from tests.helpers import DUALGAP_COMMAND
+
+CREDENTIAL, REGION = "dummy", "us-east-1"
+
+
+class Bucket:
+    def __init__(self, address, directory):
+        self.query = f"?endpoint_override={address}&scheme=http&region={REGION}"
+        self.directory = directory
+        self.environment = {
+            name: value
+            for name, value in os.environ.items()
+            if not name.startswith("AWS_") and not name.lower().endswith("_proxy")
+        } | {
+            "AWS_ACCESS_KEY_ID": CREDENTIAL,
+            "AWS_SECRET_ACCESS_KEY": CREDENTIAL,
+            "AWS_DEFAULT_REGION": REGION,
+            "AWS_ENDPOINT_URL": f"http://{address}",
+            "AWS_EC2_METADATA_DISABLED": "true",
+            "AWS_CONFIG_FILE": os.devnull,
+            "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+        }
+
+    def run_command(self, command_line, exit_status=0):
+        """An argument that starts with s3:// gets the endpoint."""
+        arguments = [word + self.query * word.startswith("s3://") for word in command_line.split()]
+        result = subprocess.run(
+            [*DUALGAP_COMMAND, *arguments],
+            cwd=self.directory,
+            env=self.environment,
+            capture_output=True,
+            text=True,
+        )
+        assert result.returncode == exit_status, result.stderr
+        return result.stderr if exit_status else result.stdout
+
+
+def write_input(directory):
+    frame = pd.DataFrame({"label": [0, 1] * 30, "price": 0.5, "site": ["a/b", "c d", "e"] * 20})
+    frame.to_parquet(directory / "table", partition_cols=["site"])
+    (directory / "table/_SUCCESS").touch()
+    frame.to_csv(directory / "table/rest.csv.gz", index=False)
+    for file_format in ("npz", "libsvm", "parquet"):
+        options = ["--rows=200", "--features=300", "--partitions=2", f"--format={file_format}"]
+        assert main(["generate", str(directory / file_format), *options]) == 0
+    (directory / "delta/_delta_log").mkdir(parents=True)
+    for name in ("_delta_log/0.json", "part"):
+        (directory / "delta" / name).write_text("{}")
+
+
+@pytest.fixture(scope="module")
+def bucket(tmp_path_factory):
+    """The prefix s3://logs/ads holds a copy of the local directory ads."""
+    directory = tmp_path_factory.mktemp("bucket")
+    (directory / "ads").mkdir()
+    write_input(directory / "ads")
+    server = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
+    server.start()
+    bucket = Bucket("{}:{}".format(*server.get_host_and_port()), directory)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "environ", bucket.environment)
+        client = boto3.Session(CREDENTIAL, CREDENTIAL, region_name=REGION).client(
+            "s3", endpoint_url=bucket.environment["AWS_ENDPOINT_URL"]
+        )
+        client.create_bucket(Bucket="logs")
+        for path in filter(os.path.isfile, directory.rglob("*")):
+            key = str(path.relative_to(directory))
+            client.put_object(Bucket="logs", Key=key, Body=path.read_bytes())
+    yield bucket
+    server.stop()
+
+
+@pytest.fixture(scope="module")
+def run_on_cluster(bucket):
+    options = "--directory cluster --workers 2 --metadata sqlite --import-directory s3://logs/ads"
+    urls = json.loads(bucket.run_command(f"cluster start {options} --json"))["urls"]
+    yield lambda line, status=0: bucket.run_command(f"{line} --cluster {urls[0]} --json", status)
+    bucket.run_command("cluster stop --directory cluster")
+
+
+@pytest.mark.parametrize("name", ["table", "npz", "libsvm", "parquet"])
+def test_remote_files_are_the_same_partitions_as_local_ones(run_on_cluster, name):
+    fields = json.loads(run_on_cluster(f"import s3://logs/ads/{name} --dataset {name}"))
+    assert fields["added_row_count"] == (120 if name == "table" else 200)
+    assert "endpoint_override" not in run_on_cluster(f"dataset show {name}")
+    run_on_cluster(f"import s3://logs/ads/{name} --on-workers --dataset workers-{name}")
+    for dataset in (name, f"workers-{name}"):
+        local_fields = json.loads(run_on_cluster(f"import ads/{name} --dataset {dataset}"))
+        assert local_fields["skipped_partition_count"] == fields["added_partition_count"]
+        assert local_fields["row_count"] == fields["added_row_count"]
+
+
+def test_remote_files_train_and_score(bucket):
+    bucket.run_command("train s3://logs/ads/table --features 999 --workers 1")
+    for command in ("predict", "evaluate"):
+        expected = bucket.run_command(f"{command} ads/table --weights model.npz")
+        assert bucket.run_command(f"{command} s3://logs/ads/table --weights model.npz") == expected
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ("s3://logs/absent", "s3://logs/absent: cannot read: No such file"),
+        ("s3://logs/ads/delta/part", "Delta Lake"),
+        ("absent --on-workers", "no worker has files"),
+        ("s3://other/ads --on-workers", "outside the import directory"),
+        ("s3://logs/ads/../other --on-workers", "outside the import directory"),
+        ("/ads/../other --on-workers", "outside the import directory"),
+    ],
+)
+def test_unusable_location_is_refused(run_on_cluster, arguments, message):
+    assert message in run_on_cluster(f"import {arguments} --dataset refused", 2)
+
+
+def test_uris_are_parsed_without_connecting(tmp_path):
+    assert parse_location(tmp_path.as_uri()) == tmp_path
+    location = parse_location("s3://logs/ads?region=x") / "site=a%2Fb?"
+    assert parse_location(format_location(location)) == location
+    with pytest.raises(InvalidInputError, match="must not contain a password"):
+        parse_location("s3://key:secret@logs/ads")
