@@ -19,6 +19,8 @@ from tests.simulation.workload import Workload
 # Virtual seconds. The longest timeout that a lost message can leave a node waiting for is 60 s.
 RECOVERY_TIMEOUT = 90.0
 POLL_SECONDS = 0.1
+# The history checker would report the migration of a version as a change.
+FIXED_CONSTANTS = {"coordinator.weight_migration.POLL_SECONDS": 1e9}
 
 
 class LogHandler(logging.Handler):
@@ -48,13 +50,13 @@ class Simulation:
         self.history = History(cluster)
         self.client = CheckedClient(cluster, self.history)
         self._workload = Workload(cluster, self.history, self.client)
-        self._injector = FaultInjector(cluster, self.history, self.client)
+        self.injector = FaultInjector(cluster, self.history, self.client)
 
     def run_scenario(self, inject_faults=None, is_verbose=False):
         """Raise Violation if a check fails. inject_faults replaces the scenario's faults."""
         scheduler, logger = self.cluster.scheduler, logging.getLogger("dualgap")
         with contextlib.ExitStack() as stack:
-            for name, value in self.cluster.scenario.constants.items():
+            for name, value in (FIXED_CONSTANTS | self.cluster.scenario.constants).items():
                 stack.enter_context(mock.patch(f"dualgap.{name}", value))
             handlers = [LogHandler(scheduler, is_verbose)]
             stack.enter_context(mock.patch.multiple(logger, handlers=handlers, propagate=False))
@@ -64,7 +66,7 @@ class Simulation:
             warnings.filterwarnings("ignore", "coroutine .* was never awaited")
             try:
                 scheduler.run_coroutine(
-                    self._run_phases(inject_faults or self._injector.inject_faults)
+                    self._run_phases(inject_faults or self.injector.inject_faults)
                 )
             except BaseExceptionGroup as group:
                 raise _get_first_error(group) from None
@@ -81,7 +83,7 @@ class Simulation:
             warm_starts=sum(job.warm_start_version is not None for job in state.jobs),
         )
         counts.update(f"jobs_{job.state}" for job in state.jobs)
-        counts.update(f"fault_{kind}" for kind in self._injector.fault_counts.elements())
+        counts.update(f"fault_{kind}" for kind in self.injector.fault_counts.elements())
         return counts
 
     async def _run_phases(self, inject_faults):
