@@ -1,5 +1,7 @@
 """The objective, its optimum and the column sums of a Job, computed without the solver's code."""
 
+import math
+
 import numpy as np
 from scipy import optimize, sparse, special
 
@@ -35,6 +37,34 @@ class Reference:
             self.objective.l1 * magnitudes.sum() + self.objective.l2 * (magnitudes**2).sum() / 2
         )
         return shares @ self._compute_losses(margins, self.labels - center, 0)[0] + penalty
+
+    def compute_dual_value(self, version, repair):
+        """Return D of the repaired duals in extended precision, or 0 if that is larger."""
+        integers = np.array(self._get_feasible_duals(version), float)
+        factors = np.array(repair, np.longdouble) * (1, 1, -1) * self.job.problem.scales.dual_unit
+        alpha, row_weights = factors @ integers, self.rows.weights.astype(np.longdouble)
+        labels, unit_alpha = self.labels.astype(np.longdouble), alpha / row_weights
+        if self.objective.fit_intercept:
+            total = abs(integers[0]).sum() * self.job.problem.scales.dual_unit
+            assert abs(alpha.sum()) <= 1e-15 * total
+        if self.objective.loss == "squared":
+            center = self.objective.fit_intercept * self.job.problem.constant_margin
+            values = unit_alpha * (labels - center - unit_alpha / 2)
+        elif self.objective.loss == "hinge":
+            values = np.minimum(2 * labels - unit_alpha, 2 - 2 * labels + unit_alpha)
+        else:
+            shares = np.array([labels - unit_alpha, 1 - labels + unit_alpha]).clip(1e-300)
+            values = -(shares * np.log(shares)).sum(axis=0)
+        value = (row_weights * values - alpha * self.base_margins).sum() / row_weights.sum()
+        # The terms of a column of timestamps cancel beyond extended precision, so fsum adds them.
+        entries, sums = self.matrix.tocsc(), []
+        terms = np.stack(_multiply_exactly(integers[:, entries.indices], entries.data), axis=-1)
+        for column in np.split(terms, entries.indptr[1:-1], axis=1):
+            sums.append([math.fsum(channel.ravel()) for channel in column])
+        excess = (abs(sums @ factors) / row_weights.sum() - self.objective.l1).clip(0)
+        if excess.any():
+            value -= excess @ excess / (2 * self.objective.l2) if self.objective.l2 else np.inf
+        return max(0, value)
 
     def find_optimum(self):
         """Return P at an approximate minimizer, which is an upper bound on P*."""
@@ -74,18 +104,7 @@ class Reference:
     def check_sums(self, version):
         """Assert that the duals are feasible, and that every limb is the sum of the rows' terms."""
         problem, scales = self.job.problem, self.job.problem.scales
-        duals = np.concatenate([version.duals[key] for key in self.job.data.blocks])
-        limits = self.rows.weights * scales.limit_scale
-        if problem.class_labels is None:
-            upper, lower = np.floor(limits), np.zeros(len(limits))
-            assert (abs(duals) <= upper).all()
-        else:
-            exact_upper = limits * self.labels.astype(np.longdouble)
-            limits = limits * np.where(self.labels % 1, 1 - 2.0**-50, 1)
-            upper, lower = np.floor(limits * self.labels), np.floor(limits * (1 - self.labels))
-            assert (upper <= exact_upper).all()
-            assert (lower <= self.rows.weights * scales.limit_scale - exact_upper).all()
-            assert ((-lower <= duals) & (duals <= upper)).all()
+        duals, upper, lower = self._get_feasible_duals(version)
         channels = np.array([duals, upper, lower, upper + lower], np.int64)
 
         expected, entries = {}, self.matrix.tocsc()
@@ -118,6 +137,20 @@ class Reference:
         ):
             expected = _sum_limbs(channels, values, (scale, fraction), (scale**2, fraction))
             assert limbs[:8].tolist() == expected[:8]
+
+    def _get_feasible_duals(self, version):
+        """Return the integer duals, their upper limits, and their negated lower limits or 0."""
+        duals = np.concatenate([version.duals[key] for key in self.job.data.blocks])
+        limits = self.rows.weights * self.job.problem.scales.limit_scale
+        if self.objective.loss == "squared":
+            assert (abs(duals) <= np.floor(limits)).all()
+            return duals, np.floor(limits), np.zeros(len(limits))
+        exact_upper = limits * self.labels.astype(np.longdouble)
+        reduced = limits * np.where(self.labels % 1, 1 - 2.0**-50, 1)
+        upper, lower = np.floor(reduced * self.labels), np.floor(reduced * (1 - self.labels))
+        assert ((upper <= exact_upper) & (lower <= limits - exact_upper)).all()
+        assert ((-lower <= duals) & (duals <= upper)).all()
+        return duals, upper, lower
 
     def _compute_losses(self, margins, labels, smoothing):
         """Return the losses and their slopes. A softplus of width smoothing replaces a hinge."""

@@ -165,11 +165,11 @@ class Job(InProcessJob):
             selection = [BlockSelection(key, self.data.weight_scales[key])]
             auditor.add_blocks({key: rows}, selection, [head.duals[key]])
         audit, updates = auditor.finish_audit()
-        mismatches, bounds = audit_totals(problem, head.state, [audit], base.state, head.step)
+        shards = []
         for shard, base_shard, update in zip(head.shards, base.shards, updates, strict=True):
             (total := StatisticsSum()).add_update(update, 1)
-            mismatches += audit_shard(shard, total, base_shard, base.state, head.step)
-        return mismatches, bounds
+            shards.append(audit_shard(shard, total, base_shard, base.state, head.step))
+        return audit_totals(problem, head.state, [audit], shards, base.state, head.step)
 
     def get_sparse_model(self, version):
         """Return the weights by feature, and the intercept."""

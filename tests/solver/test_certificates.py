@@ -19,6 +19,7 @@ def check_bounds(job, round_count=25, run_round=None):
             values.append(reference.compute_value(*job.get_sparse_model(record.base)))
             duals.append(record.bounds.dual)
             assert values[-1] <= record.bounds.primal < np.inf
+            assert duals[-1] <= reference.compute_dual_value(record.base, record.parameters.repair)
         if record.is_certified:
             break
     optimum = min(reference.find_optimum(), *values)
