@@ -15,28 +15,32 @@ def _get_address(context: Any, builder: Any, array: Any, value: Any, index: Any)
     return builder.gep(context.make_array(array)(context, builder, value).data, [index])
 
 
-def _build_prefetch(builder: Any, address: Any) -> None:
+def _build_prefetch(builder: Any, address: Any, is_write: bool) -> None:
     function_type = ir.FunctionType(ir.VoidType(), [address.type] + 3 * [cgutils.int32_t])
     function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-    # The constants mean: for reading, into every cache level, data cache.
-    builder.call(function, [address, *map(cgutils.int32_t, (0, 3, 1))])
+    # The last two constants mean: into every cache level, data cache.
+    builder.call(function, [address, *map(cgutils.int32_t, (int(is_write), 3, 1))])
 
 
 def _type_prefetch_element(typing_context: Any, array: Any, index: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         address = _get_address(context, builder, array, *arguments)
-        _build_prefetch(builder, builder.bitcast(address, cgutils.voidptr_t))
+        _build_prefetch(builder, builder.bitcast(address, cgutils.voidptr_t), False)
         return context.get_dummy_value()
 
     return types.void(array, types.int64), generate_code
 
 
-def _type_prefetch_address(typing_context: Any, address: Any) -> Any:
+def _type_prefetch_address(typing_context: Any, address: Any, is_write: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        _build_prefetch(builder, builder.inttoptr(arguments[0], cgutils.voidptr_t))
+        pointer = builder.inttoptr(arguments[0], cgutils.voidptr_t)
+        with builder.if_else(arguments[1]) as branches:
+            for branch, writes in zip(branches, (True, False), strict=True):
+                with branch:
+                    _build_prefetch(builder, pointer, writes)
         return context.get_dummy_value()
 
-    return types.void(types.int64), generate_code
+    return types.void(types.int64, types.boolean), generate_code
 
 
 def _type_pointer(typing_context: Any, address: Any, dtype: Any) -> Any:
@@ -77,7 +81,8 @@ def _type_multiply_add(typing_context: Any, left: Any, right: Any, addend: Any) 
 fuse_multiply_add: Callable[[float, float, float], float] = intrinsic(_type_multiply_add)
 # prefetch_element(array, index) never faults, so index may be out of bounds.
 prefetch_element: Callable[[Any, Any], None] = intrinsic(_type_prefetch_element)
-prefetch_address: Callable[[Any], None] = intrinsic(_type_prefetch_address)
+# prefetch_address(address, is_write) can take the line from other cores before it is needed.
+prefetch_address: Callable[[Any, bool], None] = intrinsic(_type_prefetch_address)
 # create_pointer(address, dtype) can be indexed like an array, without any check.
 create_pointer: Callable[[Any, Any], Any] = intrinsic(_type_pointer)
 # add_element(array, index, value, is_shared) adds to array.flat[index], atomically if is_shared.

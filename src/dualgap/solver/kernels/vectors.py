@@ -94,6 +94,27 @@ def load_lanes(typing_context: Any, array: Any, start: Any, count: Any) -> Any:
 
 
 @_define_intrinsic
+def load_vector(typing_context: Any, array: Any, start: Any) -> Any:
+    """Return LANE_COUNT float64 elements from start on, counted in the flattened array."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        vector = context.get_value_type(signature.return_type)
+        return builder.load(_get_address(context, builder, signature, arguments, vector), align=1)
+
+    return _VectorType(types.float64)(array, types.int64), generate_code
+
+
+@_define_intrinsic
+def store_vector(typing_context: Any, array: Any, start: Any, vector: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        address = _get_address(context, builder, signature, arguments, arguments[2].type)
+        builder.store(arguments[2], address, align=1)
+        return context.get_dummy_value()
+
+    return types.void(array, types.int64, vector), generate_code
+
+
+@_define_intrinsic
 def load_fields(typing_context: Any, records: Any, index: Any, first_field: Any) -> Any:
     """Return the fields of records[index] from first_field on, which must have the same type."""
     dtype = records.dtype.typeof(first_field.literal_value)

@@ -26,7 +26,13 @@ from dualgap.solver.certificate.row_sums import (
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
 from dualgap.solver.kernels.intrinsics import create_pointer, prefetch_address, prefetch_element
-from dualgap.solver.kernels.vectors import sum_elements
+from dualgap.solver.kernels.vectors import (
+    LANE_COUNT,
+    create_zeros,
+    load_vector,
+    store_vector,
+    sum_elements,
+)
 from dualgap.solver.local.matrix import (
     BASE_MARGINS_ADDRESS,
     COUNT_BITS,
@@ -129,15 +135,20 @@ def read_entries(address: int, stored_dense_count: int) -> Entries:
 
 
 @compile_inline_kernel
-def prefetch_rows(settings: RowSettings, rows: Integers, index: int, records: Any) -> None:
+def prefetch_rows(
+    settings: RowSettings, rows: Integers, index: int, records: Any, is_write: bool
+) -> None:
     """Fetch an upcoming row, and the elements of records for the entries of a nearer one."""
     for line in range(4):
-        prefetch_address(rows[index + _ROW_DISTANCE, ADDRESS] + 64 * line)
-    entries = read_entries(rows[index + RECORD_DISTANCE, ADDRESS], settings.stored_dense_count)
-    width = records.strides[0] // 8
+        prefetch_address(rows[np.uint64(index + _ROW_DISTANCE), ADDRESS] + 64 * line, False)
+    address = rows[np.uint64(index + RECORD_DISTANCE), ADDRESS]
+    entries, start = (
+        read_entries(address, settings.stored_dense_count),
+        np.int64(records.ctypes.data),
+    )
     # The numbers of the valued entries follow those of the infrequent ones.
     for entry in range(entries.infrequent_count + entries.valued_count):
-        prefetch_element(records, width * np.int64(entries.infrequent[entry]))
+        prefetch_address(start + records.strides[0] * np.int64(entries.infrequent[entry]), is_write)
 
 
 @compile_kernel()
@@ -174,9 +185,10 @@ def load_batch(
     """Fill dense and the fields before SCRATCH. MARGIN lacks the sparse entries. duals may be empty."""
     first_column = len(dense) - settings.stored_dense_count
     for index in range(size):
-        address, block = rows[start + index, ADDRESS], rows[start + index, BLOCK]
-        position = rows[start + index, POSITION]
-        prefetch_element(duals, rows[start + index + BATCH_SIZE, POSITION])
+        address = rows[np.uint64(start + index), ADDRESS]
+        block = np.uint64(rows[np.uint64(start + index), BLOCK])
+        position = rows[np.uint64(start + index), POSITION]
+        prefetch_element(duals, rows[np.uint64(start + index + BATCH_SIZE), POSITION])
         row, floats = position - table.first_rows[block], create_pointer(address + 8, np.float64)
         label = (floats[0] - settings.label_offset) / settings.label_range
         negative_scale, weight = table.weight_scales[block, 0], table.weight_scales[block, 1]
@@ -191,7 +203,7 @@ def load_batch(
             base_margin = create_pointer(margins, np.float64)[row]
         batch[LABEL + index], batch[WEIGHT + index] = label, weight
         batch[BASE_MARGIN + index] = batch[MARGIN + index] = base_margin
-        batch[DUAL + index] = duals[position] if len(duals) else 0
+        batch[DUAL + index] = duals[np.uint64(position)] if len(duals) else 0
         entries = read_entries(address, settings.stored_dense_count)
         count = entries.frequent_count + entries.infrequent_count + entries.valued_count
         batch[TERM_COUNT + index] = count + len(dense) + 2
@@ -265,13 +277,29 @@ def sum_dense_products(
     return high_sum, low_sum
 
 
+def transpose_transform(transform: Floats) -> Floats:
+    """Return the argument of transform_dense, whose rows are padded to whole vectors."""
+    return np.pad(transform.T, [(0, 0), (0, -len(transform) % LANE_COUNT)]).copy()
+
+
 @compile_kernel(_nrt=False)
-def transform_dense(transform: Floats, dense: Floats, size: int, result: Floats) -> None:
-    for row in range(len(dense)):
-        for index in range(size):
-            result[row, index] = 0.0
-        for column in range(len(dense)):
-            factor = transform[row, column]
-            if factor != 0.0:
-                for index in range(size):
-                    result[row, index] += factor * dense[column, index]
+def transform_dense(transposed: Floats, dense: Floats, size: int, result: Floats) -> None:
+    """Give result a row T x_i for each row of the batch. Four rows share each load of T."""
+    width = transposed.shape[1]
+    for index in range(0, size, 4):
+        for lane in range(0, width, LANE_COUNT):
+            first = second = third = fourth = create_zeros(np.float64, LANE_COUNT)
+            for column in range(len(dense)):
+                factors, values = load_vector(transposed, column * width + lane), dense[column]
+                first, second = (
+                    first + factors * values[np.uint64(index)],
+                    second + factors * values[np.uint64(index + 1)],
+                )
+                third, fourth = (
+                    third + factors * values[np.uint64(index + 2)],
+                    fourth + factors * values[np.uint64(index + 3)],
+                )
+            store_vector(result, index * width + lane, first)
+            store_vector(result, (index + 1) * width + lane, second)
+            store_vector(result, (index + 2) * width + lane, third)
+            store_vector(result, (index + 3) * width + lane, fourth)

@@ -10,7 +10,7 @@ from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import compute_factor
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
-from dualgap.solver.local.batches import RUN_SHIFT, RowSettings
+from dualgap.solver.local.batches import RUN_SHIFT, RowSettings, transpose_transform
 from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
 from dualgap.solver.local.pass_runner import Clock, list_runs
 from dualgap.solver.local.scans import (
@@ -86,13 +86,15 @@ class BlockScanner:
         return count, np.sum(sums, axis=0)
 
     def compute_slack_gram(self, transform: Floats, duals: Integers) -> Floats:
-        grams = np.zeros((self._thread_count, *transform.shape))
+        grams, transposed = (
+            np.zeros((self._thread_count, *transform.shape)),
+            transpose_transform(transform),
+        )
         self._scan_blocks(
-            lambda thread, scan, _: add_slack_gram(scan, transform, duals, grams[thread]),
+            lambda thread, scan, _: add_slack_gram(scan, transposed, duals, grams[thread]),
             never_expire,
         )
-        gram: Floats = grams.sum(axis=0)
-        return gram
+        return np.triu(grams.sum(axis=0))
 
     def add_square_sums(self, square_sums: Floats) -> float:
         """Add S_kj by number, or for retired blocks subtract it. Return the change of the weight."""

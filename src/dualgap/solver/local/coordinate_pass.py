@@ -22,7 +22,16 @@ from dualgap.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Integers, Records
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
 from dualgap.solver.kernels.intrinsics import add_element
-from dualgap.solver.kernels.vectors import create_zeros, load_fields, sum_elements
+from dualgap.solver.kernels.vectors import (
+    LANE_COUNT,
+    create_zeros,
+    load_fields,
+    load_vector,
+    store_vector,
+    sum_elements,
+    sum_lanes,
+    sum_products,
+)
 from dualgap.solver.local.batches import (
     ADDRESS,
     BATCH_SIZE,
@@ -94,7 +103,10 @@ class PassSettings(NamedTuple):
 
 
 class DenseModel(NamedTuple):
-    """slopes is in the coordinates T x. scales has the ProductScales of each column."""
+    """transform is that of transform_dense, and slopes is as wide, in the coordinates T x.
+
+    scales has the ProductScales of each column.
+    """
 
     weights: Floats
     transform: Floats
@@ -146,12 +158,12 @@ def visit_runs(
     rows, row_count = list_rows(table, runs, settings.run_length)
     batch = np.empty(FIELD_COUNT * BATCH_SIZE)
     dense = np.empty((len(model.weights), BATCH_SIZE))
-    transformed = np.empty_like(dense)
+    transformed = np.empty((BATCH_SIZE, len(model.slopes)))
     for start in range(0, row_count, BATCH_SIZE):
         size = min(BATCH_SIZE, row_count - start)
         load_batch(settings.rows, table, rows, start, size, duals, model.weights, batch, dense)
         transform_dense(model.transform, dense, size, transformed)
-        _prepare_steps(settings.rows.loss, model, transformed, size, batch)
+        _match_margins(settings.rows.loss, size, batch)
         _take_steps(
             settings,
             rows,
@@ -161,7 +173,7 @@ def visit_runs(
             1.0 / row_count,
             batch,
             transformed,
-            model.gain,
+            model,
             duals,
             shared,
             state,
@@ -179,20 +191,10 @@ def visit_runs(
 
 
 @compile_kernel(_nrt=False)
-def _prepare_steps(
-    loss: int, model: DenseModel, transformed: Floats, size: int, batch: Floats
-) -> None:
-    """Set _LOCAL_MARGIN and _CURVATURE to the dense block's slope and curvature."""
+def _match_margins(loss: int, size: int, batch: Floats) -> None:
     for index in range(size):
         dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
         batch[_MATCHING_MARGIN + index] = compute_matching_margin(loss, dual, batch[LABEL + index])
-        batch[_LOCAL_MARGIN + index] = batch[_CURVATURE + index] = 0.0
-    for column in range(len(transformed)):
-        slope = model.slopes[column]
-        for index in range(size):
-            value = transformed[column, index]
-            batch[_LOCAL_MARGIN + index] += slope * value
-            batch[_CURVATURE + index] += model.gain * value * value
 
 
 @compile_kernel(_nrt=False)
@@ -205,15 +207,17 @@ def _take_steps(
     row_share: float,
     batch: Floats,
     transformed: Floats,
-    dense_gain: float,
+    model: DenseModel,
     duals: Integers,
     shared: SparseState,
     state: ThreadState,
 ) -> None:
-    loss, offsets = settings.rows.loss, state.dense_offsets
+    loss, offsets, width = settings.rows.loss, state.dense_offsets, len(model.slopes)
     inverse_quantum = 1.0 / settings.quantum
     for index in range(size):
-        entries = read_entries(rows[start + index, ADDRESS], settings.rows.stored_dense_count)
+        entries = read_entries(
+            rows[np.uint64(start + index), ADDRESS], settings.rows.stored_dense_count
+        )
         share = (start + index + 1) * row_share
         private = progress.private + share * progress.private_increase
         common = progress.shared + share * progress.shared_increase
@@ -221,18 +225,25 @@ def _take_steps(
             sums = _sum_thresholded_row(entries, state.frequent, shared, private, common)
         else:
             sums = _sum_row(entries, state.frequent, shared, private, common)
-        slope, weight = batch[_LOCAL_MARGIN + index], batch[WEIGHT + index]
-        margin = batch[MARGIN + index] + sums[0]
-        local_margin = margin + sums[1] + private * slope
-        for column in range(len(offsets)):
-            local_margin += offsets[column] * transformed[column, index]
-        curvature = (batch[_CURVATURE + index] + sums[2]) * (weight * settings.curvature_factor)
+        changes = squares = create_zeros(np.float64, LANE_COUNT)
+        for lane in range(0, width, LANE_COUNT):
+            values = load_vector(transformed, index * width + lane)
+            changes = changes + values * (
+                load_vector(model.slopes, lane) * private + load_vector(offsets, lane)
+            )
+            squares = squares + values * values
+        margin, weight = batch[MARGIN + index] + sums[0], batch[WEIGHT + index]
+        local_margin = margin + sums[1] + sum_lanes(changes)
+        curvature = (model.gain * sum_lanes(squares) + sums[2]) * (
+            weight * settings.curvature_factor
+        )
         old_dual, label = batch[DUAL + index], batch[LABEL + index]
         dual, matching_margin = (
             old_dual * batch[DUAL_SCALE + index],
             batch[_MATCHING_MARGIN + index],
         )
         if settings.is_repair:
+            slope = sum_products(transformed, index * width, model.slopes, 0, width)
             step = slope * compute_dual_slack(loss, dual, label)
         else:
             step = compute_coordinate_step(
@@ -249,12 +260,13 @@ def _take_steps(
         batch[_CURVATURE + index], batch[_STEP + index] = curvature, step
         batch[NEW_DUAL + index] = old_dual + change
         # These execute during the step's latency, and a misprediction below does not discard them.
-        prefetch_rows(settings.rows, rows, start + index, shared.words)
+        prefetch_rows(settings.rows, rows, start + index, shared.words, True)
         if change != 0.0:
-            duals[np.uint64(rows[start + index, POSITION])] = np.int64(old_dual + change)
-            dense_step = change * (settings.rows.dual_unit * dense_gain)
-            for column in range(len(offsets)):
-                offsets[column] += dense_step * transformed[column, index]
+            duals[np.uint64(rows[np.uint64(start + index), POSITION])] = np.int64(old_dual + change)
+            dense_step = change * (settings.rows.dual_unit * model.gain)
+            for lane in range(0, width, LANE_COUNT):
+                values = load_vector(transformed, index * width + lane)
+                store_vector(offsets, lane, load_vector(offsets, lane) + values * dense_step)
             _update_records(settings, entries, old_dual, change, state.frequent, shared)
 
 
@@ -335,11 +347,9 @@ def _update_records(
         record.offset += record.gain * step
         record.change += integer
     for entry in range(entries.infrequent_count):
-        record = shared.records[entries.infrequent[entry]]
-        record.offset += record.gain * step
-    for entry in range(entries.infrequent_count):
-        index = 4 * np.int64(entries.infrequent[entry]) + 1
-        add_element(shared.words, index, integer, settings.rows.is_shared)
+        number = entries.infrequent[entry]
+        shared.records[number].offset += shared.records[number].gain * step
+        add_element(shared.words, 4 * np.int64(number) + 1, integer, settings.rows.is_shared)
     for entry in range(entries.valued_count):
         number, value, slot = (
             entries.valued[entry],

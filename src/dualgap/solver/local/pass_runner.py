@@ -9,7 +9,7 @@ from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.kernels.arrays import Integers, Records, allocate_aligned
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.batches import RUN_SHIFT
+from dualgap.solver.local.batches import RUN_SHIFT, transpose_transform
 from dualgap.solver.local.coordinate_pass import (
     MEASURE_COUNT,
     RECORD_TYPE,
@@ -67,7 +67,11 @@ class PassRunner:
     ) -> None:
         self._threads, self._settings, self._table = threads, settings, table
         self._duals, self._shared = duals, shared
-        self._model = model._replace(gain=thread_count * model.gain)
+        transposed = transpose_transform(model.transform)
+        slopes = np.pad(model.slopes, (0, transposed.shape[1] - len(model.slopes)))
+        self._model = model._replace(
+            transform=transposed, slopes=slopes, gain=thread_count * model.gain
+        )
         self._states = [self._create_state(thread_count) for _ in range(thread_count)]
         self._private_progress = [0.0] * thread_count
         self._progress = 0.0
@@ -106,7 +110,7 @@ class PassRunner:
 
         def run_thread(thread: int) -> int:
             row_count, state = 0, self._states[thread]
-            state.measures[:] = 0
+            state.measures[1:] = 0  # Only row_movement sums over all passes.
             while True:
                 with lock:
                     task = take_runs(thread)
@@ -165,7 +169,7 @@ class PassRunner:
         floats, integers = np.dtype(np.float64), np.dtype(np.int64)
         return ThreadState(
             create_sparse_state(records, count),
-            allocate_aligned((dense_count,), floats),
+            allocate_aligned(self._model.slopes.shape, floats),
             allocate_aligned((DUAL_LIMB_COUNT, dense_count), integers),
             allocate_aligned((SUM_COUNT,), floats),
             allocate_aligned((MEASURE_COUNT,), floats),

@@ -19,7 +19,6 @@ from dualgap.solver.kernels.fixed_point import (
     split_product,
 )
 from dualgap.solver.kernels.intrinsics import add_element
-from dualgap.solver.kernels.vectors import sum_products
 from dualgap.solver.local.batches import (
     ADDRESS,
     BATCH_SIZE,
@@ -92,7 +91,7 @@ def _load_margins(
     settings, weights = scan.settings, scan.sparse_weights
     load_batch(settings, scan.table, rows, start, size, duals, scan.dense_weights, batch, dense)
     for index in range(size if len(weights) else 0):
-        prefetch_rows(settings, rows, start + index, weights)
+        prefetch_rows(settings, rows, start + index, weights, False)
         entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
         margin = other_margin = 0.0
         for entry in range(entries.frequent_count):
@@ -122,25 +121,21 @@ def evaluate_rows(scan: Scan, repair: DualRepair, duals: Integers, row_sums: Flo
 
 
 @compile_kernel()
-def add_slack_gram(scan: Scan, transform: Floats, duals: Integers, gram: Floats) -> None:
-    """Add weight_i * slack_i * (T x_i)(T x_i)' for the dense values x_i, to the upper triangle."""
+def add_slack_gram(scan: Scan, transposed: Floats, duals: Integers, gram: Floats) -> None:
+    """Add weight_i * slack_i * (T x_i)(T x_i)' for the dense values x_i."""
     rows, row_count, batch, dense = _start_scan(scan)
-    transformed = np.empty_like(dense)
+    transformed = np.empty((BATCH_SIZE, transposed.shape[1]))
     for start in range(0, row_count, BATCH_SIZE):
         size = min(BATCH_SIZE, row_count - start)
         _load_margins(scan, rows, start, size, duals, batch, dense)
-        transform_dense(transform, dense, size, transformed)
+        transform_dense(transposed, dense, size, transformed)
         for index in range(size):
             dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
             slack = compute_dual_slack(scan.settings.loss, dual, batch[LABEL + index])
-            batch[SCRATCH + index] = np.sqrt(batch[WEIGHT + index] * slack)
-        _scale_dense_rows(batch, size, transformed)
-        for row in range(len(gram)):
-            for column in range(row, len(gram)):
-                starts = row * BATCH_SIZE, column * BATCH_SIZE
-                gram[row, column] += sum_products(
-                    transformed, starts[0], transformed, starts[1], size
-                )
+            for row in range(len(gram)):
+                factor = batch[WEIGHT + index] * slack * transformed[index, row]
+                for column in range(len(gram)):
+                    gram[row, column] += factor * transformed[index, column]
 
 
 @compile_inline_kernel
@@ -159,7 +154,7 @@ def add_square_sums(scan: Scan, sign: float, frequent: Floats, shared: Floats) -
         size = min(BATCH_SIZE, row_count - start)
         _load_margins(scan, rows, start, size, no_duals, batch, dense)
         for index in range(size):
-            prefetch_rows(settings, rows, start + index, shared)
+            prefetch_rows(settings, rows, start + index, shared, True)
             entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
             weight = sign * batch[WEIGHT + index]
             weight_sum += weight
@@ -240,7 +235,7 @@ def _add_sparse_sums(
     shared: SparseSums,
 ) -> None:
     for index in range(size):
-        prefetch_rows(settings, rows, start + index, shared.binary)
+        prefetch_rows(settings, rows, start + index, shared.binary, True)
         entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
         for channel in range(BINARY_LIMB_COUNT):
             integer = np.int64(batch[_COEFFICIENTS + channel * BATCH_SIZE + index])
