@@ -6,109 +6,187 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.hard_inputs import generate_sentinels
-from benchmarks.matrices import convert_to_csr
+from dualgap import Client, LocalCluster
 from dualgap.cli.main import main
-from dualgap.client import audits
-from dualgap.errors import NotCertifiedError, NotFoundError
+from dualgap.client.connection import Connection
+from dualgap.errors import CollectedError, InvalidInputError, NotCertifiedError
+from dualgap.node import audit_tasks
+from dualgap.protocol.api import GetVersion, OpenImport
+from dualgap.protocol.manifest import Manifest
+from dualgap.solver.shard.state import WEIGHTS_PART
+from dualgap.storage.weights import WeightIndex
 from tests.client.problems import create_problem
 
 MODEL = "audited"
+TIMEOUT = 60.0
+MISSING_DIGEST = "0" * 32
+for_both_runners = pytest.mark.parametrize("on_workers", [False, True])
+
+
+def import_rows(client, dataset):
+    """The rows have dense and sparse columns, and enough blocks for every worker."""
+    for seed in range(3):
+        matrix, labels = create_problem(seed=seed)
+        generator, shape = np.random.default_rng(seed), (len(labels), 200)
+        sparse = generator.integers(1, 3, shape) * (generator.random(shape) < 0.02)
+        matrix = np.c_[matrix.toarray(), generator.normal(40, 5, len(labels)), sparse]
+        client.import_matrix(dataset, matrix, labels, name=str(seed))
 
 
 @pytest.fixture(scope="session")
 def audited_version(shared_client):
-    shared_client.import_matrix(MODEL, *create_problem())
-    return shared_client.train_model(MODEL, MODEL)
+    import_rows(shared_client, MODEL)
+    return shared_client.train_model(MODEL, MODEL, features=40_000, gap=1e-5)
 
 
-def change_dual(duals):
-    values = next(iter(duals.values()))
-    index = np.argmax(np.abs(values))
-    values[index] //= 2
-    return duals
+def read_record(client, digest, record_type):
+    client._run_coroutine(client._connection.get_status())
+    return client._run_coroutine(client._connection.blobs.get_record(digest, record_type, TIMEOUT))
 
 
-def change_weight(model):
-    weights = model.weights.copy()
-    weights[3] = np.nextafter(weights[3], np.inf)
-    return dataclasses.replace(model, weights=weights)
+def store_record(client, record):
+    stamp = client._send_write(OpenImport("audit-test")).stamp
+    return client._run_coroutine(client._connection.blobs.put_record(record, stamp, TIMEOUT))
 
 
-def change_version(**fields):
-    return lambda download: (replace(download[0], **fields), download[1])
+def substitute_version(monkeypatch, version):
+    send_read = Connection.send_read
+
+    async def send_or_substitute(connection, request, *arguments):
+        if isinstance(request, GetVersion):
+            return version
+        return await send_read(connection, request, *arguments)
+
+    monkeypatch.setattr(Connection, "send_read", send_or_substitute)
 
 
-def raise_missing_blob(_):
-    raise NotFoundError("no server has the blob")
+def run_failing_audit(cluster, on_workers, capsys):
+    options = ["--on-workers"] * on_workers
+    assert main(["audit", "--cluster", cluster.url, "--model", MODEL, *options]) == 1
+    return capsys.readouterr().err
 
 
-# Maps a case to the function whose result is changed, the change, and the expected mismatch.
-CORRUPTIONS = {
-    "dual": ("read_duals", change_dual, "recomputed from rows and duals"),
-    "rows": (
-        "decode_batch",
-        lambda rows: dataclasses.replace(rows, values=rows.values * 0.999),
-        "recomputed from rows and duals",
+def use_weights_part(manifest, earlier):
+    parts = list(manifest.shards[0])
+    parts[WEIGHTS_PART] = earlier.shards[0][WEIGHTS_PART]
+    return {"shards": (tuple(parts), *manifest.shards[1:])}
+
+
+def use_dense_weights(manifest, earlier):
+    dense = replace(manifest.solver.dense, weights=earlier.solver.dense.weights)
+    return {"solver": replace(manifest.solver, dense=dense)}
+
+
+# Maps a case to the manifest's fields that an earlier round's replace, and the expected mismatch.
+MANIFEST_CHANGES = {
+    "duals": (lambda _, earlier: {"groups": earlier.groups}, "shard 0: the column sums differ"),
+    "dense_sums": (lambda _, earlier: {"groups": earlier.groups}, "the dense sums differ"),
+    "anchor": (lambda _, earlier: {"base_shards": earlier.base_shards}, "the previous round"),
+    "weights": (use_weights_part, "shard 0: the served weights differ"),
+    "dense_weights": (use_dense_weights, "the dense weights"),
+    "summary": (
+        lambda manifest, earlier: {
+            "solver": replace(manifest.solver, sparse_summary=earlier.solver.sparse_summary)
+        },
+        "the terms of the bounds differ",
     ),
-    "served_weight": ("decode_model", change_weight, "downloaded model"),
-    "anchor": ("verify_step", lambda _: False, "anchor"),
-    "gap": ("download_version", change_version(gap=0.0), "gap=0.0"),
-    "primal": ("download_version", change_version(primal=0.1), "primal=0.1"),
-    "dual_bound": ("download_version", change_version(dual=0.9), "dual=0.9"),
-    "certified": ("download_version", change_version(target_gap=1e-12), "certified with gap"),
-    "missing_blob": ("read_duals", raise_missing_blob, "missing"),
+    "blocks": (lambda manifest, _: {"groups": manifest.groups[1:]}, "each block exactly once"),
+}
+VERSION_CHANGES = {
+    "gap=0.0": {"gap": 0.0},
+    "primal=0.1": {"primal": 0.1},
+    "dual=0.9": {"dual": 0.9},
+    "certified with gap": {"target_gap": 1e-12},
+    "stored data is missing": {"dual_manifest": MISSING_DIGEST},
 }
 
 
-def test_audit_recomputes_reported_gap(shared_client, audited_version):
-    report = shared_client.audit_version(MODEL)
+@for_both_runners
+def test_audit_recomputes_reported_gap(shared_client, audited_version, on_workers):
+    report = shared_client.audit_version(MODEL, on_workers=on_workers)
     assert report.mismatches == []
     assert report.gap == pytest.approx(audited_version.gap, abs=1e-12)
 
 
-@pytest.mark.parametrize("case", CORRUPTIONS)
-def test_audit_detects_corruption(shared_cluster, audited_version, monkeypatch, capsys, case):
-    name, change_result, expected_message = CORRUPTIONS[case]
-    function = getattr(audits, name)
+@for_both_runners
+@pytest.mark.parametrize("case", MANIFEST_CHANGES)
+def test_audit_detects_changed_state(
+    shared_cluster, shared_client, audited_version, monkeypatch, capsys, case, on_workers
+):
+    list_changes, expected_message = MANIFEST_CHANGES[case]
+    manifest = read_record(shared_client, audited_version.manifest, Manifest)
+    earlier = shared_client.get_version(MODEL, audited_version.version - 2)
+    changes = list_changes(manifest, read_record(shared_client, earlier.manifest, Manifest))
+    digest = store_record(shared_client, replace(manifest, **changes))
+    substitute_version(monkeypatch, replace(audited_version, manifest=digest, dual_manifest=digest))
+    assert expected_message in run_failing_audit(shared_cluster, on_workers, capsys)
 
-    async def change_awaited_result(awaitable):
-        return change_result(await awaitable)
 
-    def call_and_change(*arguments):
-        result = function(*arguments)
-        return (change_awaited_result if hasattr(result, "__await__") else change_result)(result)
+@pytest.mark.parametrize("message", VERSION_CHANGES)
+def test_audit_detects_false_claims(shared_cluster, audited_version, monkeypatch, capsys, message):
+    substitute_version(monkeypatch, replace(audited_version, **VERSION_CHANGES[message]))
+    assert message in run_failing_audit(shared_cluster, False, capsys)
 
-    monkeypatch.setattr(audits, name, call_and_change)
-    assert main(["audit", "--cluster", shared_cluster.url, "--model", MODEL]) == 1
-    assert expected_message in capsys.readouterr().err
+
+def test_audit_detects_another_served_model(shared_client, audited_version, monkeypatch):
+    index = read_record(shared_client, audited_version.weights, WeightIndex)
+    digest = store_record(
+        shared_client, replace(index, intercept=np.nextafter(index.intercept, 0).item())
+    )
+    substitute_version(monkeypatch, replace(audited_version, weights=digest))
+    assert "the served model differs" in shared_client.audit_version(MODEL).mismatches[0]
+
+
+def test_audit_detects_other_rows(shared_client, audited_version, monkeypatch):
+    decode_block = audit_tasks.decode_block
+
+    def decode_and_negate_labels(content):
+        rows = decode_block(content)
+        return dataclasses.replace(rows, labels=1 - rows.labels)
+
+    monkeypatch.setattr(audit_tasks, "decode_block", decode_and_negate_labels)
+    assert "outside their feasible range" in shared_client.audit_version(MODEL).mismatches[0]
 
 
 def test_dual_bound_comes_from_dual_manifest(shared_client, audited_version, monkeypatch):
-    earlier = shared_client.get_version(MODEL, audited_version.version - 1)
-    download_version = audits.download_version
-
-    async def use_earlier_duals(*arguments):
-        download = await download_version(*arguments)
-        return change_version(dual_manifest=earlier.dual_manifest)(download)
-
-    monkeypatch.setattr(audits, "download_version", use_earlier_duals)
+    earlier = shared_client.get_version(MODEL, audited_version.version - 2)
+    earlier_dual = shared_client.audit_version(MODEL, earlier.version).dual
+    dual_manifest = earlier.dual_manifest or earlier.manifest
+    substitute_version(monkeypatch, replace(audited_version, dual_manifest=dual_manifest))
     report = shared_client.audit_version(MODEL)
-    assert report.dual == pytest.approx(earlier.dual, abs=1e-12)
+    assert report.dual == pytest.approx(earlier_dual, abs=1e-12)
     assert report.primal == pytest.approx(audited_version.primal, abs=1e-12)
 
 
-def test_uncertified_versions_with_huge_sentinels_match(shared_client, unique_name, monkeypatch):
-    rows = generate_sentinels(5, 1e29, "same rows")
-    shared_client.import_matrix(unique_name, convert_to_csr(rows, 9), rows.labels)
+def test_collected_version_is_not_a_mismatch(shared_client, audited_version, monkeypatch):
+    substitute_version(monkeypatch, replace(audited_version, manifest=MISSING_DIGEST))
+    with pytest.raises(CollectedError, match="no longer retained"):
+        shared_client.audit_version(MODEL)
+
+
+def test_loaded_version_is_refused(shared_client, audited_version, unique_name, tmp_path):
+    shared_client.export_model(MODEL, tmp_path / "model.npz")
+    shared_client.upload_model(unique_name, tmp_path / "model.npz")
+    with pytest.raises(InvalidInputError, match="loaded from a file"):
+        shared_client.audit_version(unique_name)
+
+
+@pytest.mark.parametrize("loss", ["logistic", "hinge", "squared"])
+@pytest.mark.parametrize("sentinel", [999_999_999, 1e29])
+def test_uncertified_versions_with_sentinels_match(shared_client, unique_name, loss, sentinel):
+    matrix, labels = create_problem()
+    matrix = matrix.toarray()
+    matrix[::20, :4] = sentinel
+    shared_client.import_matrix(unique_name, matrix, labels)
     with pytest.raises(NotCertifiedError):
-        shared_client.train_model(unique_name, unique_name, loss="squared", max_rounds=15)
+        shared_client.train_model(unique_name, unique_name, loss=loss, max_rounds=5, gap=1e-12)
     for version in shared_client.list_versions(unique_name):
         assert shared_client.audit_version(unique_name, version.version).mismatches == []
-    download_version = audits.download_version
 
-    async def lower_primal(*arguments):
-        return change_version(primal=0.01)(await download_version(*arguments))
 
-    monkeypatch.setattr(audits, "download_version", lower_primal)
-    assert "primal=0.01" in shared_client.audit_version(unique_name, "latest").mismatches[0]
+def test_audit_on_workers_survives_a_failed_worker():
+    with LocalCluster.start(None, 3) as cluster, Client(cluster.urls, retry_timeout=5) as client:
+        import_rows(client, "rows")
+        version = client.train_model(MODEL, "rows", features=40_000)
+        cluster.kill_nodes([read_record(client, version.manifest, Manifest).groups[0].worker_id])
+        assert client.audit_version(MODEL, on_workers=True).mismatches == []

@@ -5,8 +5,7 @@ import itertools
 import pytest
 
 from dualgap import Client
-from dualgap.client import audits
-from dualgap.errors import CollectedError, MissingBlobError
+from dualgap.errors import CollectedError
 from tests.client.problems import compute_objective, create_problem
 from tests.helpers import wait_until
 
@@ -18,23 +17,6 @@ def test_download_of_collected_version_is_not_retried(shared_cluster, shared_cli
     numbers = itertools.cycle([1, 2, 3])  # More versions than a server caches.
     with Client(shared_cluster.urls) as client, pytest.raises(CollectedError, match="retained"):
         wait_until(lambda: client.download_model(unique_name, next(numbers)) is None)
-
-
-def test_audit_reports_no_mismatch_for_collected_version(shared_client, unique_name, monkeypatch):
-    shared_client.import_matrix(unique_name, *create_problem())
-    shared_client.train_model(unique_name, unique_name, gap=1e-9)
-    collected, download_version = shared_client.get_version(unique_name, 1), audits.download_version
-
-    async def download_collected_version(*arguments):
-        return collected, (await download_version(*arguments))[1]
-
-    async def raise_missing_blob(*arguments):
-        raise MissingBlobError("no server stores the blob")
-
-    monkeypatch.setattr(audits, "download_version", download_collected_version)
-    monkeypatch.setattr(audits, "read_duals", raise_missing_blob)
-    with pytest.raises(CollectedError):
-        shared_client.audit_version(unique_name)
 
 
 @pytest.mark.parametrize("loss", ["logistic", "hinge"])

@@ -112,8 +112,10 @@ def test_versions_keep_their_weights_and_gaps(client, fixture_directory):
     for record in records:
         assert_stored_model(client, record)
         version = record["version"]
-        report = client.audit_version(version["model"], version["version"])
+        on_workers = version["version"] % 2 == 0
+        report = client.audit_version(version["model"], version["version"], on_workers=on_workers)
         assert report.mismatches == [], version
+        assert report.primal == pytest.approx(version["primal"] or report.primal, rel=1e-4)
 
 
 def test_finished_job_exports_the_same_file(client, fixture_directory, tmp_path):

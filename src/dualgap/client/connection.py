@@ -18,6 +18,7 @@ from dualgap.protocol.api import (
     DeclareServerLost,
     GetClusterTag,
     GetStatus,
+    NodeStatus,
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.transport.addresses import parse_address
@@ -88,6 +89,17 @@ class Connection:
         status = await self.send_read(GetStatus())
         self.blobs.server_set = status.server_set
         return status
+
+    async def list_workers(self) -> list[NodeStatus]:
+        """Return the live workers that are not draining. Waits up to retry_timeout for one."""
+
+        async def require_workers() -> list[NodeStatus]:
+            nodes = (node for node in (await self.get_status()).nodes if node.role == "worker")
+            if workers := [node for node in nodes if node.is_live and not node.is_draining]:
+                return workers
+            raise UnavailableError("the cluster has no live worker")
+
+        return await retry_unavailable(require_workers, self.retry_timeout)
 
     @asynccontextmanager
     async def track_servers(self) -> AsyncIterator[None]:

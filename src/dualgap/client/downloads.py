@@ -31,12 +31,3 @@ async def download_model(
             raise UnavailableError(str(error)) from error
 
     return await retry_unavailable(attempt_download, connection.retry_timeout)
-
-
-async def download_version(
-    connection: Connection, model: str, selector: str
-) -> tuple[Version, bytes]:
-    from dualgap.data.model_file import encode_model
-
-    version, downloaded = await download_model(connection, model, selector)
-    return version, encode_model(downloaded)

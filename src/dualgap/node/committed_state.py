@@ -12,7 +12,6 @@ from dualgap.data.blocks import decode_block
 from dualgap.data.rows import Rows
 from dualgap.data.sampling import correct_rows
 from dualgap.errors import FormatVersionError
-from dualgap.node.stored_models import read_model as read_model
 from dualgap.protocol.manifest import (
     MANIFEST_VERSION,
     Block,
@@ -89,7 +88,7 @@ async def read_sparse_weights(
     parts: Sequence[Digest],
     select_features: Callable[[NDArray[np.int64]], NDArray[np.bool_]],
 ) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
-    """Return the selected features of parts and of index.extra_weights, ascending, and their weights."""
+    """Return the selected features of parts and of extra_weights, ascending, and their weights."""
 
     def select_pairs(
         features: NDArray[np.int64], weights: NDArray[np.float64]

@@ -1,8 +1,9 @@
 """Reads the model of a version from its stored weights. Readers import this without Numba."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.concurrency import map_concurrently, run_blocking
 from dualgap.data.model_file import Certificate, Model, ModelMetadata
@@ -24,26 +25,32 @@ async def read_weight_index(blobs: BlobClient, version: Version) -> WeightIndex:
 
 async def read_model(blobs: BlobClient, version: Version) -> Model:
     """Raises CollectedError if no server that blobs knows has the weights."""
+    try:
+        index, derived_parts = await _read_index_and_parts(blobs, version)
+        weights = await read_weights(blobs, index, derived_parts)
+    except MissingBlobError as error:
+        raise CollectedError(
+            f"the weights of version {version.version} of model {version.model!r} are not retained"
+        ) from error
+    return Model(weights, index.intercept, _create_metadata(version, index))
 
+
+async def read_weights(
+    blobs: BlobClient, index: WeightIndex, known_parts: Mapping[Digest, bytes] = {}
+) -> NDArray[np.float64]:
     def scatter_part(content: Buffer) -> None:
         features, values = decode_weight_part(content)
         weights[features] = values
 
     async def read_part(digest: Digest) -> None:
-        content = derived_parts.get(digest) or await blobs.get_blob(digest, READ_TIMEOUT)
+        content = known_parts.get(digest) or await blobs.get_blob(digest, READ_TIMEOUT)
         await run_blocking(scatter_part, content)
 
-    try:
-        index, derived_parts = await _read_index_and_parts(blobs, version)
-        weights = np.zeros(index.feature_count)
-        await map_concurrently(read_part, index.parts, CONCURRENT_PART_COUNT)
-    except MissingBlobError as error:
-        raise CollectedError(
-            f"the weights of version {version.version} of model {version.model!r} are not retained"
-        ) from error
+    weights = np.zeros(index.feature_count)
+    await map_concurrently(read_part, index.parts, CONCURRENT_PART_COUNT)
     for feature, weight in index.extra_weights:
         weights[feature] = weight
-    return Model(weights, index.intercept, _create_metadata(version, index))
+    return weights
 
 
 def reject_retained_version(version: Version, retained: Sequence[Version]) -> None:

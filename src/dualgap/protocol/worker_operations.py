@@ -1,4 +1,4 @@
-"""Requests that clients send directly to workers, to import files and to evaluate a model.
+"""Requests that clients send directly to workers, to import files, evaluate a model or audit it.
 
 These operations can take minutes. A worker replies None after POLL_SECONDS while one is running,
 and the client repeats the same request, so that a failed worker is told apart from a busy one.
@@ -9,9 +9,12 @@ import msgspec
 from dualgap.data.metrics import MetricSums
 from dualgap.data.model_file import ModelMetadata
 from dualgap.data.specification import ReadOptions
+from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.manifest import Block
 from dualgap.protocol.records import Partition, Version
+from dualgap.solver.certificate.audit import RowAudit, ShardAudit
+from dualgap.storage.digests import Digest
 from dualgap.transport.calls import Request
 
 POLL_SECONDS = 2.0
@@ -56,3 +59,38 @@ class EvaluateVersion(Request[BlockMetrics | None], frozen=True):
     version: Version
     blocks: tuple[Block, ...]
     class_labels: tuple[float, float] | None
+
+
+class SumLosses(Request[float | None], frozen=True):
+    """Sum the weighted losses of a version of release 0.1.0 over one share of its blocks."""
+
+    operation_id: str
+    version: Version
+    share_index: int
+    share_count: int
+
+
+class ShareResult(msgspec.Struct, frozen=True):
+    rows: RowAudit
+    update: bytes
+
+
+class AuditShare(Request[ShareResult | None], frozen=True):
+    """Recompute the sums of a share of the dual groups. The reply has the update for shard_index.
+
+    Requests that differ only in shard_index name the same operation.
+    """
+
+    operation_id: str
+    manifest: Digest
+    share_index: int
+    share_count: int
+    shard_index: int | None = None
+
+
+class AuditShard(Request[ShardAudit | None], frozen=True):
+    """Compare a shard with the total of all shares, which the given workers compute."""
+
+    operation_id: str
+    shard_index: int
+    shares: tuple[tuple[NodeStatus, AuditShare], ...]

@@ -1,27 +1,37 @@
-"""Serves a client's requests to import the worker's files and to evaluate a model."""
+"""Serves a client's requests to import the worker's files, and to evaluate or audit a model."""
 
 import asyncio
 from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from dualgap.concurrency import has_task_failed, map_concurrently, run_blocking, start_shared_task
 from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_sums
+from dualgap.node.audit_tasks import RETRY_TIMEOUT, AuditTasks
 from dualgap.node.block_batches import batch_blocks, decode_batch
-from dualgap.node.committed_state import read_model
 from dualgap.node.context import NodeContext
+from dualgap.node.stored_models import read_model
+from dualgap.node.worker_calls import run_operation
+from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.manifest import Block
 from dualgap.protocol.worker_operations import (
     POLL_SECONDS,
+    AuditShard,
+    AuditShare,
     BlockMetrics,
     DescribeWorkerFile,
     EvaluateVersion,
     ImportWorkerFile,
     ListWorkerFiles,
+    ShareResult,
+    SumLosses,
 )
+from dualgap.solver.certificate.audit import ShardAudit
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
-from dualgap.transport.calls import Access
+from dualgap.transport.calls import Access, Network
 from dualgap.worker.import_directory import ImportDirectory
 
 # An operation is cancelled, and its result dropped, when no request has named it for this long.
@@ -37,16 +47,29 @@ def add_operation_handlers(
     context: NodeContext, blobs: BlobClient, block_cache: BlockCache
 ) -> None:
     files = ImportDirectory(context.import_directory, blobs)
+    audits = AuditTasks(blobs, block_cache, context.thread_count)
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,
         DescribeWorkerFile: files.describe_file,
         ImportWorkerFile: files.import_file,
         EvaluateVersion: partial(_evaluate_version, blobs, block_cache),
+        SumLosses: audits.sum_losses,
+        AuditShard: partial(_audit_shard, context.network, audits),
     }
     operations = _PolledOperations()
     for request_type, handler in handlers.items():
         poll_operation = partial(operations.poll_operation, handler)
         context.router.add_handler(request_type, poll_operation, Access.OPERATOR)
+
+    async def poll_share(request: AuditShare) -> ShareResult | None:
+        if (result := await operations.poll_operation(audits.audit_share, request)) is None:
+            return None
+        rows, updates = result
+        return ShareResult(
+            rows, b"" if request.shard_index is None else updates[request.shard_index]
+        )
+
+    context.router.add_handler(AuditShare, poll_share, Access.OPERATOR)
 
 
 class _PolledOperations:
@@ -75,6 +98,15 @@ class _PolledOperations:
     def _expire_operation(self, operation_id: str) -> None:
         self._expiry_timers.pop(operation_id).cancel()
         self._tasks.pop(operation_id).cancel()
+
+
+async def _audit_shard(network: Network, audits: AuditTasks, request: AuditShard) -> ShardAudit:
+    async def read_update(worker: NodeStatus, share: AuditShare) -> bytes:
+        share = replace(share, shard_index=request.shard_index)
+        return (await run_operation(network, [worker], share, RETRY_TIMEOUT)).update
+
+    updates = [partial(read_update, *source) for source in request.shares]
+    return await audits.audit_shard(request.shares[0][1].manifest, request.shard_index, updates)
 
 
 async def _evaluate_version(

@@ -1,0 +1,105 @@
+"""Runs the tasks of an audit in this process, or divides them among the workers."""
+
+import itertools
+import math
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from dualgap.client.connection import Connection
+from dualgap.concurrency import gather_results, map_concurrently
+from dualgap.data.parallel import count_cores
+from dualgap.errors import UnavailableError
+from dualgap.node.audit_tasks import AuditTasks, list_owners
+from dualgap.node.committed_state import CONCURRENT_SHARD_READS
+from dualgap.node.worker_calls import Worker, create_operation_id, run_operation
+from dualgap.protocol.api import NodeStatus
+from dualgap.protocol.manifest import Manifest
+from dualgap.protocol.records import Version
+from dualgap.protocol.worker_operations import AuditShard, AuditShare, SumLosses
+from dualgap.solver.certificate.audit import RowAudit, ShardAudit
+from dualgap.storage.digests import Digest
+from dualgap.transport.calls import Reply, Request
+
+Audits = tuple[list[RowAudit], list[ShardAudit]]
+MAX_ATTEMPT_COUNT = 3
+
+
+class LocalRunner:
+    def __init__(self, connection: Connection) -> None:
+        self._tasks = AuditTasks(connection.blobs, connection.blobs, count_cores())
+
+    async def sum_losses(self, version: Version) -> float:
+        return await self._tasks.sum_losses(SumLosses("", version, 0, 1))
+
+    async def audit_manifest(self, digest: Digest, manifest: Manifest) -> Audits:
+        audit, updates = await self._tasks.audit_share(AuditShare("", digest, 0, 1))
+
+        async def get_update(index: int) -> bytes:
+            return updates[index]
+
+        return [audit], await map_concurrently(
+            lambda index: self._tasks.audit_shard(digest, index, [partial(get_update, index)]),
+            range(len(updates)),
+            CONCURRENT_SHARD_READS,
+        )
+
+
+class WorkerRunner:
+    """Column sums pass from worker to worker. The client receives a few numbers from each."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    async def sum_losses(self, version: Version) -> float:
+        workers = await self._connection.list_workers()
+        losses = await gather_results(
+            self._run_operation(
+                [*workers[index:], *workers[:index]],
+                SumLosses(create_operation_id(), version, index, len(workers)),
+            )
+            for index in range(len(workers))
+        )
+        return math.fsum(losses)
+
+    async def audit_manifest(self, digest: Digest, manifest: Manifest) -> Audits:
+        """After a failure, the other workers still have the results of their shares."""
+        count = len(list_owners(manifest))
+        shares = [AuditShare(create_operation_id(), digest, index, count) for index in range(count)]
+        for _ in range(MAX_ATTEMPT_COUNT - 1):
+            with suppress(UnavailableError):
+                return await self._run_attempt(manifest, shares)
+        return await self._run_attempt(manifest, shares)
+
+    async def _run_attempt(self, manifest: Manifest, shares: list[AuditShare]) -> Audits:
+        workers = await self._connection.list_workers()
+        by_id = {worker.node_id: worker for worker in workers}
+        sources = tuple(
+            (by_id.get(owner, workers[share.share_index % len(workers)]), share)
+            for owner, share in zip(list_owners(manifest), shares, strict=True)
+        )
+
+        async def audit_shard(index: int) -> ShardAudit:
+            request = AuditShard(create_operation_id(), index, sources)
+            return await self._run_operation([workers[index % len(workers)]], request)
+
+        async def audit_share(worker: NodeStatus, share: AuditShare) -> RowAudit:
+            return (await self._run_operation([worker], share)).rows
+
+        results: list[Any] = await gather_results(
+            [
+                gather_results(itertools.starmap(audit_share, sources)),
+                map_concurrently(audit_shard, range(len(manifest.shards)), 2 * len(workers)),
+            ]
+        )
+        return results[0], results[1]
+
+    async def _run_operation(
+        self, workers: Sequence[Worker], request: Request[Reply | None]
+    ) -> Reply:
+        connection = self._connection
+        return await run_operation(connection.network, workers, request, connection.retry_timeout)
+
+
+Runner = LocalRunner | WorkerRunner

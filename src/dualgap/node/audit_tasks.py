@@ -1,0 +1,123 @@
+"""The parts of an audit, which run on the workers or in the client and read only stored blobs.
+
+Each share of the rows gives exact column sums for every shard, and each shard is compared with the
+total of those.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
+from itertools import chain
+
+from dualgap.concurrency import gather_results, map_concurrently, run_blocking
+from dualgap.data.blocks import decode_block
+from dualgap.legacy.objective import sum_losses
+from dualgap.node.block_batches import SCAN_BATCH_SIZE, batch_blocks, decode_batch
+from dualgap.node.committed_state import (
+    RECORD_TIMEOUT,
+    ManifestVersion,
+    PlanRows,
+    read_blocks,
+    read_manifest,
+    read_plan_blocks,
+    read_shard,
+)
+from dualgap.node.duals import read_duals
+from dualgap.node.retries import retry_unavailable
+from dualgap.node.stored_models import read_model, read_weights
+from dualgap.protocol.manifest import Block, GroupIndex, Manifest, create_weight_index, select_block
+from dualgap.protocol.worker_operations import AuditShare, SumLosses
+from dualgap.solver.certificate.audit import RowAudit, RowAuditor, ShardAudit, audit_shard
+from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.shard.updates import StatisticsSum
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.block_cache import BlockCache
+from dualgap.storage.digests import Buffer, Digest
+
+READ_TIMEOUT = 60.0
+RETRY_TIMEOUT = 15.0
+# One batch is fetched while another is added.
+CONCURRENT_BATCH_COUNT = 2
+
+
+def list_owners(manifest: Manifest) -> list[str]:
+    """Return the workers that wrote the duals, whose disk caches are likely to have those rows."""
+    return sorted({group.worker_id for group in manifest.groups})
+
+
+class AuditTasks:
+    """rows is the source of the blocks. Both kinds verify each block against its digest."""
+
+    def __init__(self, blobs: BlobClient, rows: BlobClient | BlockCache, thread_count: int) -> None:
+        self._blobs, self._rows, self._thread_count = blobs, rows, thread_count
+
+    async def sum_losses(self, request: SumLosses) -> float:
+        blobs, model = self._blobs, await read_model(self._blobs, request.version)
+        manifest = await blobs.get_record(request.version.manifest, ManifestVersion, RECORD_TIMEOUT)
+        plan = await blobs.get_record(manifest.plan, PlanRows, RECORD_TIMEOUT)
+        blocks = await read_blocks(blobs, plan.partitions)
+
+        async def sum_batch(batch: list[Block]) -> float:
+            contents = await self._read_rows(batch)
+            rows = await run_blocking(decode_batch, batch, contents, model.metadata.class_labels)
+            return await run_blocking(sum_losses, model, rows)
+
+        batches = batch_blocks(blocks[request.share_index :: request.share_count])
+        return math.fsum(await map_concurrently(sum_batch, batches, self._thread_count + 1))
+
+    async def audit_share(self, request: AuditShare) -> tuple[RowAudit, list[bytes]]:
+        """Also return an update for each shard."""
+        manifest, plan = await read_manifest(self._blobs, request.manifest)
+        index, threads = create_weight_index(plan, manifest), Threads(self._thread_count)
+        weights = await read_weights(self._blobs, index)
+        blocks = list(chain.from_iterable(await read_plan_blocks(self._blobs, plan)))
+        auditor = RowAuditor(plan.problem, manifest.solver, weights, index.intercept, threads)
+        group_index, lock = GroupIndex(manifest.groups), asyncio.Lock()
+
+        async def add_batch(batch: list[Block]) -> None:
+            groups = group_index.select_groups([block.block_id for block in batch])
+            read = partial(read_duals, self._blobs, groups, blocks, READ_TIMEOUT)
+            duals = await retry_unavailable(read, RETRY_TIMEOUT)
+            contents = await self._read_rows(batch)
+            async with lock:
+                rows = await run_blocking(threads.map_items, decode_block, contents)
+                await run_blocking(
+                    auditor.add_blocks,
+                    {block.key: part for block, part in zip(batch, rows, strict=True)},
+                    list(map(select_block, batch)),
+                    [duals[block.block_id] for block in batch],
+                )
+
+        owners = list_owners(manifest)[request.share_index :: request.share_count]
+        groups = (group for group in manifest.groups if group.worker_id in owners)
+        share = (blocks[block_id] for group in groups for block_id in group.block_ids)
+        batches = batch_blocks(share, 2 * SCAN_BATCH_SIZE * self._thread_count)
+        await map_concurrently(add_batch, batches, CONCURRENT_BATCH_COUNT)
+        return await run_blocking(auditor.finish_audit)
+
+    async def audit_shard(
+        self, digest: Digest, index: int, updates: Iterable[Callable[[], Awaitable[Buffer]]]
+    ) -> ShardAudit:
+        """updates has one function for each share."""
+        manifest, plan = await read_manifest(self._blobs, digest)
+        assert manifest.base_solver is not None and manifest.step is not None
+        read_state = partial(read_shard, self._blobs, plan.problem, index)
+        shard = await read_state(manifest.shards[index])
+        base = await read_state(manifest.base_shards[index]) if manifest.base_shards else None
+        total, lock = StatisticsSum(), asyncio.Lock()
+
+        async def add_update(read_update: Callable[[], Awaitable[Buffer]]) -> None:
+            update = await read_update()
+            async with lock:
+                await run_blocking(total.add_update, update, 1)
+
+        await gather_results(map(add_update, updates))
+        return await run_blocking(
+            audit_shard, shard, total, base, manifest.base_solver, manifest.step
+        )
+
+    async def _read_rows(self, blocks: Sequence[Block]) -> list[Buffer]:
+        locations = [block.reference.location for block in blocks]
+        read = partial(self._rows.get_ranges, locations, READ_TIMEOUT)
+        return await retry_unavailable(read, RETRY_TIMEOUT)
