@@ -43,7 +43,7 @@ def main() -> None:
         client.import_files(DATASET, arguments.data)
         set_affinity(os.getpid(), [own_core])
         for node in cluster.nodes:
-            set_affinity(node.pid, cores[arguments.worker_cores :])
+            set_affinity(node.pid, cores[arguments.worker_cores :] or [own_core])
         pids = [node.pid for node in cluster.nodes if node.role == "worker"]
         with share_cores(pids, cores[: arguments.worker_cores]) as periods:
             run_series(client, DATASET, arguments, partial(set_periods, periods))
