@@ -77,7 +77,7 @@ def experiment(monkeypatch):
 def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
     async def load_rows_late(store, *arguments):
         """A simulated thread runs at once, so the time limit must arrive before it starts."""
-        await asyncio.sleep(0.3 * (asyncio.get_running_loop().name == "worker-0"))
+        await asyncio.sleep(1.0 * (asyncio.get_running_loop().name == "worker-0"))
         return await load_rows(store, *arguments)
 
     async def run_jobs():
@@ -90,7 +90,7 @@ def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch)
 
     load_rows = RowStore.load_rows
     monkeypatch.setattr(RowStore, "load_rows", load_rows_late)
-    experiment.slow_down_worker(lambda _: True)
+    experiment.slow_down_worker(lambda _: True, factor=50)
     experiment.simulation.run_scenario(run_jobs)
     assert not experiment.evicted_ids
 

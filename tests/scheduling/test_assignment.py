@@ -94,7 +94,7 @@ def test_others_take_the_batches_of_a_worker_that_loads_slowly():
         for worker_id in list(shares)[1:]:
             assignment.confirm_load(worker_id, assignment.start_load(worker_id))
         assignment.update_targets(shares)
-    assert assignment.count_unowned_blocks() < 2 * len(first_batch) < len(TABLE) / 10 / 3
+    assert assignment.count_unowned_blocks() < 2.5 * len(first_batch) < len(TABLE) / 10 / 3
 
 
 def test_job_starts_on_cached_blocks_before_a_new_worker_gets_any():

@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from dualgap.scheduling.throughput import MAX_IDLE_ATTEMPTS, SAMPLE_COUNT, Throughput
+from dualgap.scheduling.throughput import MIN_IDLE_ATTEMPTS, SAMPLE_COUNT, Throughput
 from dualgap.scheduling.timing import compute_time_limit
 
 NORMAL = dict.fromkeys("abcde", 3.0)
@@ -51,13 +51,22 @@ def test_few_shares_change_when_all_times_vary_by_chance():
     assert sum(share != 1 for share in throughput.compute_shares(seconds).values()) <= 20
 
 
-def test_worker_without_a_share_is_measured_again():
-    others = [dict.fromkeys("bcde", 3.0)] * (MAX_IDLE_ATTEMPTS - 1)
-    throughput = record_attempts(NORMAL | {"a": 15.0}, *others)
-    assert throughput.compute_shares("abcde")["a"] == 0
-    assert throughput.compute_shares("a")["a"] == 1
-    throughput.record_attempt(others[0])
-    assert throughput.compute_shares("abcde")["a"] == 1
+@pytest.mark.parametrize(("slow_count", "expected_trials"), [(1, [1]), (4, [1, 2, 4, 8])])
+def test_worker_without_a_share_gets_ever_fewer_trials(slow_count, expected_trials):
+    """The worker is slow in its first slow_count attempts."""
+    throughput, idle_count, trials = record_attempts(NORMAL | {"a": 15.0}), 0, []
+    while (share := throughput.compute_shares("abcde")["a"]) < 1:
+        if share:
+            trials.append(idle_count / MIN_IDLE_ATTEMPTS)
+            throughput.record_attempt(NORMAL | {"a": 15.0} if len(trials) < slow_count else NORMAL)
+        else:
+            idle_count += 1
+            throughput.record_attempt(dict.fromkeys("bcde", 3.0))
+    assert trials == expected_trials
+
+
+def test_only_worker_gets_a_share_however_slow():
+    assert record_attempts(NORMAL | {"a": math.inf}).compute_shares("a") == {"a": 1}
 
 
 def test_loads_set_the_share_until_the_first_attempt():

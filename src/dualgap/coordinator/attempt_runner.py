@@ -4,7 +4,7 @@ import math
 import random
 import statistics
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -79,8 +79,9 @@ class AttemptRunner:
         groups, selected_ids = await run_in_slices(
             _select_owners(pool.group_index, owned_blocks, selected)
         )
-        mean_cost = statistics.fmean(all_costs[worker_id] for worker_id in owned_blocks)
-        time_limit = timing.predict_time_limit(phase, mean_cost)
+        # Workers first read the duals of blocks that have moved, so earlier times do not apply.
+        has_moved = any(len(worker_groups) > 1 for worker_groups in groups.values())
+        time_limit = math.inf if has_moved else timing.predict_time_limit(phase)
         if len(owned_blocks) - len(groups) >= count_quorum(len(owned_blocks)):
             # These few workers have no quorum of their own, from whose times a limit would follow.
             time_limit = min(time_limit, timing.get_round_seconds())
@@ -127,7 +128,7 @@ class AttemptRunner:
         if not attempt.included:
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
         if selected is None or len(selected) >= sum(map(len, owned_blocks.values())):
-            self._record_times(attempt, all_costs, mean_cost)
+            self._record_times(attempt, all_costs)
         return attempt
 
     async def _wait_for_owners(self, phase: Phase, selected: set[int] | None) -> None:
@@ -136,16 +137,14 @@ class AttemptRunner:
         await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds() / 2)
         max_count = len(pool.table) // 2 if phase == "pass" else 0
         await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
-        owned_blocks = pool.scheduler.owned_blocks
-        remaining_ids = [
-            block_id
-            for worker_id in self._stragglers
-            for block_id in owned_blocks.get(worker_id, ())
-            if selected is not None and block_id in selected
-        ]
-        if remaining_ids:
-            await pool.move_blocks(remaining_ids, sorted(owned_blocks.keys() - self._stragglers))
-            await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
+        avoided: dict[str, Sequence[int]] = {}
+        for worker_id, block_ids in pool.scheduler.owned_blocks.items():
+            if not pool.shares.get(worker_id, 1):
+                avoided[worker_id] = block_ids
+            elif selected is not None and worker_id in self._stragglers:
+                avoided[worker_id] = sorted(selected.intersection(block_ids))
+        await pool.avoid_workers(avoided)
+        await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
 
     async def _call_worker(
         self,
@@ -200,6 +199,8 @@ class AttemptRunner:
             limit = compute_time_limit(
                 request.phase, map(extrapolate_seconds, complete), len(attempt.groups)
             )
+            if request.phase != "pass":  # Another attempt for the rest would cost about this much.
+                limit = max(limit, self._timing.get_round_seconds() / 2)
             limit = limit if limit < 0.9 * sent.time_limit_seconds else sent.time_limit_seconds
             seconds = self._term.membership.time - start_time
             if owner_count - len(attempt.pending_workers) < count_quorum(owner_count):
@@ -249,14 +250,16 @@ class AttemptRunner:
         ]
         pool.update_workers()
 
-    def _record_times(self, attempt: Attempt, costs: Mapping[str, float], mean_cost: float) -> None:
+    def _record_times(self, attempt: Attempt, costs: Mapping[str, float]) -> None:
+        mean_cost = statistics.fmean(costs[worker_id] for worker_id in attempt.groups)
         phase, reports = attempt.request.phase, attempt.included
         limit = compute_time_limit(
             phase, map(extrapolate_seconds, reports.values()), len(attempt.groups)
         )
-        self._timing.record_time_limit(phase, limit, mean_cost)
+        self._timing.record_time_limit(phase, limit)
         seconds = {key: math.inf for key in attempt.groups if key in self._pool.workers}
         for worker_id, ready in reports.items():
             seconds[worker_id] = extrapolate_seconds(ready, mean_cost / costs[worker_id])
+            seconds[worker_id] -= ready.phase_seconds["load"]  # Long only after a move.
         self._term.worker_history.throughput.record_attempt(seconds)
         self._pool.rebalance_blocks()

@@ -3,7 +3,10 @@
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+
+import numpy as np
 
 from dualgap.concurrency import Notifier, start_shared_task
 from dualgap.coordinator.term import TICK_SECONDS, Term
@@ -102,15 +105,27 @@ class WorkerPool:
         self._needs_plan = True
         self.update_workers()
 
-    async def move_blocks(self, block_ids: Sequence[int], worker_ids: Sequence[str]) -> None:
-        """Divide the blocks among these workers and wait, if that takes less than a round."""
-        shares = {key: share for key in worker_ids if (share := self.shares.get(key))}
-        byte_count = self.table.byte_counts[list(block_ids)].sum() / max(1, len(shares))
-        round_seconds = self._timing.get_round_seconds()
-        if shares and self._throughput.estimate_load_seconds(byte_count) < round_seconds:
-            self.scheduler.spread_blocks(block_ids, shares)
-            self._start_loaders()
-            await self.wait_until(lambda: self.scheduler.has_arrived(block_ids), round_seconds)
+    async def avoid_workers(self, block_ids: Mapping[str, Sequence[int]]) -> None:
+        """Have others load these blocks of each worker, if that takes less than a round."""
+        shares = {
+            key: share for key, share in self.shares.items() if share and key not in block_ids
+        }
+        ids = [block_id for part in block_ids.values() for block_id in part]
+        byte_count = self.table.byte_counts[ids].sum() / max(1, len(shares))
+        round_seconds, start_time = self._timing.get_round_seconds(), self._term.membership.time
+        if (
+            not (ids and shares)
+            or self._throughput.estimate_load_seconds(byte_count) > round_seconds
+        ):
+            return
+        self.scheduler.spread_blocks(ids, shares)
+        self._start_loaders()
+        # A block stays with its owner if the worker that loads it is slow too.
+        count_moving = partial(self.scheduler.count_moving_blocks, np.array(ids))
+        await self.wait_until(lambda: 3 * count_moving() <= len(ids), round_seconds)
+        await self.wait_until(
+            lambda: not count_moving(), (self._term.membership.time - start_time) / 2
+        )
 
     async def wait_until(self, condition: Callable[[], bool], timeout: float) -> None:
         """Keep the pool up to date until condition holds, or for timeout seconds."""

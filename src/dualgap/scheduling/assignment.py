@@ -22,6 +22,8 @@ NO_WORKER = 0
 ROW_COST = 10
 # Blocks move when a worker's cost differs from its quota by this fraction and one block.
 BALANCE_TOLERANCE = 0.05
+# Unowned blocks change their target when a worker lags by more than a batch.
+LOAD_TOLERANCE = 0.14
 # A worker loads its share in several batches, so that others can take the batches of a slow one.
 BATCHES_PER_SHARE = 8
 MIN_BATCH_BYTES, MAX_BATCH_BYTES = 2**21, 2**28
@@ -61,9 +63,9 @@ class BlockAssignment:
     def count_unowned_blocks(self) -> int:
         return int(np.count_nonzero(self._find_unowned()))
 
-    def has_arrived(self, block_ids: ArrayLike) -> bool:
-        """Tell whether the blocks are owned by their targets."""
-        return bool((self._owners == self._targets)[np.asarray(block_ids, int)].all())
+    def count_moving_blocks(self, block_ids: ArrayLike) -> int:
+        """Count the blocks among block_ids whose target has not loaded them yet."""
+        return int(np.count_nonzero((self._owners != self._targets)[np.asarray(block_ids, int)]))
 
     def list_loaders(self, of_unowned_blocks: bool = False) -> list[str]:
         """Return the workers that have blocks to load."""
@@ -111,20 +113,21 @@ class BlockAssignment:
         """Give every block an owner as soon as possible, and only then balance the workers."""
         weights, is_unowned = self._get_weights(shares), self._find_unowned()
         if not is_unowned.any():
-            return self._balance_targets(self._is_active, weights)
+            return self._balance_targets(self._is_active, weights, BALANCE_TOLERANCE)
         is_waiting = is_unowned & (self._loaders == NO_WORKER)
         is_cached = is_waiting & (weights[self._holders] > 0)
         self._targets[is_cached] = self._holders[is_cached]
-        self._balance_targets(is_waiting & ~is_cached, weights)
+        self._balance_targets(is_waiting & ~is_cached, weights, LOAD_TOLERANCE)
 
     def spread_blocks(self, block_ids: ArrayLike, shares: Mapping[str, float]) -> None:
-        """Divide the blocks among the workers of shares, whatever else those own."""
+        """Divide those blocks that are not moving yet among shares, whatever else those own."""
         is_selected = np.zeros_like(self._is_active)
         is_selected[np.asarray(block_ids, int)] = True
+        is_selected &= self._targets == self._owners
         self._targets[is_selected] = NO_WORKER
-        self._balance_targets(is_selected, self._get_weights(shares))
+        self._balance_targets(is_selected, self._get_weights(shares), 0.0)
 
-    def _balance_targets(self, is_selected: Flags, weights: Floats) -> None:
+    def _balance_targets(self, is_selected: Flags, weights: Floats, tolerance: float) -> None:
         """Make each worker's cost among the selected blocks proportional to its weight."""
         ids = self._order[is_selected[self._order]]
         if not len(ids):
@@ -133,7 +136,7 @@ class BlockAssignment:
         fractions = weights / weights.sum()
         quotas = fractions * costs.sum()
         deficits = quotas - np.bincount(targets, costs, len(weights))
-        margins = BALANCE_TOLERANCE * fractions * self._costs.sum() + costs.max() * (weights > 0)
+        margins = tolerance * fractions * self._costs.sum() + costs.max() * (weights > 0)
         if (np.abs(deficits) <= margins).all():
             return
         # A worker above its quota releases the blocks that are cheapest to move, and then those of

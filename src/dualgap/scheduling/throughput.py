@@ -16,8 +16,10 @@ MIN_CHANGE_FACTOR = 1.15
 # A slower worker would delay a round even with few rows, and gets none. A faster one needs memory.
 MIN_SHARE, MAX_SHARE = 0.25, 1.5
 SLOW_SHARE = 0.5
-# A worker that takes no part in this many attempts is measured again.
-MAX_IDLE_ATTEMPTS = 20
+# A worker without a share gets TRIAL_SHARE after this many attempts, and then ever more rarely.
+MIN_IDLE_ATTEMPTS, MAX_BACKOFF_FACTOR, TRIAL_SHARE = 20, 16, 0.3
+# Loads share the servers and the network, so only a large difference is the worker's own.
+LOAD_NOISE_FACTOR = 1.5
 
 
 class Throughput:
@@ -35,7 +37,9 @@ class Throughput:
         for worker_id in self._loads.keys() - self._samples.keys():
             byte_count, seconds = self._loads[worker_id]
             typical_seconds = byte_count * seconds_per_byte + LOAD_NOISE_SECONDS
-            self._set_speed(worker_id, typical_seconds / (seconds + LOAD_NOISE_SECONDS))
+            self._set_speed(
+                worker_id, typical_seconds / (seconds + LOAD_NOISE_SECONDS), LOAD_NOISE_FACTOR
+            )
         speeds = {worker_id: self._speeds.get(worker_id, 1.0) for worker_id in worker_ids}
         median = statistics.median_high(speeds.values() or [1.0])
         shares = {key: speed / median if median else 1.0 for key, speed in speeds.items()}
@@ -60,23 +64,29 @@ class Throughput:
             ratio = (median + NOISE_SECONDS) / (worker_seconds + NOISE_SECONDS)
             samples = self._samples.setdefault(worker_id, deque(maxlen=SAMPLE_COUNT))
             samples.append(max(ratio**SHARE_EXPONENT, 1e-3))
-            del self._idle_counts[worker_id]
         windows = [self._samples[worker_id] for worker_id in seconds]
         spreads = [max(samples) / min(samples) for samples in windows if len(samples) > 1]
         noise_factor = statistics.median(spreads or [1 / MIN_SHARE])
         for worker_id, samples in zip(seconds, windows, strict=True):
+            # One sample ends a trial, whatever the noise.
+            factor = 1.0 if self._speeds.get(worker_id) == TRIAL_SHARE else noise_factor
             prior = self._speeds.get(worker_id, 1.0) if len(samples) == SAMPLE_COUNT else 1.0
-            self._set_speed(worker_id, min(max(samples), max(min(samples), prior)), noise_factor)
-        for worker_id in self._speeds.keys() - seconds.keys():
-            self._idle_counts[worker_id] += 1
-            if self._idle_counts[worker_id] >= MAX_IDLE_ATTEMPTS:
-                self.forget_worker(worker_id)
+            self._set_speed(worker_id, min(max(samples), max(min(samples), prior)), factor)
+        for worker_id, speed in self._speeds.items():
+            if speed > TRIAL_SHARE:
+                del self._idle_counts[worker_id]
+            elif worker_id not in seconds:
+                self._idle_counts[worker_id] += 1
+                count, remainder = divmod(self._idle_counts[worker_id], MIN_IDLE_ATTEMPTS)
+                if not remainder and (count.bit_count() == 1 or count % MAX_BACKOFF_FACTOR == 0):
+                    self._speeds[worker_id] = TRIAL_SHARE
+                    self._samples[worker_id] = deque(maxlen=SAMPLE_COUNT)
 
     def forget_worker(self, worker_id: str) -> None:
         for estimates in (self._speeds, self._samples, self._loads, self._idle_counts):
             estimates.pop(worker_id, None)
 
-    def _set_speed(self, worker_id: str, speed: float, noise_factor: float = 1.0) -> None:
+    def _set_speed(self, worker_id: str, speed: float, noise_factor: float) -> None:
         """noise_factor is the typical ratio between the samples of one worker."""
         previous = self._speeds.get(worker_id, 1.0)
         if max(speed, previous) > max(MIN_CHANGE_FACTOR, noise_factor) * min(speed, previous):

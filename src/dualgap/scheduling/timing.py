@@ -49,7 +49,7 @@ class Timing:
         self.absence_seconds = 0.0
         self._initial_seconds = previous_deadline_seconds or 2 * IDLE_ABSENCE_SECONDS
         self._round_seconds = deque[float](maxlen=5)
-        self._limits: dict[Phase, deque[tuple[float, float]]] = {}
+        self._limits: dict[Phase, deque[float]] = {}
         self._backoff_factor = 1
 
     def get_round_seconds(self) -> float:
@@ -63,16 +63,12 @@ class Timing:
     def get_transfer_timeout(self) -> float:
         return TRANSFER_TIMEOUT_DEADLINES * self.get_deadline_seconds()
 
-    def predict_time_limit(self, phase: Phase, worker_cost: float) -> float:
-        """Return the largest recent limit of phase, extended if a worker now has more rows."""
-        limits = self._limits.get(phase, ())
-        return max((limit * max(1, worker_cost / cost) for limit, cost in limits), default=math.inf)
+    def predict_time_limit(self, phase: Phase) -> float:
+        return max(self._limits.get(phase, [math.inf]))
 
-    def record_time_limit(self, phase: Phase, seconds: float, worker_cost: float) -> None:
+    def record_time_limit(self, phase: Phase, seconds: float) -> None:
         if seconds < math.inf:
-            self._limits.setdefault(phase, deque(maxlen=SAMPLE_COUNT)).append(
-                (seconds, worker_cost)
-            )
+            self._limits.setdefault(phase, deque(maxlen=SAMPLE_COUNT)).append(seconds)
 
     def record_round(self, seconds: float) -> None:
         self._round_seconds.append(seconds)

@@ -32,6 +32,8 @@ _MAX_RUN_LENGTH, _MIN_RUN_COUNT = 64, 8192
 MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 512, 16_384, 32
 # However late a pass is, it spreads the rest of its slopes over this share of the rows.
 _MIN_VISITED_SHARE = 0.04
+# A worker whose rows lag its clock ends earlier, because it also sends its update more slowly.
+_LAG_FACTOR = 1.5
 _MAX_REVISIT_COUNT = 16
 
 
@@ -95,9 +97,9 @@ class PassRunner:
             run_count = min(len(runs), start + call_size)
             if is_first_visit:
                 max_progress = before + (run_count - start) / (_MIN_VISITED_SHARE * len(runs))
-                self._progress = min(
-                    1.0, max(before, run_count / len(runs), min(max_progress, clock()))
-                )
+                share, elapsed = run_count / len(runs), clock()
+                elapsed += _LAG_FACTOR * max(0.0, elapsed - share)
+                self._progress = min(1.0, max(before, share, min(max_progress, elapsed)))
             increase = self._progress - before
             self._private_progress[thread] += thread_count * increase
             return runs[start:run_count], Progress(
