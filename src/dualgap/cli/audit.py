@@ -10,12 +10,17 @@ from dualgap.errors import DualgapError
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_version_arguments(parser, default_version="latest")
+    parser.add_argument(
+        "--on-workers", action="store_true", help="divide the work among the workers"
+    )
     add_client_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     with create_client(arguments) as client:
-        report = client.audit_version(arguments.model, arguments.version)
+        report = client.audit_version(
+            arguments.model, arguments.version, on_workers=arguments.on_workers
+        )
     fields = describe_report(report)
     if not arguments.json:
         del fields["mismatches"]

@@ -261,11 +261,13 @@ class Client:
         save_model(Path(path), encode_model(downloaded))
         return exported
 
-    def audit_version(self, model: str, version: int | str = "latest") -> "AuditReport":
-        """Recompute a version and its gap in this process, from stored rows and duals."""
+    def audit_version(
+        self, model: str, version: int | str = "latest", *, on_workers: bool = False
+    ) -> "AuditReport":
+        """Recompute a version and its gap from stored rows and duals, here or on the workers."""
         from dualgap.client.audits import audit_version
 
-        return self._run_coroutine(audit_version(self._connection, model, str(version)))
+        return self._run_coroutine(audit_version(self._connection, model, str(version), on_workers))
 
     def evaluate_version(
         self,
