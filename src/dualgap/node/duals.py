@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from dualgap.concurrency import run_blocking
 from dualgap.protocol.manifest import Block, DualGroup
+from dualgap.solver.kernels.arrays import join_views
 from dualgap.solver.kernels.codecs import decode_integers, encode_integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.scans import UNSET_DUAL
@@ -21,7 +22,7 @@ from dualgap.storage.digests import Digest, compute_digest
 
 Duals = NDArray[np.int64]
 
-MIN_CHUNK_ROWS = 16_384
+MIN_CHUNK_ROWS = 131_072
 
 
 class DualChunk(msgspec.Struct, frozen=True, array_like=True):
@@ -48,9 +49,9 @@ def encode_duals(
     """Return a blob with the duals of each block, less those of parent, and the range of its index."""
 
     def encode_chunk(part: slice) -> tuple[bytes, Digest]:
-        values = np.concatenate(duals[part])
+        values = np.concatenate(join_views(duals[part]))
         if parent is not None:
-            values -= np.concatenate(parent[1][part])
+            values -= np.concatenate(join_views(parent[1][part]))
         return (payload := encode_integers(values)), compute_digest(payload)
 
     row_counts, starts, row_count = tuple(map(len, duals)), [0], 0

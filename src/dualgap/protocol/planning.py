@@ -21,6 +21,8 @@ from dualgap.storage.weights import WeightIndex
 
 # Each shard costs every worker two calls per round, which a smaller shard would not repay.
 MIN_SHARD_FEATURES = 16_384
+# The temporary arrays of a larger shard would be mapped and unmapped at every use.
+MAX_SHARD_FEATURES = 2**20
 # Shards are also the unit of work for threads, so few servers host several large ones each.
 MIN_PARALLEL_SHARD_COUNT, PARALLEL_SHARD_FEATURES = 8, 65_536
 # The range of the partitions' weight scales. Beyond the upper end, a warm start normalizes them.
@@ -119,10 +121,13 @@ def _list_partitions(
 
 
 def _count_shards(column_count: int, server_count: int) -> int:
+    server_count = max(1, server_count)
     parallel_count = min(MIN_PARALLEL_SHARD_COUNT, column_count // PARALLEL_SHARD_FEATURES)
-    if parallel_count > server_count > 0:
-        return parallel_count // server_count * server_count
-    return max(1, min(server_count, math.ceil(column_count / MIN_SHARD_FEATURES)))
+    per_server = max(
+        parallel_count // server_count,
+        math.ceil(column_count / (server_count * MAX_SHARD_FEATURES)),
+    )
+    return max(1, min(per_server * server_count, math.ceil(column_count / MIN_SHARD_FEATURES)))
 
 
 def _keep_weight_scales(

@@ -12,7 +12,7 @@ from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.local.batches import RUN_SHIFT, RowSettings, transpose_transform
 from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
-from dualgap.solver.local.pass_runner import Clock, list_runs
+from dualgap.solver.local.pass_runner import Clock, choose_call_size, list_runs
 from dualgap.solver.local.scans import (
     Scan,
     SparseSums,
@@ -25,8 +25,8 @@ from dualgap.solver.local.scans import (
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
 
-# Small blocks are processed in groups of this many rows, and large ones in runs of this length.
-_GROUP_ROW_COUNT, _RUN_LENGTH = 4096, 256
+# A kernel call processes a group of whole blocks, in runs of this length.
+_MIN_GROUP_ROWS, _RUN_LENGTH = 4096, 256
 # A scan that lags its clock by this much will not finish in time, so others take over at once.
 _MAX_LAG = 0.2
 NO_WEIGHTS = np.zeros((0, 1))
@@ -62,9 +62,12 @@ class BlockScanner:
     ) -> None:
         self.table = table = matrix.create_table(selection)
         self._matrix, self._selection = matrix, selection
+        group_size = max(
+            _MIN_GROUP_ROWS, choose_call_size(int(table.first_rows[-1]), matrix.threads.count)
+        )
         # A group has blocks that are all retired or all current.
         keys = np.stack(
-            [table.first_rows[:-1] // _GROUP_ROW_COUNT, [item.is_retired for item in selection]]
+            [table.first_rows[:-1] // group_size, [item.is_retired for item in selection]]
         )
         self._starts = [
             *np.flatnonzero(np.diff(keys, prepend=-1).any(axis=0)).tolist(),

@@ -29,7 +29,7 @@ Clock = Callable[[], float]
 # of a block are correlated, and the local model would follow one block at a time.
 _MAX_RUN_LENGTH, _MIN_RUN_COUNT = 64, 8192
 # A kernel call processes at least this many rows, which repays the call, and at most this many.
-MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 512, 16_384, 32
+MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 512, 65_536, 32
 # However late a pass is, it spreads the rest of its slopes over this share of the rows.
 _MIN_VISITED_SHARE = 0.04
 # A worker whose rows lag its clock ends earlier, because it also sends its update more slowly.
@@ -39,6 +39,11 @@ _MAX_REVISIT_COUNT = 16
 
 def choose_run_length(row_count: int) -> int:
     return min(_MAX_RUN_LENGTH, max(1, row_count // _MIN_RUN_COUNT))
+
+
+def choose_call_size(row_count: int, thread_count: int) -> int:
+    rows = row_count // (_CALLS_PER_THREAD * thread_count)
+    return min(_MAX_CALL_ROWS, max(MIN_CALL_ROWS, rows))
 
 
 def list_runs(first_rows: Integers, run_length: int) -> Integers:
@@ -85,8 +90,7 @@ class PassRunner:
         progress follows the rows or the time, whichever is further.
         """
         is_first_visit, thread_count = self._progress == 0, len(self._states)
-        call_rows = len(runs) * run_length // (_CALLS_PER_THREAD * thread_count)
-        call_size = min(_MAX_CALL_ROWS, max(MIN_CALL_ROWS, call_rows)) // run_length
+        call_size = choose_call_size(len(runs) * run_length, thread_count) // run_length
         settings, lock, run_count = (
             self._settings._replace(run_length=run_length),
             threading.Lock(),

@@ -8,7 +8,7 @@ import numpy as np
 
 from dualgap.data.rows import Rows
 from dualgap.solver.dense.block import create_dense_sums, decode_matrix, decode_vector
-from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
+from dualgap.solver.kernels.arrays import Floats, Integers, extend_array, join_views
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import RowSettings, create_row_settings
@@ -29,7 +29,7 @@ from dualgap.solver.problem import Problem
 
 # A thread is worth its private records and its larger sigma if it gets this many kernel calls.
 _MIN_CALLS_PER_THREAD = 8
-_COPY_ROW_COUNT = 2**18
+_COPY_ROW_COUNT = 2**20
 
 
 class StepInput(NamedTuple):
@@ -249,7 +249,9 @@ class WorkerSolver:
     def _concatenate_duals(self, parts: Sequence[Integers], first_rows: Integers) -> Integers:
         def copy_parts(index: int) -> None:
             start, stop = starts[index : index + 2]
-            np.concatenate(parts[start:stop], out=duals[first_rows[start] : first_rows[stop]])
+            np.concatenate(
+                join_views(parts[start:stop]), out=duals[first_rows[start] : first_rows[stop]]
+            )
 
         duals = np.empty(first_rows[-1], np.int64)
         starts = [
