@@ -41,13 +41,14 @@ class Experiment:
         monkeypatch.setattr(WorkerPool, "_evict_worker", record_eviction)
 
     async def run_job(self, name, gap=0.002):
+        """Return the rounds of a certified job."""
         await wait_until(lambda: self.states[-1].datasets)
         await asyncio.sleep(3.0)
         self.calls.clear()
         options = JobOptions(name, name, ("window",), gap=gap)
         await self.simulation.client.send_change(api.SubmitJob(options))
         await wait_until(lambda: self.states[-1].find_job(name).state == "certified")
-        return self.states[-1].find_job(name)
+        return self.states[-1].list_rounds(self.states[-1].find_job(name))
 
     def list_attempts(self, worker_id):
         return [
@@ -85,8 +86,8 @@ def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch)
         (request, ready), *_ = experiment.list_attempts("worker-0")
         assert request.phase == "statistics"
         assert 0 < len(ready.evaluated_block_ids) < len(request.groups[0].block_ids)
-        job = await experiment.run_job("second", gap=0.05)
-        assert max(record.included_workers for record in job.recent_rounds) == WORKER_COUNT - 1
+        rounds = await experiment.run_job("second", gap=0.05)
+        assert max(record.included_workers for record in rounds) == WORKER_COUNT - 1
 
     load_rows = RowStore.load_rows
     monkeypatch.setattr(RowStore, "load_rows", load_rows_late)
@@ -112,7 +113,7 @@ def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experimen
 
 def test_certificate_does_not_wait_for_a_straggler(experiment):
     async def run_jobs():
-        last_round = (await experiment.run_job("first")).round_count
+        last_round = len(await experiment.run_job("first"))
         experiment.slow_down_worker(lambda round_count: round_count >= last_round)
         await experiment.run_job("second")
         (request, ready), (last_request, _) = (
@@ -131,8 +132,7 @@ def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
             experiment.cluster.machines[target].loop.slowdown_factor = 300
 
     async def run_job():
-        job = await experiment.run_job("job", gap=0.01)
-        rounds = experiment.states[-1].list_rounds(job)
+        rounds = await experiment.run_job("job", gap=0.01)
         assert (
             rounds[3].elapsed_seconds - rounds[2].elapsed_seconds > 2 * rounds[2].deadline_seconds
         )
@@ -152,9 +152,9 @@ def test_shard_of_a_paused_server_moves_within_the_attempt(experiment, message):
             paused[0].pause_count += 1
 
     async def run_job():
-        job = await experiment.run_job("job")
+        rounds = await experiment.run_job("job")
         paused[0].resume_process()
-        assert job.recent_rounds[2].included_workers == WORKER_COUNT
+        assert rounds[2].included_workers == WORKER_COUNT
         assert [request.round for request, _ in experiment.list_attempts("worker-0")].count(3) == 1
         assert any(isinstance(request, ResendUpdate) for _, request, _ in experiment.calls)
 
@@ -169,8 +169,8 @@ def test_worker_that_misses_one_attempt_is_not_evicted(experiment):
         return LOST if is_dropped and experiment.states[-1].jobs[-1].round_count == 3 else 0
 
     async def run_job():
-        job = await experiment.run_job("job", gap=1e-6)
-        counts = [record.included_workers for record in job.recent_rounds]
+        rounds = await experiment.run_job("job", gap=1e-6)
+        counts = [record.included_workers for record in rounds]
         assert counts[2:5] == [WORKER_COUNT, WORKER_COUNT - 1, WORKER_COUNT]
 
     experiment.cluster.bus.rules.append(drop_announcement)
