@@ -48,7 +48,7 @@ def test_few_shares_change_when_all_times_vary_by_chance():
     for _ in range(20):
         seconds = {str(index): generator.uniform(0.5, 3) for index in range(100)}
         throughput.record_attempt(seconds)
-    assert sum(share != 1 for share in throughput.compute_shares(seconds).values()) <= 20
+    assert sum(share != 1 for share in throughput.compute_shares(seconds).values()) <= 10
 
 
 @pytest.mark.parametrize(("slow_count", "expected_trials"), [(1, [1]), (4, [1, 2, 4, 8])])

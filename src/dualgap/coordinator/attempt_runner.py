@@ -260,6 +260,7 @@ class AttemptRunner:
         seconds = {key: math.inf for key in attempt.groups if key in self._pool.workers}
         for worker_id, ready in reports.items():
             seconds[worker_id] = extrapolate_seconds(ready, mean_cost / costs[worker_id])
-            seconds[worker_id] -= ready.phase_seconds["load"]  # Long only after a move.
+            # These phases also pay for moved blocks, which must not cause further moves.
+            seconds[worker_id] -= ready.phase_seconds["load"] + ready.phase_seconds["decode"]
         self._term.worker_history.throughput.record_attempt(seconds)
         self._pool.rebalance_blocks()

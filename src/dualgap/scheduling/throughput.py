@@ -66,7 +66,7 @@ class Throughput:
             samples.append(max(ratio**SHARE_EXPONENT, 1e-3))
         windows = [self._samples[worker_id] for worker_id in seconds]
         spreads = [max(samples) / min(samples) for samples in windows if len(samples) > 1]
-        noise_factor = statistics.median(spreads or [1 / MIN_SHARE])
+        noise_factor = min(1 / MIN_SHARE, statistics.median(spreads or [math.inf]) ** 2)
         for worker_id, samples in zip(seconds, windows, strict=True):
             # One sample ends a trial, whatever the noise.
             factor = 1.0 if self._speeds.get(worker_id) == TRIAL_SHARE else noise_factor
@@ -87,7 +87,7 @@ class Throughput:
             estimates.pop(worker_id, None)
 
     def _set_speed(self, worker_id: str, speed: float, noise_factor: float) -> None:
-        """noise_factor is the typical ratio between the samples of one worker."""
+        """noise_factor is the largest change that chance explains."""
         previous = self._speeds.get(worker_id, 1.0)
         if max(speed, previous) > max(MIN_CHANGE_FACTOR, noise_factor) * min(speed, previous):
             self._speeds[worker_id] = speed
