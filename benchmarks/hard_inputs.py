@@ -22,21 +22,21 @@ import numpy as np
 from scipy import sparse
 
 from benchmarks.matrices import convert_to_csr
-from benchmarks.simulation import Simulation, generate_partitions
+from benchmarks.simulation import create_job, generate_partitions
 from dualgap.data.generator import GeneratorSettings
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.errors import NotCertifiedError
-from dualgap.protocol.records import JobOptions
-from dualgap.solver import controller
+from dualgap.solver.controller import rules
+from dualgap.solver.in_process import InProcessJob
 from dualgap.solver.warmup import load_kernels
-from tests.solver.problems import compute_objective, create_simulation, generate_rows
+from tests.solver.problems import compute_objective, generate_rows
 
 # (l1, l2) in sum-loss units for rows of weight 1.
 PENALTIES = {"l2": (0.0, 1.0), "both": (1.0, 1.0), "l1": (2.0, 0.0)}
 WORKER_COUNTS = (1, 4, 16, 64)
-DEFAULT_MAX_ROUND_COUNT = JobOptions("", "", ()).max_rounds
+DEFAULT_MAX_ROUND_COUNT = 5000
 
 
 def generate_clicks(row_count: int, feature_count: int, seed: int = 0, **options) -> Rows:
@@ -110,7 +110,7 @@ def generate_events(seed: int, unit: float, has_duration: bool, row_count: int =
 
 
 def generate_event_pairs(seed: int, pair_count: int, row_count: int = 800) -> Rows:
-    """Return independent pairs of start and end times in seconds. Each pair needs a pivot."""
+    """Return independent pairs of start and end times in seconds."""
     generator = np.random.default_rng(seed)
     starts = 1.7e9 + generator.integers(30 * 86400, size=(row_count, pair_count))
     durations = generator.exponential(600, starts.shape).round()
@@ -233,39 +233,33 @@ def create_objective(rows: Rows, loss: str, penalty: str, fit_intercept: bool = 
     return Objective(loss, l1 / rows.row_count, l2 / rows.row_count, fit_intercept)
 
 
-def create_case_simulation(case: Case) -> tuple[Simulation, Rows]:
+def create_case_job(case: Case) -> tuple[InProcessJob, Rows]:
     rows = HARD_INPUTS[case.input_name](case.seed, case.worker_count)
     if case.is_weighted:
         weights = 10 ** np.random.default_rng(case.seed).uniform(-2, 2, rows.row_count)
         rows = dataclasses.replace(rows, weights=weights)
     objective = create_objective(rows, case.loss, case.penalty, case.fit_intercept)
-    return create_simulation(
-        rows, objective, case.worker_count, is_mixed=False, shard_count=1
-    ), rows
+    return create_job([rows], objective, case.worker_count), rows
 
 
 def count_rounds(case: Case, max_round_count: int = DEFAULT_MAX_ROUND_COUNT) -> float:
-    return count_verified_rounds(
-        *create_case_simulation(case), case.is_single_pass, max_round_count
-    )
+    return count_verified_rounds(*create_case_job(case), case.is_single_pass, max_round_count)
 
 
 def count_verified_rounds(
-    simulation: Simulation, rows: Rows, is_single_pass: bool, max_round_count: int
+    job: InProcessJob, rows: Rows, is_single_pass: bool, max_round_count: int
 ) -> float:
     """Return the rounds to a certificate, or infinity. The bounds are checked against the rows."""
-    max_pass_count = 1 if is_single_pass else controller._MAX_PASS_COUNT
+    max_pass_count = 1 if is_single_pass else rules._MAX_PASS_COUNT
     try:
-        with mock.patch.object(controller, "_MAX_PASS_COUNT", max_pass_count):
-            (record,) = collections.deque(simulation.run_rounds(max_round_count), 1)
+        with mock.patch.object(rules, "_MAX_PASS_COUNT", max_pass_count):
+            ((count, record),) = collections.deque(enumerate(job.run_rounds(max_round_count), 1), 1)
     except NotCertifiedError:
         return math.inf
-    model = simulation.get_model(record.base)
-    primal = compute_objective(rows, simulation.problem.objective, *model)
-    assert simulation.best_dual <= primal <= record.bounds.primal, (
-        f"{simulation.problem} has a false bound"
-    )
-    return record.index if record.gap <= simulation.problem.target_gap else math.inf
+    model = job.get_model(record.base)
+    primal = compute_objective(rows, job.problem.objective, *model)
+    assert job.best_dual <= primal <= record.bounds.primal, f"{job.problem} has a false bound"
+    return count if record.is_certified else math.inf
 
 
 def print_table(counts: dict[Case, float], field: str) -> None:

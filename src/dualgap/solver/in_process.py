@@ -96,7 +96,7 @@ class InProcessJob:
             for key, values in (previous.head.duals if previous else {}).items()
             if key in duals
         )
-        self.head = Version(state, shards, duals, None)
+        self.head: Version = Version(state, shards, duals, None)
         self.assign_blocks([[*assignment[0], *sorted(self._retired)], *assignment[1:]])
 
     def assign_blocks(self, assignment: Sequence[Sequence[int]]) -> None:

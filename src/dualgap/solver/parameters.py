@@ -43,7 +43,6 @@ class ProximalParameters(NamedTuple):
     local_momentum: float = 0.0
     linear_friction: float = 0.0
     root_friction: float = 0.0
-    dense_momentum: float = 0.0
     weight_resolution: float = 0.0
     drift_resolution: float = 0.0
 
@@ -52,11 +51,14 @@ class AnchorRule(NamedTuple):
     """The scalars of method/anchor.py. Every field must be a float."""
 
     momentum: float = 0.0
-    streak_momentum: float = 0.0
     streak_length: float = 1.0
+    common_momentum: float = 0.0
+    common_ratio: float = 0.0
     dense_momentum: float = 0.0
     hold_share: float = 0.0
     damping: float = 0.0
+    attraction: float = 0.0
+    rare_ratio: float = 0.0
     relaxation: float = 1.0
 
 
@@ -118,7 +120,7 @@ class PassMeasures(NamedTuple):
     """Sums over a worker's rows in its last complete or interrupted pass, in sum-loss units.
 
     With the curvature c_i of the coordinate step, row_movement is sum_i c_i * step_i^2, and
-    row_curvature is sum_i c_i * loss_i''. rounding_residual estimates the gap that the quantum left.
+    row_curvature is sum_i c_i * loss_i''. rounding_residual estimates the gap that rounding left.
     """
 
     row_movement: float = 0.0

@@ -35,6 +35,7 @@ from dualgap.solver.controller.rules import (
 from dualgap.solver.controller.signals import Residuals, Signals
 from dualgap.solver.dense.block import (
     DenseBlock,
+    DenseRepair,
     DenseState,
     choose_dense_repair,
     create_dense_state,
@@ -57,19 +58,25 @@ from dualgap.solver.parameters import (
 )
 from dualgap.solver.problem import Problem
 
-# The mean prediction of a certified logistic model differs from the mean label by at most this share.
+# The largest relative difference between a certified logistic model's mean prediction and label.
 _MAX_CALIBRATION_ERROR = 0.004
 # Workers prepare a REPAIR step once the rest of the gap is below this multiple of its target.
 _REPAIR_PREPARATION_RATIO = 8.0
+# A REPAIR step is repeated, which removes its rounding errors, if its cost fell to this share.
+_MIN_REPAIR_PROGRESS = 1e-3
+# After a repair that did not certify, the next waits for this fraction of the steps so far.
+_REPAIR_INTERVAL_RATIO = 10
 # Starting weights whose loss on the new rows exceeds this multiple of a constant's are discarded.
 _MAX_STARTING_LOSS_RATIO = 1.5
 
 
 class SolverState(msgspec.Struct, frozen=True):
-    """All of a job's state outside its shards and duals. kind, proximal and passes are of the next step.
+    """All of a job's state outside its shards and duals.
 
-    sparse_summary covers all shards. residuals are the last two estimates, the newest last.
-    starting_sums are the row sums of the statistics so far.
+    kind, proximal and passes are of the next step, and next_repair_step is the first step count at
+    which it may be a REPAIR. sparse_summary covers all shards. residuals are the last estimates.
+    starting_sums are the row sums of the statistics so far, and thread_count the largest number
+    of threads in one of their steps.
     """
 
     kind: StepKind
@@ -80,7 +87,9 @@ class SolverState(msgspec.Struct, frozen=True):
     sparse_summary: ColumnSummary | None = None
     residuals: tuple[Residuals, ...] = ()
     starting_sums: tuple[float, ...] = (0.0,) * SUM_COUNT
-    repair_direction: bytes = b""
+    thread_count: int = 1
+    repair: DenseRepair = DenseRepair()
+    next_repair_step: int = 0
 
     @property
     def is_model(self) -> bool:
@@ -143,11 +152,13 @@ def plan_step(problem: Problem, state: SolverState) -> StepParameters:
     repair = choose_dual_repair(problem, state)
     dense = DenseBlock(problem, state.dense, state.proximal).create_parameters()
     if state.kind == StepKind.REPAIR:
-        dense = replace(dense, direction=state.repair_direction)
+        dense = replace(dense, direction=state.repair.direction)
         return StepParameters(state.kind, state.proximal, dense, PassParameters(), repair, True)
-    residuals = estimate_next_residuals(problem, state)
-    is_near = residuals.row + residuals.feature < _REPAIR_PREPARATION_RATIO * problem.target_gap
-    measures_gram = is_near and residuals.dense > problem.target_gap
+    row, feature, dense_residual = estimate_next_residuals(
+        problem, replace(state, repair=DenseRepair())
+    )
+    is_near = row + feature < _REPAIR_PREPARATION_RATIO * problem.target_gap
+    measures_gram = is_near and dense_residual > problem.target_gap
     return StepParameters(state.kind, state.proximal, dense, state.passes, repair, measures_gram)
 
 
@@ -156,6 +167,7 @@ def estimate_residuals(problem: Problem, state: SolverState, row_residual: float
     true, repaired = (
         _estimate_feature_residual(problem, item) for item in summarize_model(problem, state)
     )
+    repaired += state.repair.cost
     return Residuals(row_residual, min(true, repaired), max(0.0, true - repaired))
 
 
@@ -196,7 +208,7 @@ def decide_step(
         block.add_reports(reports, state.kind),
         compute_absent_share(problem, parameters, reports),
     )
-    row_sums = np.sum([np.zeros(SUM_COUNT), *(report.row_sums for report in reports)], axis=0)
+    row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
     step = ShardStep(
         state.kind,
         state.proximal,
@@ -205,33 +217,44 @@ def decide_step(
     )
     if not np.isfinite(row_sums).all():
         raise NotCertifiedError(
-            f"the objective is not finite (row sums={row_sums.tolist()}); rescale the features or the labels"
+            f"the objective is not finite (row sums={row_sums.tolist()}); "
+            "rescale the features or the labels"
         )
     choice = None
     if state.kind == StepKind.STATISTICS:
         row_sums += state.starting_sums
-        state = replace(state, starting_sums=tuple(row_sums.tolist()))
+        thread_count = max(state.thread_count, sum(report.thread_count for report in reports))
+        state = replace(state, starting_sums=tuple(row_sums.tolist()), thread_count=thread_count)
         if not is_statistics_complete:
             return Decision(replace(state, dense=dense), replace(step, proximal=None))
-        choice = start_controller(problem, _sum_reductions(reductions), max(1, len(reports)))
         max_loss = _MAX_STARTING_LOSS_RATIO * problem.constant_loss * row_sums[WEIGHT_SUM]
         step = replace(step, resets_weights=problem.is_warm and bool(row_sums[LOSS_SUM] > max_loss))
+        is_warm = problem.is_warm and not step.resets_weights
+        choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)
     elif state.kind == StepKind.SOLVE:
         columns = _sum_reductions(
             [*reductions, block.reduce_updates(block.solve_block(dense, absent_share)[0])]
         )
         signals = _create_signals(problem, state, reports, columns, row_sums)
-        choice = update_controller(problem, state.controller, signals, len(reports))
+        choice = update_controller(
+            problem, state.controller, signals, sum(report.thread_count for report in reports)
+        )
         state = replace(state, residuals=(*state.residuals[-1:], signals.residuals))
     if choice is not None:
         step = replace(step, proximal=choice.proximal, rule=choice.rule)
         state = replace(
             state, proximal=choice.proximal, passes=choice.passes, controller=choice.controller
         )
-    dense, direction = block.apply_step(dense, step), b""
-    if parameters.measures_gram and not absent_share:
-        direction = block.find_repair_direction(dense, reports)
-    return Decision(replace(state, dense=dense, repair_direction=direction), step)
+    dense = block.apply_step(dense, step)
+    if state.kind == StepKind.STATISTICS:
+        return Decision(replace(state, dense=dense), step)
+    has_gram = parameters.measures_gram and not absent_share
+    repair = block.find_repair(dense, reports if has_gram else ())
+    if state.kind == StepKind.REPAIR and repair.cost >= _MIN_REPAIR_PROGRESS * state.repair.cost:
+        repair = replace(repair, direction=b"")
+        step_count = state.controller.safeguard.step_count
+        state = replace(state, next_repair_step=step_count + step_count // _REPAIR_INTERVAL_RATIO)
+    return Decision(replace(state, dense=dense, repair=repair), step)
 
 
 def complete_step(
@@ -242,22 +265,21 @@ def complete_step(
         return decision.state
     summary = merge_column_summaries([item for item in summaries if item is not None])
     state = replace(decision.state, kind=StepKind.SOLVE, sparse_summary=summary)
-    if state.repair_direction:
+    is_due = state.controller.safeguard.step_count >= state.next_repair_step
+    if state.repair.direction and is_due:
         row, feature, dense = estimate_next_residuals(problem, state)
-        # A second repair removes the rounding errors of the first, if that made good progress.
-        is_useful = decision.step.kind == StepKind.SOLVE or dense < 1e-3 * state.residuals[-1].dense
-        if is_useful and row + feature < problem.target_gap < row + feature + dense:
-            residuals = *state.residuals[:-1], state.residuals[-1]._replace(dense=dense)
-            return replace(state, kind=StepKind.REPAIR, residuals=residuals)
-    return replace(state, repair_direction=b"")
+        if row + feature < problem.target_gap < row + feature + dense:
+            return replace(state, kind=StepKind.REPAIR)
+    return state
 
 
 def calibrate_intercept(
     problem: Problem, state: SolverState, row_sums: Sequence[float]
 ) -> Decision | None:
-    """Return the step to the best intercept, unless the model is calibrated. row_sums covers all rows.
+    """Return the step to the best intercept, unless the model is calibrated.
 
-    The mean prediction is nearly a logistic function of the intercept, with a known value and slope.
+    row_sums covers all rows. The mean prediction is nearly a logistic function of the intercept,
+    with a known value and slope.
     """
     error, label = row_sums[GRADIENT_SUM] / problem.weight_sum, problem.mean_label
     is_applicable = problem.objective.loss == "logistic" and problem.objective.fit_intercept
@@ -303,8 +325,6 @@ def _create_signals(
         estimate_residuals(problem, state, float(row_sums[ROW_RESIDUAL]) / weight_sum),
         columns,
         PassMeasures(*map(math.fsum, zip(*(report.measures for report in reports), strict=True))),
-        math.fsum(report.column_movement for report in reports),
         sum(report.processed_row_count for report in reports) / problem.row_count,
-        float(row_sums[LOSS_SUM]) / weight_sum,
         problem.l1 > 0 and choose_dual_scale(problem, summarize_model(problem, state)[1])[1] == 0,
     )

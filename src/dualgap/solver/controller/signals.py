@@ -16,14 +16,12 @@ class Residuals(NamedTuple):
 class Signals(NamedTuple):
     """columns and measures are the totals of all shards and the dense block, and of all reports.
 
-    processed_share is the share of all rows that took a step, and loss the mean loss of the base.
+    processed_share is the share of all rows that took a step.
     needs_feasible_duals tells whether the bound scales the duals until max|v_j| <= l1.
     """
 
     residuals: Residuals
     columns: ShardReduction
     measures: PassMeasures
-    column_movement: float
     processed_share: float
-    loss: float
     needs_feasible_duals: bool

@@ -38,7 +38,7 @@ from dualgap.solver.method.anchor import (
     move_dense_anchor,
 )
 from dualgap.solver.method.column_sums import ColumnSums
-from dualgap.solver.method.columns import compute_solver_l1
+from dualgap.solver.method.columns import compute_local_momentum, compute_solver_l1
 from dualgap.solver.parameters import (
     ColumnSummary,
     DenseParameters,
@@ -53,7 +53,8 @@ from dualgap.solver.problem import Problem
 
 # Relative to a column's norm, this makes rho definite if columns are linearly dependent.
 _RIDGE, _MIN_NORM = 2.0**-36, 1e-100
-_MIN_GRAM_EIGENVALUE = 1e-12
+# Relative to the metric, a repair omits directions in which the duals move v by less than this.
+_REPAIR_RIDGE = 1e-7
 
 
 class DenseState(msgspec.Struct, frozen=True):
@@ -69,6 +70,13 @@ class DenseState(msgspec.Struct, frozen=True):
     anchor: bytes
     subgradient: bytes
     change: bytes
+
+
+class DenseRepair(msgspec.Struct, frozen=True):
+    """cost estimates the gap that the move adds, in mean-loss units."""
+
+    direction: bytes = b""
+    cost: float = 0.0
 
 
 def decode_vector(content: bytes) -> Floats:
@@ -140,7 +148,10 @@ class DenseBlock:
         self._factor = compute_factor(self._rho_root, np.diag(np.sqrt(diagonal) + _MIN_NORM))
 
     def create_parameters(self) -> DenseParameters:
-        transform, momentum = invert_factor(self._factor), self.proximal.dense_momentum
+        transform, momentum = (
+            invert_factor(self._factor),
+            compute_local_momentum(self.proximal, self.proximal.dense_share),
+        )
         drift = self._compute_drift() + momentum * transform @ decode_vector(self.state.change)
         return DenseParameters(self.state.weights, transform.tobytes(), drift.tobytes(), momentum)
 
@@ -196,25 +207,22 @@ class DenseBlock:
             updated, weights=weights.tobytes(), anchor=anchor.tobytes(), change=change.tobytes()
         )
 
-    def find_repair_direction(self, updated: DenseState, reports: Sequence[WorkerReport]) -> bytes:
-        """reports have the Gram matrices, in this block's coordinates, of the duals of updated."""
-        gram, transform = (
-            sum(decode_matrix(item.dense_matrix) for item in reports),
-            invert_factor(self._factor),
-        )
-        error = (
-            decode_vector(updated.subgradient) - decode_sums(self.problem, updated).compute_shared()
-        )
-        # The scale of T x varies widely between directions in which l2 or rho dominates.
-        scales = 1 / np.sqrt(np.diag(gram) + _MIN_NORM)
-        scales *= np.diag(gram) > _MIN_GRAM_EIGENVALUE**2 * np.diag(gram).max()
-        inverse = np.linalg.pinv(
-            (gram + np.triu(gram, 1).T) * np.outer(scales, scales),
-            _MIN_GRAM_EIGENVALUE,
-            hermitian=True,
-        )
-        direction: Floats = transform.T @ (scales * (inverse @ (scales * (transform @ error))))
-        return direction.tobytes()
+    def find_repair(self, updated: DenseState, reports: Sequence[WorkerReport]) -> DenseRepair:
+        """reports have the Gram matrices, in this block's coordinates, of the duals of updated.
+
+        Without reports there is no direction, and the metric gives the cost.
+        """
+        shared = decode_sums(self.problem, updated).compute_shared()
+        transform, share = invert_factor(self._factor), self.proximal.dense_share or 1.0
+        error = transform @ (decode_vector(updated.subgradient) - shared)
+        step, direction = share * error, b""
+        if reports:
+            gram = np.sum([decode_matrix(report.dense_matrix) for report in reports], axis=0)
+            values, vectors = np.linalg.eigh(gram, "U")
+            inverses = values.clip(0) / (values**2 + (_REPAIR_RIDGE / share) ** 2)
+            step = vectors @ (inverses * (error @ vectors))
+            direction = (transform.T @ step).tobytes()
+        return DenseRepair(direction, float(error @ step) / (2 * self.problem.weight_sum))
 
     def _compute_drift(self) -> Floats:
         target, _ = self._solve_problem(self.sums.compute_shared())

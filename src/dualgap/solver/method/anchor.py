@@ -84,21 +84,22 @@ def move_anchor(
     """
     result = np.empty_like(anchor)
     for index in range(len(solution)):
+        column = compute_column(next_proximal, scales[0, index], scales[1, index])
         weight, center = solution[index], anchor[CENTER, index]
-        change = weight - anchor[SOLUTION, index]
+        change, ratio = weight - anchor[SOLUTION, index], column.strength / column.hessian
         streak = min(anchor[STREAK, index] + 1, rule.streak_length)
         streak *= (weight - center) * change > 0
-        momentum = rule.momentum + rule.streak_momentum * streak / rule.streak_length
-        next_center = weight + momentum * change * (streak > 0)
-        next_center += (rule.relaxation - 1.0) * (weight - center)
+        momentum = rule.momentum * streak / rule.streak_length
+        momentum += (rule.common_momentum - momentum) / (1.0 + (rule.common_ratio * ratio) ** 2)
+        next_center = weight + momentum * change + (rule.relaxation - 1.0) * (weight - center)
         if rule.hold_share and (center - weight) * weight > 0:
-            column = compute_column(proximal, scales[0, index], scales[1, index])
-            next_rho = compute_column(next_proximal, scales[0, index], scales[1, index]).rho
-            slack = min(column.l1, column.rho * abs(center - weight))
-            held = weight + np.copysign(slack / next_rho, weight)
+            last = compute_column(proximal, scales[0, index], scales[1, index])
+            slack = min(last.l1, last.rho * abs(center - weight))
+            held = weight + np.copysign(slack / column.rho, weight)
             next_center += rule.hold_share * (held - next_center)
-        lag = (1.0 - rule.damping) * (anchor[AVERAGE, index] - weight) * (rule.damping > 0)
-        result[CENTER, index] = next_center + rule.damping * lag
+        lag = (1.0 - rule.damping) * (anchor[AVERAGE, index] - weight) * (rule.attraction > 0)
+        attraction = rule.attraction * ratio / (ratio + rule.rare_ratio)
+        result[CENTER, index] = next_center + attraction * rule.damping * lag
         result[SOLUTION, index], result[AVERAGE, index] = weight, weight + lag
         result[STREAK, index] = streak
     return result
@@ -108,5 +109,6 @@ def move_dense_anchor(rule: AnchorRule, anchor: Floats, solution: Floats) -> Flo
     """Like move_anchor. These columns move together, so their momentum has no restart."""
     center = solution + rule.dense_momentum * (solution - anchor[SOLUTION])
     center += (rule.relaxation - 1.0) * (solution - anchor[CENTER])
-    lag = (1.0 - rule.damping) * (anchor[AVERAGE] - solution) * (rule.damping > 0)
-    return np.stack([center + rule.damping * lag, solution, solution + lag, anchor[STREAK]])
+    lag = (1.0 - rule.damping) * (anchor[AVERAGE] - solution) * (rule.attraction > 0)
+    center += rule.attraction * (rule.rare_ratio < 0.08) * rule.damping * lag
+    return np.stack([center, solution, solution + lag, anchor[STREAK]])

@@ -1,6 +1,6 @@
 """The proximal term of one sparse feature, and the grids on which its model is sent.
 
-    H_j    = curvature * S_j,   S_j = sum_i weight_i * x_ij^2,   M_j = the mean of x_ij^2 where nonzero
+    H_j    = curvature * S_j,  S_j = sum_i weight_i * x_ij^2,  M_j = the mean of nonzero x_ij^2
     rho_j  = rho_scale * H_j^rho_exponent * M_j^magnitude_exponent + hessian_share * H_j
     l1_j   = l1 - min(l1 / 2, l1_margin * sqrt(H_j))
     z_j    = soft(v_j + rho_j * c_j, l1_j) / (l2 + rho_j)
@@ -20,7 +20,7 @@ from dualgap.solver.parameters import ProximalParameters
 
 _EXPONENT_MASK, _ONE_BITS = 0x7FF << 52, 1023 << 52
 _MIN_SPACING, _MAX_GRID_INDEX = 1e-200, 2.0**61
-# Beyond this |log2(M_j)|, its exponent is 1 - rho_exponent, so that a column's unit does not matter.
+# Beyond this |log2(M_j)|, its exponent is 1 - rho_exponent, so that a column's unit has no effect.
 _MAGNITUDE_RANGE = 16.0 * 2.0**52
 
 
@@ -48,23 +48,28 @@ def compute_column(proximal: ProximalParameters, square_sum: float, mean_square:
     rho = proximal.rho_scale * cast_to_float(_ONE_BITS + np.int64(logarithm))
     rho += proximal.hessian_share * hessian
     strength = proximal.l2 + rho
-    ratio = strength / hessian
-    friction = proximal.linear_friction * ratio + proximal.root_friction * math.sqrt(ratio)
     spacing = proximal.weight_resolution / math.sqrt(hessian + proximal.l2)
     return Column(
         hessian,
         rho,
         strength,
         compute_solver_l1(proximal, hessian),
-        proximal.local_momentum / (1.0 + friction),
+        compute_local_momentum(proximal, strength / hessian),
         _round_spacing(spacing),
         _round_spacing(min(spacing, proximal.drift_resolution / strength)),
     )
 
 
 @compile_kernel(forceinline=True)
+def compute_local_momentum(proximal: ProximalParameters, ratio: float) -> float:
+    """A worker's share of v_j moves by only ratio = (l2 + rho_j) / H_j of its error in a step."""
+    friction = proximal.linear_friction * ratio + proximal.root_friction * math.sqrt(ratio)
+    return proximal.local_momentum / (1.0 + friction)
+
+
+@compile_kernel(forceinline=True)
 def compute_solver_l1(proximal: ProximalParameters, hessian: float) -> float:
-    """The solver aims below l1, because one |v_j| above it makes the certificate scale all duals."""
+    """The solver aims below l1, because one |v_j| above it makes the bound scale all duals."""
     return proximal.l1 - min(0.5 * proximal.l1, proximal.l1_margin * math.sqrt(hessian))
 
 
