@@ -78,24 +78,3 @@ def correct_summary(
         max_label=float(labels[1]),
         label_weights=tuple(zip(labels[2:].tolist(), weights[2:].tolist(), strict=True)),
     )
-
-
-def reweight_summary(
-    summary: RowSummary, negative_label: float, negative_sampling_rate: float
-) -> RowSummary:
-    """Return the summary of correct_rows, up to rounding. max_weight becomes an upper bound."""
-    validate_sampling_rate(negative_sampling_rate)
-    label_weights = dict(summary.label_weights)
-    if negative_sampling_rate == 1 or negative_label not in label_weights:
-        return summary
-    negative_weight = label_weights[negative_label]
-    label_weights[negative_label] = negative_weight / negative_sampling_rate
-    added_weight = label_weights[negative_label] - negative_weight
-    return msgspec.structs.replace(
-        summary,
-        weight_sum=summary.weight_sum + added_weight,
-        max_weight=summary.max_weight / negative_sampling_rate,
-        label_sum=summary.label_sum + added_weight * negative_label,
-        label_square_sum=summary.label_square_sum + added_weight * negative_label**2,
-        label_weights=tuple(label_weights.items()),
-    )

@@ -146,9 +146,13 @@ def prefetch_rows(
         read_entries(address, settings.stored_dense_count),
         np.int64(records.ctypes.data),
     )
+    size = records.strides[0]
     # The numbers of the valued entries follow those of the infrequent ones.
     for entry in range(entries.infrequent_count + entries.valued_count):
-        prefetch_address(start + records.strides[0] * np.int64(entries.infrequent[entry]), is_write)
+        address = start + size * np.int64(entries.infrequent[entry])
+        prefetch_address(address, is_write)
+        if size & size - 1:  # Such an element can straddle two cache lines.
+            prefetch_address(address + size - 1, is_write)
 
 
 @compile_kernel()
