@@ -221,3 +221,59 @@ the window, 14 took 6 rounds and two took 7. Commits resumed at most 5.3 s after
 Weaknesses of this check: it used one machine, so no unsynced write was dropped outside the simulator. SciPy finished
 4 of the 22 optima of the largest run; its other dual bounds were compared only with recomputed objectives. Only 14
 updates of that run came from an interrupted pass of the opening.
+
+## Results that the manual reported for release 0.1.0
+
+At commit `2f82a20`, the checker found no violation in four runs on local etcd clusters with 100 readers. Each used
+4 or 5 shared cores of a 32-core machine with a load average of 18 to 70. All data is generated.
+
+| Load | Workers | Faults | Reads answered | Jobs, audits | Gaps, recomputed |
+|---|---|---|---|---|---|
+| `--retrain` on about 880,000 rows: all losses, lasso, 6 warm starts | 12 | 78 slow workers, 34 random sets, 40 targeted | 33,460 | 66, 57 | 593, 317 |
+| `--retrain` on up to 5,000 rows with overlapping sentinels, prices and timestamps | 10 | 33 slow workers, 27 random sets, 13 targeted | 19,322 | 35, 33 | 844, 280 |
+| Lasso on 4,000 prices without an intercept | 4 | 27 targeted during Anderson steps, on all three roles | 11,660 | 3, 3 | 405, 191 |
+| Two long jobs on 229,000 rows | 10 | 3 workers paused, cut off or killed, 6 times | 6,849 | 2, 2 | 258, 116 |
+
+A slow worker runs 5 or 10 times slower for up to 5 s. A random set fails up to four nodes of any role. A targeted
+fault pauses or restarts a process at a short step, such as a backup evaluation or a revised budget. In the last run,
+blocks were loaded elsewhere after 0.58 to 0.83 s, with a deadline of 1 s. The reference optimum was computed for 4 of
+the first run's 22 problems, and for all problems of the other runs. At the same commit, 3,000 new simulator seeds pass.
+
+### What faults cost
+
+`python -m benchmarks.faults --cases pause partition failover` uses 4M rows, 50,000 features, 40 workers and 100
+readers. These are three runs each, on 16 to 22 cores of a 32-core machine with a load average of 31 to 94.
+
+| Fault | Measure | Seconds | Round deadline, seconds |
+|---|---|---|---|
+| 12 workers paused | Until all blocks are loaded | 1.09, 1.40, 1.63 | 1.00 |
+| 12 workers cut off | Until all blocks are loaded | 1.79, 1.91, 1.43 | 2.02, 1.65, 1.70 |
+| Leader killed | Until readers see a new commit | 1.91, 1.99, 1.87 | 1.00 |
+| Server killed | Longest round minus the median round | 0.28, 0.19, 0.08 | 1.00 |
+| Server paused | Longest round minus the median round | 0.66, 0.62, 0.65 | 1.00 |
+
+With `--cases disk --rows 400000 --features 5000 --workers 8`, each job writes about 8 MB. After 5, 10, 15 and 20
+jobs and a garbage collection, the servers hold 89, 93, 93 and 94 MB. `--cases random` injects overlapping random
+faults for four minutes.
+
+At the earlier commit `56134b0`, the checker found no violation on 30 one-core virtual machines (3 metadata members,
+3 coordinators, 5 servers and 19 workers), in 181,000 answered reads, 243 jobs, 225 audits and 3,471 gaps, of which
+466 were recomputed. The load was `record --retrain` with a window of about 880,000 rows, or one long job for the
+last row. Half of the clocks were two or three hours off. Each fault ran once, over a tunneled network, and
+times vary between runs. Of 81 certified jobs on the window with `l2=10/n` and otherwise default options, 79 took
+6 rounds and two took 10. An asterisk marks a time that spans a change of jobs, so it includes the client's delay.
+
+| Fault | Longest time without a new version |
+|---|---|
+| The leader killed, or paused | 3.7 s, 3.8 s\* |
+| The leader, a member and a server cut off from the rest for 6 s | 6.1 s\*. A new leader started after 3.1 s |
+| Another coordinator, a member and a server cut off for 6 s (twice) | Under 1.5 s, and 5.5 s\* when the client's request to that coordinator timed out after 5 s |
+| The leader and another coordinator cannot send to the workers | 5.4 s |
+| A server cannot send to the workers | 4.5 s\*, about the transfer timeout |
+| Power loss, which drops unsynced writes, of a server, a member or 6 workers for 3 s | Under 1.5 s |
+| Power loss of all servers, or of all machines, for 3 s | 6.2 s\*, 5.9 s |
+| Power loss of all machines, after which a holder stays down | Until `declare-lost` |
+| A server's disk limited to 20 operations per second. A server without its cluster id | Under 1.5 s |
+| Old disks on a server and a member | 2.0 s\* |
+| Full disks on a server, a member and a worker. Empty disks on a server and a member | Under 1.5 s |
+| 6 workers paused, cut off, or cut off in one direction | At most 0.6 s. Their blocks were loaded after 0.56, 0.54 and 0.46 s, with a deadline of 1 s |

@@ -24,7 +24,8 @@ def test_audit_matches_without_vector_or_fused_instructions(open_proxied_scenari
     with open_proxied_scenario() as scenario:
         client, model = scenario.client, scenario.model
         for options in PROBLEMS:
-            version = client.wait_for_job(scenario.submit_job(max_rounds=40, **options))["version"]
+            job_id = scenario.submit_job(gap=1e-4, max_rounds=40, **options)
+            version = client.wait_for_job(job_id)["version"]
             require_success(client.download_model(model, version))
             arguments = ["audit", "--model", model, "--version", version]
             request = {"model": model, "version": version}

@@ -53,9 +53,9 @@ def list_machine_nodes(index):
 
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_one_machine_is_down_while_others_restart(open_training_scenario, tmp_path, is_paused):
-    """Each machine has a member and a holder. The first restart is simultaneous with the outage."""
+    """The leader fails with the first machine, and the first restart is simultaneous with that."""
     with open_training_scenario(5) as scenario:
-        cluster, down = scenario.cluster, list_machine_nodes(0)
+        cluster, down = scenario.cluster, [*list_machine_nodes(0), scenario.get_leader()]
         old_disks = {key: cluster.copy_disk(key, tmp_path / key) for key in list_machine_nodes(2)}
         scenario.wait_for_rounds()
         (cluster.pause_nodes if is_paused else cluster.kill_nodes)(down)

@@ -22,6 +22,7 @@ from dualgap.protocol import api
 from dualgap.protocol.transitions import count_responses
 from tests.simulation.cluster import DownloadModel
 from tests.simulation.network import MemoryNetwork
+from tests.simulation.state import get_submitted_options
 from tests.simulation.violations import Violation, require_property
 
 CLIENT_ADDRESS = "client"
@@ -120,7 +121,8 @@ def is_reply_correct(state, request, reply):
                 reply.job == job and reply.rounds == state.list_rounds(job)[request.after_round :]
             )
         case api.SubmitJob(options=options):
-            return reply == state.find_job(options.job_id) and reply.options == options
+            job = state.find_job(options.job_id)
+            return reply == job and get_submitted_options(job) == options
         case api.CancelJob():
             return reply == state.find_job(request.job_id) and not reply.is_active
         case api.AddPartitions(dataset=name):
@@ -153,7 +155,7 @@ def is_error_correct(state, request, error):
             return not state.datasets.keys() >= set(options.datasets)
         case api.SubmitJob(options=options), ConflictError():
             job = state.find_job(options.job_id)
-            return job.options != options if job else options.model in active_models
+            return get_submitted_options(job) != options if job else options.model in active_models
         case api.DeleteDataset(), NotFoundError():
             return request.dataset not in state.datasets
         case api.PromoteVersion(), NotFoundError() | CollectedError():

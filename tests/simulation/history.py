@@ -7,7 +7,7 @@ from dualgap.storage.records import decode_record
 from dualgap.storage.root_record import RootRecord
 from tests.simulation.replicas import ReplicaIndex
 from tests.simulation.round_checks import RoundChecker
-from tests.simulation.state import State
+from tests.simulation.state import State, get_submitted_options
 from tests.simulation.violations import Violation, require_property
 
 
@@ -104,8 +104,7 @@ class History:
         for job in state.root.jobs:
             old_job = previous.find_job(job.options.job_id)
             if old_job is None:
-                gap = None if job.has_default_gap else job.options.gap
-                self._require_request(api.SubmitJob, replace(job.options, gap=gap))
+                self._require_request(api.SubmitJob, get_submitted_options(job))
             elif job.state == "cancelled" and old_job.is_active:
                 self._require_request(api.CancelJob, job.options.job_id)
         trained_models = [job.options.model for job in previous.root.jobs if job.is_active]

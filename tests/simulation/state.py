@@ -2,8 +2,14 @@
 
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from dualgap.protocol.manifest import Manifest, Plan
 from dualgap.protocol.records import BlockList, Dataset, JobArchive, Root, RoundHistory
+
+
+def get_submitted_options(job):
+    return replace(job.options, gap=None) if job.has_default_gap else job.options
 
 
 class State:

@@ -18,7 +18,6 @@ from tests.faults.history import History, get_model_path
 
 # Covers the rounding error of the reference computation only.
 RELATIVE_TOLERANCE = 1e-13
-DEFAULT_TARGET_GAP = 1e-4
 PROBLEM_DEFAULTS = {
     "datasets": (),
     "loss": "logistic",
@@ -59,7 +58,9 @@ def check_gaps(
         job_options = options[version["job"]]
         if not version["gap"] >= max(0, version["primal"] - version["dual"]):
             report.add_violation("gap_below_bounds", str(version))
-        if version["certified"] != (version["gap"] <= job_options.get("gap", DEFAULT_TARGET_GAP)):
+        # The default target depends on the rows.
+        target_gap = job_options.get("gap") or version["target_gap"]
+        if version["certified"] != (version["gap"] <= target_gap):
             report.add_violation("false_certificate", f"{version} with options={job_options}")
         problem = {name: job_options.get(name, value) for name, value in PROBLEM_DEFAULTS.items()}
         problem["datasets"] = job_files.get(version["job"], problem["datasets"])

@@ -1,11 +1,11 @@
 """Acknowledged jobs and their rounds persist, and a model has one job and one version counter."""
 
-import itertools
 from collections import Counter, defaultdict
 
 from tests.faults.checks.observations import (
     HighWaterMark,
     Record,
+    is_round_omitted,
     list_committed_versions,
     list_job_observations,
 )
@@ -70,8 +70,11 @@ def check_round_history(event: Event, job: Record, report: Report) -> None:
     rounds = [record["round"] for record in job["round_history"]]
     versions = list_committed_versions(job)
     numbers = [version["version"] for version in versions]
-    is_consecutive = all(second == first + 1 for first, second in itertools.pairwise(numbers))
-    if rounds != list(range(1, job["rounds"] + 1)) or not is_consecutive:
+    expected_rounds = [
+        number for number in range(1, job["rounds"] + 1) if not is_round_omitted(job, number)
+    ]
+    offsets = {version["version"] - version["round"] for version in versions}
+    if rounds != expected_rounds or len(offsets) > 1:
         report.add_violation("round_sequence", f"{event} lists rounds={rounds} versions={numbers}")
     if job["state"] == "certified" and not (
         versions and versions[-1]["certified"] and numbers[-1] == job["version"]

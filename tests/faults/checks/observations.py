@@ -8,6 +8,7 @@ from typing import Any
 from tests.faults.history import Event, History
 
 Record = dict[str, Any]
+COMPLETE_ROUND_COUNT = 500
 
 
 class HighWaterMark:
@@ -34,6 +35,13 @@ def list_job_observations(history: History) -> Iterator[tuple[Event, Record]]:
     for event in history.select_successes("submit", "cancel", "job", "jobs"):
         for job in event.response["jobs"] if event.kind == "jobs" else [event.response]:
             yield event, job
+
+
+def is_round_omitted(job: Record, number: int) -> bool:
+    """A job lists all of its newest rounds, and only a sample of the earlier ones."""
+    return number <= job["rounds"] - COMPLETE_ROUND_COUNT and all(
+        record["round"] != number for record in job["round_history"]
+    )
 
 
 def list_committed_versions(job: Record) -> list[Record]:

@@ -5,6 +5,7 @@ from collections import defaultdict
 from tests.faults.checks.observations import (
     HighWaterMark,
     Record,
+    is_round_omitted,
     list_committed_versions,
     list_version_observations,
 )
@@ -110,6 +111,8 @@ def check_commitment(history: History, report: Report) -> None:
     for event in history.select_successes("read"):
         job_id = event.response["job"]
         if job_id in last_reads and event.end < last_reads[job_id].start:
+            if is_round_omitted(last_reads[job_id].response, event.response["round"]):
+                continue
             report.counts["reads_compared_with_commits"] += 1
             if event.response["manifest"] not in manifests[job_id]:
                 report.add_violation(
