@@ -1,4 +1,4 @@
-"""Downloads from a cluster with several servers, whose weights have been stored."""
+"""Downloads after a failure or a restore, and with a reader's credential."""
 
 import asyncio
 import os
@@ -18,16 +18,14 @@ from dualgap.transport.calls import Access
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import load_tls
 from tests.client.problems import create_problem
-from tests.helpers import wait_until
+from tests.coordinator.helpers import send_request
 
 TIMEOUT = 30.0
 
 
 def train_model(client, name, **options):
     client.import_matrix("rows", *create_problem())
-    client.train_model(name, "rows", **options)
-    wait_until(lambda: client.get_version(name).weights)
-    return client.get_version(name)
+    return client.train_model(name, "rows", **options)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
@@ -36,8 +34,12 @@ def test_download_needs_no_retry_after_a_server_fails(signal_number, monkeypatch
         train_model(client, "model", features=100_000)
         expected = client.download_model("model")
         monkeypatch.setattr(downloads, "retry_unavailable", lambda operation, _: operation())
-        os.kill(next(node.pid for node in cluster.nodes if node.role == "server"), signal_number)
+        server = next(node for node in cluster.nodes if node.role == "server")
+        os.kill(server.pid, signal_number)
         assert client.download_model("model").weights.tobytes() == expected.weights.tobytes()
+        for _ in range(3):
+            response = send_request("GET", f"{cluster.url}/v1/models/model/versions/latest/weights")
+            assert server.address not in response.headers["Location"]
 
 
 def test_reader_credential_reads_weights_and_no_other_blob(tmp_path):

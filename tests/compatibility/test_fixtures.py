@@ -14,6 +14,7 @@ from sklearn.datasets import load_svmlight_file
 from dualgap import Client, LocalCluster, load_model, predict_files
 from dualgap.cluster.layout import read_layout
 from dualgap.data.model_file import ModelMetadata
+from tests.client.test_audit import substitute_version
 from tests.compatibility.fixed_ports import lock_fixed_ports
 from tests.helpers import wait_until
 
@@ -116,6 +117,15 @@ def test_versions_keep_their_weights_and_gaps(client, fixture_directory):
         report = client.audit_version(version["model"], version["version"], on_workers=on_workers)
         assert report.mismatches == [], version
         assert report.primal == pytest.approx(version["primal"] or report.primal, rel=1e-4)
+
+
+@pytest.mark.parametrize("fixture_directory", [RELEASE_DIRECTORY])
+@pytest.mark.parametrize(("name", "change"), [("primal", -1e-3), ("dual", 1e-3), ("gap", -1e-5)])
+def test_audit_of_a_migrated_version_detects_a_false_bound(client, monkeypatch, name, change):
+    version = client.get_version("pivots")
+    changes = {name: getattr(version, name) + change}
+    substitute_version(monkeypatch, msgspec.structs.replace(version, **changes))
+    assert f"reports {name}=" in client.audit_version("pivots").mismatches[0]
 
 
 def test_finished_job_exports_the_same_file(client, fixture_directory, tmp_path):

@@ -16,32 +16,31 @@ POLL_SECONDS = 1.0
 
 
 async def migrate_weights(term: Term) -> None:
-    """Run for a whole term. A version that fails does not delay the others."""
+    """Return when no readable version lacks its weights. One that fails delays no other."""
     unreadable: set[Digest] = set()
-    while True:
-        await asyncio.sleep(POLL_SECONDS)
-        for manifest in list_pending_manifests(term.writer.root):
+    while manifests := _list_pending_manifests(term.writer.root, unreadable):
+        for manifest in manifests:
             try:
-                if manifest not in unreadable:
-                    await _store_weights(term, manifest)
+                await _store_weights(term, manifest)
             except DualgapError as error:
                 logger.warning("weight_migration_failed manifest=%s error=%r", manifest, str(error))
                 if isinstance(error, FormatVersionError):
                     unreadable.add(manifest)
+        await asyncio.sleep(POLL_SECONDS)
 
 
-def list_pending_manifests(root: Root) -> list[Digest]:
+def _list_pending_manifests(root: Root, excluded: set[Digest]) -> list[Digest]:
     """Start with the versions that readers follow."""
     pending = sorted(
         (not version.certified, age, version.manifest)
         for model in root.models.values()
         for age, version in enumerate(reversed(model.versions))
-        if version.weights is None
+        if version.weights is None and version.manifest not in excluded
     )
     return list(dict.fromkeys(manifest for _, _, manifest in pending))
 
 
-def set_weights(root: Root, manifest: Digest, weights: Digest) -> Root:
+def _set_weights(root: Root, manifest: Digest, weights: Digest) -> Root:
     """Several versions have the same manifest after a promotion."""
 
     def update_version(version: Version) -> Version:
@@ -60,5 +59,5 @@ async def _store_weights(term: Term, manifest: Digest) -> None:
         for part in parts:
             await term.blobs.put_blob(part, stamp, READ_TIMEOUT)
         weights = await term.blobs.put_record(index, stamp, READ_TIMEOUT)
-        await term.writer.commit_change(lambda root: set_weights(root, manifest, weights), stamp)
+        await term.writer.commit_change(lambda root: _set_weights(root, manifest, weights), stamp)
     logger.info("weights_migrated manifest=%s weights=%s", manifest, weights)

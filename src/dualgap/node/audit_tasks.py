@@ -37,7 +37,7 @@ from dualgap.storage.digests import Buffer, Digest
 
 READ_TIMEOUT = 60.0
 RETRY_TIMEOUT = 15.0
-# One batch is fetched while another is added.
+# One batch is fetched and decoded while another is added.
 CONCURRENT_BATCH_COUNT = 2
 
 
@@ -74,14 +74,15 @@ class AuditTasks:
         blocks = list(chain.from_iterable(await read_plan_blocks(self._blobs, plan)))
         auditor = RowAuditor(plan.problem, manifest.solver, weights, index.intercept, threads)
         group_index, lock = GroupIndex(manifest.groups), asyncio.Lock()
+        decoding_threads = Threads(self._thread_count)
 
         async def add_batch(batch: list[Block]) -> None:
             groups = group_index.select_groups([block.block_id for block in batch])
             read = partial(read_duals, self._blobs, groups, blocks, READ_TIMEOUT)
             duals = await retry_unavailable(read, RETRY_TIMEOUT)
             contents = await self._read_rows(batch)
+            rows = await run_blocking(decoding_threads.map_items, decode_block, contents)
             async with lock:
-                rows = await run_blocking(threads.map_items, decode_block, contents)
                 await run_blocking(
                     auditor.add_blocks,
                     {block.key: part for block, part in zip(batch, rows, strict=True)},
