@@ -17,6 +17,12 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
+from dualgap.solver.codecs import encode_integers
+from dualgap.solver.controller_state import ControllerState
+from dualgap.solver.feature_lists import decode_feature_list
+from dualgap.solver.local_problem import LocalProblem
+from dualgap.solver.sweep import UNSET_DUAL
+from dualgap.solver.updates import UpdateSum
 
 from benchmarks.matrices import convert_to_csr
 from dualgap.data.generator import GeneratorSettings, generate_partition
@@ -24,15 +30,9 @@ from dualgap.data.matrices import create_rows
 from dualgap.data.objective import resolve_objective
 from dualgap.data.rows import Rows
 from dualgap.data.summary import merge_summaries, summarize_rows
-from dualgap.solver.codecs import encode_integers
 from dualgap.solver.controller import decide_step, plan_step
-from dualgap.solver.controller_state import ControllerState
-from dualgap.solver.feature_lists import decode_feature_list
-from dualgap.solver.local_problem import LocalProblem
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard import create_shard_state
-from dualgap.solver.sweep import UNSET_DUAL
-from dualgap.solver.updates import UpdateSum
 from dualgap.solver.warmup import load_kernels
 
 BLOCK_COUNT = 64

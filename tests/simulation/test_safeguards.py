@@ -6,6 +6,7 @@ from functools import partial
 from unittest import mock
 
 import pytest
+from dualgap.worker.block_set import BlockSet
 from msgspec.structs import replace
 
 from dualgap.coordinator import garbage_collector, leader, root_writer
@@ -22,7 +23,6 @@ from dualgap.storage.mark_client import MarkClient
 from dualgap.storage.marks import MarkService
 from dualgap.storage.pack_store import PackStore
 from dualgap.storage.placement import ServerSet
-from dualgap.worker.block_set import BlockSet
 from tests.node import test_cluster_binding
 from tests.node import test_replication_status as status_tests
 from tests.simulation import test_double_faults

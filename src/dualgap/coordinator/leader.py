@@ -197,4 +197,5 @@ class Leader:
             sent_byte_count=member.sent_byte_count or 0,
             received_byte_count=member.received_byte_count,
             block_count=len(owned_blocks.get(identity.node_id, ())),
+            is_slow=runner is not None and identity.node_id in runner.workers.list_slow_workers(),
         )

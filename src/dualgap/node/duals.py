@@ -46,7 +46,7 @@ def encode_duals(
     parent: tuple[Digest, Sequence[Duals]] | None,
     threads: Threads,
 ) -> tuple[bytes, BlobRange]:
-    """Return a blob with the duals of each block, less those of parent, and the range of its index."""
+    """Return a blob of each block's duals, less those of parent, and the range of its index."""
 
     def encode_chunk(part: slice) -> tuple[bytes, Digest]:
         values = np.concatenate(join_views(duals[part]))

@@ -60,15 +60,15 @@ class BlockTable:
 
     def get_current_table(self) -> "BlockTable":
         count = self.current_count
-        columns = (
-            self.keys,
-            self.row_counts,
-            self.nonzero_counts,
-            self.byte_counts,
-            self.partition_indices,
-        )
         return BlockTable(
-            self.content, count, self.offsets[: count + 1], *(item[:count] for item in columns)
+            self.content,
+            count,
+            self.offsets[: count + 1],
+            self.keys[:count],
+            self.row_counts[:count],
+            self.nonzero_counts[:count],
+            self.byte_counts[:count],
+            self.partition_indices[:count],
         )
 
     def remove_retired_blocks(self, groups: Iterable[DualGroup]) -> tuple[DualGroup, ...]:

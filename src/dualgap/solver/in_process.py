@@ -140,13 +140,8 @@ class InProcessJob:
             clock = (lambda: 1.0) if worker in slow else never_expire
             if parameters.is_statistics:
                 return solver.compute_statistics(step, clock)
-            return solver.solve_step(
-                step,
-                last,
-                solver.prepare_step(step, last),
-                self._round_count * 100_003 + worker,
-                clock,
-            )
+            solver.prepare_step(step, last)
+            return solver.solve_step(step, last, self._round_count * 100_003 + worker, clock)
 
         results = dict(zip(steps, self._threads.map_items(run_worker, steps), strict=True))
         reports, bounds, gap = [result.report for result in results.values()], None, None

@@ -126,14 +126,12 @@ class PassMeasures(NamedTuple):
     row_movement: float = 0.0
     row_curvature: float = 0.0
     rounding_residual: float = 0.0
-    changed_row_count: float = 0.0
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
     """row_sums are those of certificate/row_sums.py for the base, over the processed rows.
 
-    weight_sum covers all assigned rows. column_movement is sum_j gain_j * (own change of v_j)^2
-    of the previous step.
+    weight_sum covers all assigned rows. thread_count is the number of threads of a pass over them.
     dense_sums is the exact change of the dense block's sums. dense_matrix is the triangular factor
     of the added rows after STATISTICS, and otherwise that of measures_gram.
     """
@@ -143,7 +141,6 @@ class WorkerReport(msgspec.Struct, frozen=True):
     row_sums: tuple[float, ...]
     weight_sum: float = 0.0
     measures: PassMeasures = PassMeasures()
-    column_movement: float = 0.0
     thread_count: int = 1
     dense_sums: bytes = b""
     dense_matrix: bytes = b""

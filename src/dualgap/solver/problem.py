@@ -85,6 +85,14 @@ class Problem(msgspec.Struct, frozen=True):
         return self.objective.fit_intercept + len(self.dense_features)
 
     @property
+    def starting_margin_shift(self) -> float:
+        """Without an intercept, cold duals still fit the mean label, as columns usually can."""
+        if self.is_warm or self.objective.fit_intercept or self.objective.loss == "hinge":
+            return 0.0
+        label = self.mean_label
+        return label if self.class_labels is None else math.log(label / (1 - label))
+
+    @property
     def summation_error(self) -> float:
         """A sum of n terms, in any order, has an error below n * EPSILON * sum|term|."""
         return EPSILON * (self.row_count + self.feature_count + 64)

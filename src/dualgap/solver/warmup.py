@@ -29,4 +29,5 @@ def load_kernels() -> None:
     step = job.create_input(0, replace(plan_step(problem, job.head.state), measures_gram=True))
     solver: WorkerSolver = job.solvers[0]
     solver.evaluate_blocks(step, never_expire)
-    solver.solve_step(step, None, solver.prepare_step(step, None), 0, never_expire)
+    solver.prepare_step(step, None)
+    solver.solve_step(step, None, 0, never_expire)

@@ -142,14 +142,14 @@ class WorkerJob:
             keys = {(request.round, group.state) for group in request.groups}
             self._results = {key: item for key, item in self._results.items() if key in keys}
             last = next(iter(self._results.values()), None)
-            movement = solver.prepare_step(step, last)
+            solver.prepare_step(step, last)
             timer.end_phase("decode")
             # The seed depends on no node or job id, so equal assignments give equal models.
             seed = xxhash.xxh32_intdigest(
                 f"{request.round}/{request.groups[0].block_ids[0]}".encode()
             )
             result = solver.solve_step(
-                step, last, movement, seed, control.create_clock(self._sending_seconds)
+                step, last, seed, control.create_clock(self._sending_seconds)
             )
         timer.end_phase("pass")
         return result

@@ -45,7 +45,7 @@ class RowStore:
     async def release_blocks(
         self, is_released: Callable[[int], bool], dense_features: tuple[int, ...] | None = None
     ) -> None:
-        """Release the selected keys, and all blocks unless they have the layout of dense_features."""
+        """Release the selected keys, or all blocks if their layout is not for dense_features."""
         async with self._load_lock, self.lock:
             matrix = self.solver.matrix
             dense_features = matrix.dense_features if dense_features is None else dense_features
@@ -65,7 +65,7 @@ class RowStore:
     async def preload_rows(
         self, blocks: Sequence[Block], dense_features: tuple[int, ...] | None
     ) -> int:
-        """Like load_rows, for an import. A job that has other dense features reads the rows again."""
+        """Like load_rows, for an import. A job with other dense features reads the rows again."""
         if not (self.blocks or self._load_lock.locked()):
             await self.release_blocks(lambda _: False, dense_features)
         available = self._context.memory_byte_count

@@ -67,7 +67,7 @@ def decode_integers(buffer: Buffer) -> Integers:
 
 def encode_indices(indices: Indices) -> bytes:
     """Encode ascending indices by their differences."""
-    return encode_integers(np.diff(indices.astype(np.int64), prepend=0))
+    return encode_integers(np.diff(indices, prepend=np.zeros(1, np.int64)).view(np.int64))
 
 
 def decode_indices(buffer: Buffer) -> Indices:

@@ -46,7 +46,7 @@ def decode_tables(buffer: Buffer) -> list[LimbTable]:
 def gather_table(
     source: Integers, first_limb: int, limb_count: int, numbers: Indices, indices: Indices
 ) -> LimbTable:
-    """Give each index the row of source with its number. Omit rows of zeros, and MISSING indices."""
+    """Give each index the row of source with its number. Omit zero rows and MISSING indices."""
     selected, limbs = np.empty_like(indices), np.empty((limb_count, len(indices)), np.int64)
     count = _gather_rows(source, first_limb, numbers, indices, selected, limbs)
     return LimbTable(selected[:count], list(limbs[:, :count]))

@@ -55,7 +55,7 @@ from dualgap.solver.problem import Problem
 
 BATCH_SIZE, FIELD_COUNT = 64, 28
 # DUAL, NEW_DUAL, LOWER and UPPER are integers, which DUAL_SCALE converts to a dual per unit of row
-# weight. MARGIN is that of the base model, and includes BASE_MARGIN. Fields from SCRATCH on are free.
+# weight. MARGIN is that of the base model, and includes BASE_MARGIN. Fields from SCRATCH are free.
 (LABEL, WEIGHT, BASE_MARGIN, TERM_COUNT, DUAL, NEW_DUAL, LOWER, UPPER, DUAL_SCALE, MARGIN) = range(
     0, 10 * BATCH_SIZE, BATCH_SIZE
 )
@@ -186,7 +186,10 @@ def load_batch(
     batch: Floats,
     dense: Floats,
 ) -> None:
-    """Fill dense and the fields before SCRATCH. MARGIN lacks the sparse entries. duals may be empty."""
+    """Fill dense and the fields before SCRATCH. MARGIN lacks the sparse entries.
+
+    duals may be empty.
+    """
     first_column = len(dense) - settings.stored_dense_count
     for index in range(size):
         address = rows[np.uint64(start + index), ADDRESS]
@@ -270,9 +273,9 @@ def add_row_sums(
 @compile_kernel(_nrt=False)
 def sum_dense_products(
     batch: Floats, field: int, size: int, values: Floats, scales: ProductScales
-) -> tuple[int, int]:
+) -> tuple[np.int64, np.int64]:
     """Return both limbs of the exact sum of field * values."""
-    high_sum = low_sum = 0
+    high_sum = low_sum = np.int64(0)
     for index in range(size):
         coefficient = batch[np.uint64(field + index)]
         high, low = split_product(coefficient, values[index], scales)

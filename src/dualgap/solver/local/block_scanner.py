@@ -97,10 +97,11 @@ class BlockScanner:
             lambda thread, scan, _: add_slack_gram(scan, transposed, duals, grams[thread]),
             never_expire,
         )
-        return np.triu(grams.sum(axis=0))
+        gram: Floats = np.triu(grams.sum(axis=0))
+        return gram
 
     def add_square_sums(self, square_sums: Floats) -> float:
-        """Add S_kj by number, or for retired blocks subtract it. Return the change of the weight."""
+        """Add S_kj by number, or subtract that of retired blocks. Return the change of weight."""
         frequent, weights = np.zeros((self._thread_count, self._matrix.frequent_count)), []
         self._scan_blocks(
             lambda thread, scan, sign: weights.append(
@@ -123,8 +124,9 @@ class BlockScanner:
         """Change duals as scans.add_statistics does, and add the sparse columns to sums."""
         scales, count, size = problem.scales, self._matrix.frequent_count, problem.dense_count
         dense_scales = np.array(scales.dense).reshape(-1, 2)
+        shift = problem.starting_margin_shift
         settings = StatisticsSettings(
-            1.0, dual_factor, float(quantum), scales.sparse, scales.squares, dense_scales
+            1.0, dual_factor, float(quantum), shift, scales.sparse, scales.squares, dense_scales
         )
         frequent = [create_sparse_sums(count, count) for _ in range(self._thread_count)]
         parts = [

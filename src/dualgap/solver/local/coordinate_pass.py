@@ -81,11 +81,11 @@ RECORD_TYPE = np.dtype(
 )
 # Lanes of load_fields(records, index, "threshold").
 _SLOPE, _OFFSET, _GAIN = 1, 2, 3
-# _STEP is the unrounded step per unit of row weight. The last four are terms of PassMeasures.
+# _STEP is the unrounded step per unit of row weight. The last three are terms of PassMeasures.
 (_MATCHING_MARGIN, _LOCAL_MARGIN, _CURVATURE, _STEP, _MEASURES) = range(
     SCRATCH, SCRATCH + 5 * BATCH_SIZE, BATCH_SIZE
 )
-MEASURE_COUNT = 4
+MEASURE_COUNT = 3
 
 
 class PassSettings(NamedTuple):
@@ -385,6 +385,5 @@ def _measure_steps(settings: PassSettings, size: int, batch: Floats, measures: F
         batch[_MEASURES + index] = curvature * step * step
         batch[_MEASURES + BATCH_SIZE + index] = curvature * compute_dual_slack(loss, dual, label)
         batch[_MEASURES + 2 * BATCH_SIZE + index] = weight * residual
-        batch[_MEASURES + 3 * BATCH_SIZE + index] = step != 0.0
     for index in range(MEASURE_COUNT):
         measures[index] += sum_elements(batch, _MEASURES + index * BATCH_SIZE, size)

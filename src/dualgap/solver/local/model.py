@@ -46,7 +46,7 @@ class ModelPayloads(NamedTuple):
 
 
 class ShardLists:
-    """For each shard, the ascending positions of a numbering's sparse features, and their numbers."""
+    """For each shard, the ascending positions of the sparse features, and their numbers."""
 
     def __init__(self, matrix: LocalMatrix, numbering: FeatureNumbering, shard_count: int) -> None:
         self.count = len(matrix.dense_features)
@@ -113,17 +113,15 @@ class LocalModel:
         payloads: Sequence[ModelPayloads],
         square_sums: Floats,
         last_updates: Sequence[Buffer] | None,
-    ) -> float:
-        """Set every record for a pass, and return the column movement of last_updates.
+    ) -> None:
+        """Set every record for a pass.
 
         square_sums has S_kj by number. last_updates are the worker's own in the model's step.
         """
 
-        def apply_payload(shard: int) -> float:
-            columns, model = (
-                self._get_columns(shard, payloads[shard].columns),
-                decode_model(payloads[shard].model),
-            )
+        def apply_payload(shard: int) -> None:
+            columns = self._get_columns(shard, payloads[shard].columns)
+            model = decode_model(payloads[shard].model)
             if not len(model.weight_indices) == len(model.drift_indices) == columns.column_count:
                 raise ValueError(f"the model of shard {shard} is for other columns")
             changes = np.zeros(columns.column_count)
@@ -135,16 +133,15 @@ class LocalModel:
                     valued.limbs[0] + valued.limbs[1] / max(1.0, fraction_scale)
                 ) / value_scale
             arrays = self._lists.numbers[shard], columns.ranks, columns.scales, square_sums
-            return _set_records(model, *arrays, changes, problem.scales.dual_unit, self.records)
+            _set_records(model, *arrays, changes, problem.scales.dual_unit, self.records)
 
         self._applied, count = (), self._matrix.numbering.count
         self._add_new_features()
         if len(self.records) < count:
             self.records = self.records[:0].copy()
             self.records = allocate_aligned((int(_RECORD_HEADROOM * count),), RECORD_TYPE)
-        movements = self._matrix.threads.map_items(apply_payload, range(self.shard_count))
+        self._matrix.threads.map_items(apply_payload, range(self.shard_count))
         self._applied = count, *payloads
-        return sum(movements)
 
     def encode_updates(self, valued_sums: Integers) -> list[bytes]:
         """Encode the changes of the records and of the slots since apply_payloads."""
@@ -219,8 +216,8 @@ def _set_records(
     changes: Floats,
     dual_unit: float,
     records: Records,
-) -> float:
-    proximal, movement = model.proximal, 0.0
+) -> None:
+    proximal = model.proximal
     for index in range(len(numbers)):
         upcoming = numbers[min(index + _LOOKAHEAD, len(numbers) - 1)]
         prefetch_element(records, upcoming)
@@ -231,16 +228,13 @@ def _set_records(
             column = compute_column(proximal, scales[0, index], scales[1, index])
             share = square_sums[number] / scales[0, index] if len(square_sums) else 1.0
             sigma = proximal.sigma or 1.0 / min(1.0, max(_MIN_SHARE, share))
-            weight, change = (
-                model.weight_indices[rank] * column.weight_spacing,
-                changes[rank] * dual_unit,
-            )
+            weight = model.weight_indices[rank] * column.weight_spacing
+            change = changes[rank] * dual_unit
             gain = min(_MAX_SINGLE, sigma / column.strength)
             threshold = min(_MAX_SINGLE, column.l1 / column.strength)
             slope = (
                 model.drift_indices[rank] * column.drift_spacing - column.momentum * gain * change
             )
-            movement += gain * change * change
             # A weight of 0 starts at the point within its threshold that is nearest to the end.
             offset = (
                 np.copysign(threshold, weight) if weight else min(threshold, max(-threshold, slope))
@@ -250,4 +244,3 @@ def _set_records(
         record.weight, record.change, record.threshold = weight, 0, threshold
         record.slope, record.offset = proximal.gain_factor * slope, offset
         record.gain = proximal.gain_factor * gain
-    return movement

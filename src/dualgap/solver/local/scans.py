@@ -65,6 +65,7 @@ class Scan(NamedTuple):
 
 class StatisticsSettings(NamedTuple):
     """A stored dual is multiplied by dual_factor, and a new one is a multiple of quantum.
+    It fits the row's margin plus margin_shift.
 
     sign is -1 to subtract the rows. dense_scales has the ProductScales of each dense column.
     """
@@ -72,6 +73,7 @@ class StatisticsSettings(NamedTuple):
     sign: float
     dual_factor: float
     quantum: float
+    margin_shift: float
     scales: ProductScales
     square_scales: ProductScales
     dense_scales: Floats
@@ -209,7 +211,7 @@ def _start_duals(
     for index in range(size):
         lower, upper = batch[LOWER + index], batch[UPPER + index]
         derivative, _ = compute_derivatives(
-            settings.loss, batch[MARGIN + index], batch[LABEL + index]
+            settings.loss, batch[MARGIN + index] + statistics.margin_shift, batch[LABEL + index]
         )
         derived = -derivative * batch[WEIGHT + index] / settings.dual_unit
         stored = np.rint(batch[DUAL + index] * statistics.dual_factor)

@@ -85,7 +85,7 @@ class WorkerSolver:
     def select_blocks(
         self, selection: Collection[BlockSelection], labels: tuple[float, float]
     ) -> None:
-        """Prepare for passes over selection, at the cost of the blocks that differ from the last."""
+        """Prepare for passes over selection. Only blocks that differ from the last one are read."""
         if labels != self._summed_labels and any(
             len({*item.weight_scales}) > 1 for item in self._summed
         ):
@@ -113,6 +113,7 @@ class WorkerSolver:
             len(duals),
             int(first_rows[count]),
             tuple(statistics.row_sums.tolist()),
+            thread_count=self._count_threads(len(duals)),
             dense_sums=statistics.dense_sums.tobytes(),
             dense_matrix=statistics.factor.tobytes(),
         )
@@ -126,35 +127,25 @@ class WorkerSolver:
         row_count = int(scanner.table.first_rows[count])
         return StepResult(WorkerReport(len(duals), row_count, tuple(row_sums.tolist())), count)
 
-    def prepare_step(self, step: StepInput, last: StepResult | None) -> float:
-        """Apply the model for solve_step, and return its column_movement argument.
+    def prepare_step(self, step: StepInput, last: StepResult | None) -> None:
+        """Apply the model for solve_step.
 
         last is this worker's result in the step that gave the model, if it was included.
         """
         self.select_blocks(step.selection, step.problem.class_labels or (0.0, 1.0))
         updates = last.updates if last else None
-        return self._get_model(step.problem).apply_payloads(
+        self._get_model(step.problem).apply_payloads(
             step.problem, step.payloads, self._square_sums, updates
         )
 
     def solve_step(
-        self,
-        step: StepInput,
-        last: StepResult | None,
-        column_movement: float,
-        seed: int,
-        clock: Clock,
+        self, step: StepInput, last: StepResult | None, seed: int, clock: Clock
     ) -> StepResult:
         """Run a SOLVE or a REPAIR step. It changes neither step nor last, so it can be repeated."""
         problem, parameters, passes = step.problem, step.parameters, step.parameters.passes
         table, generator = self.matrix.create_table(step.selection), np.random.default_rng(seed)
-        duals, run_length = (
-            self._concatenate_duals(step.duals, table.first_rows),
-            choose_run_length(int(table.first_rows[-1])),
-        )
-        thread_count = max(
-            1, min(self.matrix.threads.count, len(duals) // (_MIN_CALLS_PER_THREAD * MIN_CALL_ROWS))
-        )
+        duals = self._concatenate_duals(step.duals, table.first_rows)
+        run_length, thread_count = choose_run_length(len(duals)), self._count_threads(len(duals))
         settings = PassSettings(
             create_row_settings(problem, self.matrix.frequent_count, thread_count > 1),
             run_length,
@@ -195,7 +186,6 @@ class WorkerSolver:
             tuple(totals.row_sums.tolist()),
             self._weight_sum,
             PassMeasures(*totals.measures.tolist()),
-            column_movement,
             thread_count,
             totals.dense_sums.tobytes(),
             gram,
@@ -203,6 +193,10 @@ class WorkerSolver:
         updates = self._model.encode_updates(shared.valued_sums)
         completed_count = len(step.selection) * (row_count == len(duals))
         return StepResult(report, completed_count, np.split(duals, table.first_rows[1:-1]), updates)
+
+    def _count_threads(self, row_count: int) -> int:
+        useful_count = row_count // (_MIN_CALLS_PER_THREAD * MIN_CALL_ROWS)
+        return max(1, min(self.matrix.threads.count, useful_count))
 
     def _get_model(self, problem: Problem) -> LocalModel:
         if self._model.shard_count != problem.shard_count:
@@ -232,15 +226,10 @@ class WorkerSolver:
             limbs = np.frombuffer(last.report.dense_sums, np.int64).reshape(
                 DUAL_LIMB_COUNT, len(slopes)
             )
-            slopes -= (
-                dense.momentum
-                * gain
-                * (transform @ create_dense_sums(problem, limbs).compute_shared())
-            )
-        factor, scales = (
-            step.parameters.proximal.gain_factor,
-            np.array(problem.scales.dense).reshape(-1, 2),
-        )
+            change = transform @ create_dense_sums(problem, limbs).compute_shared()
+            slopes -= dense.momentum * gain * change
+        factor = step.parameters.proximal.gain_factor
+        scales = np.array(problem.scales.dense).reshape(-1, 2)
         slopes *= factor
         if step.parameters.kind == StepKind.REPAIR:
             transform, slopes = np.eye(len(slopes)), decode_vector(dense.direction)

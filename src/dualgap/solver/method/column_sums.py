@@ -68,7 +68,7 @@ class ColumnSums(NamedTuple):
         return square_sums / limit_scale, weight_sums / limit_scale
 
     def bound_norms(self) -> Floats:
-        """Return an upper bound on sqrt(S_j). A row's limits are up to 2 below its scaled weight."""
+        """Bound sqrt(S_j) from above. A row's limits are up to 2 below its scaled weight."""
         square_sums, _ = self.compute_square_sums()
         row_error = 2 * self.problem.row_count / self.problem.scales.limit_scale
         errors = row_error * (1 + 1 / self.square_scales[0])

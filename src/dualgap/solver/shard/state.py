@@ -60,7 +60,7 @@ from dualgap.storage.weights import encode_weight_part
 FORMAT_VERSION = 4
 # The parts of a stored state. Workers read the first two, and model readers the third.
 MODEL_PART, COLUMNS_PART, WEIGHTS_PART, LIMITS_PART, DUALS_PART = range(5)
-# Temporary arrays of this many columns stay in the cache, and add nothing to a server's peak memory.
+# Temporary arrays of this many columns stay in the cache, and add nothing to the peak memory.
 _CHUNK_SIZE = 2**14
 _STARTING_WEIGHT_BITS = 40
 
