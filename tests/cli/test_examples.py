@@ -8,8 +8,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pandas
 import pytest
+from scipy.special import logit
+from sklearn.metrics import log_loss
 
+from dualgap import ModelReader, load_model, predict_table
+from tests.cli.test_remote_input import bucket  # noqa: F401
 from tests.helpers import wait_until
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -31,6 +36,45 @@ def run_program(environment):
         assert result.returncode == exit_status, result.stderr
 
     return run_program
+
+
+def test_pipeline_releases_its_best_candidate_once(
+    bucket,  # noqa: F811
+    environment,
+    run_program,
+    shared_cluster,
+    shared_client,
+    tmp_path,
+):
+    logs, holdout, backup = tmp_path / "logs", tmp_path / "holdout.tsv", tmp_path / "bids.npz"
+    run_program(sys.executable, EXAMPLES / "write_logs.py", logs, "5")
+    (logs / "hour-0004.tsv").rename(holdout)
+    with (logs / "hour-0003.tsv").open("a") as file:
+        file.write("a truncated row\n")
+    variables = {name: environment[name] for name in ("PATH", "DUALGAP_CLUSTER")}
+    environment.clear()
+    environment.update(bucket.environment | variables)
+    window = f"s3://logs/window{bucket.query}"
+    upload = "import pyarrow.fs, sys; pyarrow.fs.copy_files(*sys.argv[1:])"
+    run_program(sys.executable, "-c", upload, logs, window)
+    for _ in range(2):
+        run_program(EXAMPLES / "pipeline.sh", "first", window, holdout, backup)
+    (released,) = shared_client.list_versions("bids")
+    assert released.pinned
+    assert len(shared_client.list_versions("bids-staging")) == 1
+    candidates = shared_client.get_job("bids-first").job.candidates
+
+    model, table = load_model(backup), pandas.read_csv(holdout, sep="\t")
+    weight_sum = 5000 * sum(2 ** (-age / 12) for age in range(4))
+    assert model.metadata.weight_sum == pytest.approx(weight_sum)
+    assert len(model.metadata.specification.hashing.crosses) == 2
+    loss = log_loss(table.clicked, predict_table(table, model))
+    assert loss == pytest.approx(min(candidate.holdout_loss for candidate in candidates))
+    shared_client.upload_model("bids-restored", backup)
+    row = table.iloc[0].to_dict()
+    with ModelReader(shared_cluster.url, "bids-restored") as reader:
+        low, high = (logit(reader.predict_row(row | {"position_bias": bias})) for bias in (0, 1))
+    assert high - low == pytest.approx(1)
 
 
 def test_sliding_window_from_raw_logs_to_rollback(

@@ -68,7 +68,7 @@ def test_pinned_version_outlives_retention(run_on_cluster, shared_client, datase
             shared_client.train_model(dataset, dataset, gap=0.1)
         return [version.version for version in shared_client.list_versions(dataset)]
 
-    pinned = shared_client.train_model(dataset, dataset, gap=1e-9).version
+    pinned = shared_client.train_model(dataset, dataset, gap=1e-5).version
     run_on_cluster(f"version pin --model {dataset} --version {pinned - 1}", exit_status=2)
     assert run_on_cluster(f"version pin --model {dataset} --json").fields["pinned"]
     assert pinned in train_and_list_versions(6)
@@ -76,6 +76,33 @@ def test_pinned_version_outlives_retention(run_on_cluster, shared_client, datase
     assert "unpin" in run_on_cluster(f"model delete {dataset}", exit_status=2).stderr
     run_on_cluster(f"version unpin --model {dataset} --version {pinned}")
     assert pinned not in train_and_list_versions(1)
+
+
+def test_loaded_model_is_served_and_retrained(run_on_cluster, shared_client, dataset, monkeypatch):
+    monkeypatch.setattr("dualgap.client.uploads.FEATURES_PER_PART", 7)
+    name = f"{dataset}-loaded"
+    for l1, expected_version in (0.02, 1), (0.001, 2):
+        run_on_cluster(f"train --dataset {dataset} --model {dataset} --l1 {l1} --output model.npz")
+        for _ in range(2):
+            loaded = run_on_cluster(f"model load {name} model.npz --json").fields
+            assert loaded["version"] == expected_version
+    expected, actual = load_model("model.npz"), shared_client.download_model(name)
+    assert (actual.weights.tolist(), actual.intercept) == (
+        expected.weights.tolist(),
+        expected.intercept,
+    )
+    assert actual.metadata.specification == expected.metadata.specification
+    assert actual.metadata.certificate.gap == expected.metadata.certificate.gap
+    losses = {
+        shared_client.evaluate_version(model, dataset)["log_loss"] for model in (name, dataset)
+    }
+    assert len(losses) == 1
+    assert "loaded" in run_on_cluster(f"audit --model {name}", exit_status=2).stderr
+    run_on_cluster(f"train --dataset {dataset} --model {name} --warm-start")
+
+    run_on_cluster(f"train --dataset {dataset} --model {name} --max-rounds 3 --gap 1e-12", 3)
+    run_on_cluster(f"export --model {name} --version latest --output model.npz")
+    assert "not certified" in run_on_cluster(f"model load {name} model.npz", 2).stderr
 
 
 def test_penalty_lists_report_every_candidate(run_on_cluster, shared_client, dataset):

@@ -172,9 +172,13 @@ class Leader:
         self._update_server_set()
         report = await self._collector.confirm_report()
         members = self._term.registry.list_known_nodes()
+        slow_ids = set(self._jobs.runner.workers.list_slow_workers() if self._jobs.runner else ())
         return api.ClusterStatus(
             leader=self._term.context.node_id,
-            nodes=tuple(self._get_node_status(members[node_id]) for node_id in sorted(members)),
+            nodes=tuple(
+                self._get_node_status(members[node_id], node_id in slow_ids)
+                for node_id in sorted(members)
+            ),
             server_set=self._server_set,
             under_replicated_blob_count=report.under_replicated_count if report else None,
             missing_blob_count=report.missing_count if report else None,
@@ -182,7 +186,7 @@ class Leader:
             active_jobs=self._jobs.list_active_jobs(),
         )
 
-    def _get_node_status(self, member: Member) -> api.NodeStatus:
+    def _get_node_status(self, member: Member, is_slow: bool) -> api.NodeStatus:
         identity, runner = member.identity, self._jobs.runner
         owned_blocks = runner.workers.scheduler.owned_blocks if runner else {}
         return api.NodeStatus(
@@ -197,4 +201,5 @@ class Leader:
             sent_byte_count=member.sent_byte_count or 0,
             received_byte_count=member.received_byte_count,
             block_count=len(owned_blocks.get(identity.node_id, ())),
+            is_slow=is_slow,
         )
