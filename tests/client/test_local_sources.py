@@ -9,7 +9,7 @@ import pytest
 
 from dualgap.cli.main import main
 from dualgap.client.local_sources import LocalFiles
-from dualgap.client.parser_pool import ForkServer
+from dualgap.cluster.fork_server import ForkServer
 from dualgap.data.specification import ReadOptions
 from dualgap.protocol.import_planning import PartitionPlan
 from tests.helpers import DUALGAP_COMMAND
@@ -85,7 +85,7 @@ def test_sorted_index_arrays_are_encoded_without_importing_numba(tmp_path, file_
     program = f"""
 import sys
 from pathlib import Path
-from dualgap.client.parser_service import encode_file, inspect_file
+from dualgap.node.parser_service import encode_file, inspect_file
 from dualgap.data.readers import ReadOptions, import_reader
 
 path = Path({str(path)!r})

@@ -9,7 +9,7 @@ from dualgap.cli.input_options import add_input_arguments
 from dualgap.cli.output import print_record
 from dualgap.cli.progress import print_message
 from dualgap.cli.read_options import get_read_options
-from dualgap.client.parser_pool import fork_server
+from dualgap.cluster.fork_server import fork_server
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

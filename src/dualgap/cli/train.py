@@ -18,9 +18,9 @@ from dualgap.cli.progress import display_progress, print_message
 from dualgap.cli.read_options import get_read_options
 from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
-from dualgap.client.parser_pool import fork_server
 from dualgap.client.temporary_cluster import TemporaryClient, choose_worker_count
 from dualgap.client.temporary_job import start_temporary_job
+from dualgap.cluster.fork_server import fork_server
 from dualgap.data.locations import parse_location
 from dualgap.data.objective import LOSSES
 from dualgap.data.sampling import validate_sampling_rate

@@ -10,14 +10,15 @@ from functools import partial
 from msgspec.structs import replace
 
 from dualgap.client.imports import Source
-from dualgap.client.parser_messages import DescribeFiles, ListFiles, OpenFile, ReadSegments
-from dualgap.client.parser_pool import ParserPool
 from dualgap.client.source_columns import unify_descriptions
+from dualgap.cluster.fork_server import fork_server
 from dualgap.concurrency import gather_results, start_shared_task
 from dualgap.data.locations import AnyLocation, format_location
 from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
 from dualgap.node.importer import Segment, write_partition
+from dualgap.node.parser_messages import DescribeFiles, ListFiles, OpenFile
+from dualgap.node.parser_pool import ParserPool
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
 from dualgap.storage.blob_client import BlobClient
@@ -34,7 +35,7 @@ class LocalFiles:
     def __init__(self, options: ReadOptions) -> None:
         self.descriptions: list[SourceDescription] = []
         self._options = options
-        self._pool = ParserPool(count_cores())
+        self._pool = ParserPool(count_cores(), fork_server.fork_parser)
         self._files: list[SourceFile] = []
         self._invalid_row_counts: dict[int, int] = {}
         self._bytes_per_core = 1.0
@@ -124,17 +125,9 @@ class LocalFiles:
         async with self._file_semaphore, aclosing(segments):
             return await write_partition(blobs, lambda: anext(segments, None), plan)
 
-    async def _parse_file(self, index: int, rows_per_block: int) -> AsyncGenerator[Segment, None]:
+    def _parse_file(self, index: int, rows_per_block: int) -> AsyncGenerator[Segment, None]:
         """A file with more than one core's share of the bytes is parsed by several threads."""
         file = self._files[index]
         thread_count = max(1, math.ceil(file.byte_count / self._bytes_per_core))
-        async with self._pool.acquire_parser() as parser:
-            request = OpenFile(file, self._options, rows_per_block, thread_count)
-            batch = await parser.send_request(request)
-            while not batch.is_last:
-                for segment in batch.segments:
-                    yield segment
-                batch = await parser.send_request(ReadSegments())
-        self._invalid_row_counts[index] = batch.invalid_row_count
-        for segment in batch.segments:
-            yield segment
+        request = OpenFile(file, self._options, rows_per_block, thread_count)
+        return self._pool.parse_file(request, partial(self._invalid_row_counts.__setitem__, index))

@@ -25,6 +25,8 @@ from dualgap.protocol.worker_operations import (
 
 # A file that more workers have is on a shared file system, and depends on none of them.
 MAX_RECORDED_WORKERS = 8
+# Per worker, which parses as many of them at once as its cores allow.
+MAX_OPEN_FILES = 16
 
 
 async def open_worker_files(
@@ -40,18 +42,17 @@ async def open_worker_files(
     holders = await _find_holders(
         connection, list(listed.values()), tuple(map(format_location, paths))
     )
-    # A worker reads one file at a time, with all its cores.
-    locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+    semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_OPEN_FILES))
     file_counts = Counter[str]()
     for workers in sorted(holders.values(), key=len):
         workers.sort(key=lambda worker: file_counts[worker.node_id])
         file_counts[workers[0].node_id] += 1
 
     async def open_file(file: SourceFile, workers: list[NodeStatus]) -> Source:
-        lock = locks[workers[0].node_id]
+        semaphore = semaphores[workers[0].node_id]
 
         async def write_partition(plan: PartitionPlan) -> Partition:
-            async with lock:
+            async with semaphore:
                 request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
                 partition: Partition = await run_operation(
                     connection.network, workers, request, connection.retry_timeout
@@ -61,7 +62,7 @@ async def open_worker_files(
                 partition, workers=tuple(node_ids) if len(node_ids) <= MAX_RECORDED_WORKERS else ()
             )
 
-        async with lock:
+        async with semaphore:
             request = DescribeWorkerFile(create_operation_id(), file, options)
             return Source(
                 await run_operation(connection.network, workers, request, connection.retry_timeout),

@@ -10,6 +10,7 @@ import msgspec
 import psutil
 from aiohttp import web
 
+from dualgap.cluster.fork_server import fork_server
 from dualgap.cluster.peer_connections import connect_to_peers
 from dualgap.cluster.ready_route import add_ready_route
 from dualgap.cluster.settings import NodeSettings
@@ -57,6 +58,7 @@ async def serve_role(
             network=network,
             router=router,
             metadata=metadata,
+            fork_parser=fork_server.fork_parser,
             scheme="https" if tls else "http",
             import_directory=settings.import_directory,
             memory_byte_count=psutil.virtual_memory().total * settings.core_count // count_cores(),

@@ -1,5 +1,6 @@
 """A node's identity and the I/O interfaces that a process or a simulator injects."""
 
+import socket
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,7 +16,8 @@ class NodeContext:
     address is the advertised HOST:PORT, and scheme is "http" or "https". A worker imports files
     only from import_directory. get_wall_time only labels records for display. get_monotonic_time
     measures durations, also in threads; the event loop's clock has a resolution of 1 ms.
-    thread_count is the number of threads that the node may compute on.
+    thread_count is the number of threads that the node may compute on. A worker needs fork_parser
+    to read the files of import_directory.
     """
 
     node_id: str
@@ -29,5 +31,6 @@ class NodeContext:
     import_directory: str | None = None
     memory_byte_count: int | None = None
     thread_count: int = 1
+    fork_parser: Callable[[], socket.socket] | None = None
     get_wall_time: Callable[[], float] = time.time
     get_monotonic_time: Callable[[], float] = time.monotonic

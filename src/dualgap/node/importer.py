@@ -1,5 +1,6 @@
 """Stores the segments of a file or matrix as a partition."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Generator
 
 import msgspec
@@ -15,7 +16,7 @@ from dualgap.tasks import CompletionQueue, TaskSet
 PUT_TIMEOUT = 120.0
 PUT_RETRY_SECONDS = 30.0
 # With one, the network would be idle during each fsync, and behind each momentarily busy server.
-MAX_CONCURRENT_PUTS = 3
+MAX_CONCURRENT_PUTS = 4
 
 
 class Segment(msgspec.Struct, frozen=True):
@@ -34,20 +35,26 @@ Segments = Generator[Segment, None, None]
 
 
 async def write_partition(
-    blobs: BlobClient, read_segment: Callable[[], Awaitable[Segment | None]], plan: PartitionPlan
+    blobs: BlobClient,
+    read_segment: Callable[[], Awaitable[Segment | None]],
+    plan: PartitionPlan,
+    put_semaphore: asyncio.Semaphore | None = None,
 ) -> Partition:
     """Store segments until read_segment returns None, reading each while earlier ones are written.
 
-    The blobs are garbage unless AddPartitions commits the result.
+    The blobs are garbage unless AddPartitions commits the result. Concurrent calls can share
+    their limit on puts through put_semaphore.
     """
+    semaphore = put_semaphore or asyncio.Semaphore(MAX_CONCURRENT_PUTS)
     blocks: list[BlockReference] = []
     summaries = []
     rows_digest = ""
 
     async def put_segment(segment: Segment) -> None:
-        await retry_unavailable(
-            lambda: blobs.put_blob(segment.content, plan.stamp, PUT_TIMEOUT), PUT_RETRY_SECONDS
-        )
+        async with semaphore:
+            await retry_unavailable(
+                lambda: blobs.put_blob(segment.content, plan.stamp, PUT_TIMEOUT), PUT_RETRY_SECONDS
+            )
 
     with TaskSet() as tasks:
         puts = CompletionQueue[None](tasks)

@@ -18,7 +18,7 @@ from dualgap.storage.digests import compute_digest
 
 MAX_SEGMENT_BYTES = 16 * 2**20
 # Small blocks are summarized and handed to a thread in runs of about this many rows.
-RUN_ROW_COUNT = 8192
+RUN_ROW_COUNT = 32_768
 # The thread that regroups and hashes the rows cannot supply more encoder threads than this.
 MAX_ENCODER_THREAD_COUNT = 8
 

@@ -1,16 +1,28 @@
 """The files that a worker may import: those under one local directory or URI."""
 
+import asyncio
+import math
+import os
+from collections.abc import Iterator
+from contextlib import aclosing, contextmanager
 from typing import Any
 
 from msgspec.structs import replace
 
 from dualgap.concurrency import run_blocking
 from dualgap.data.listing import list_partition_files, translate_errors
-from dualgap.data.locations import AnyLocation, Location, RemotePath, parse_location
-from dualgap.data.parallel import count_cores
+from dualgap.data.locations import (
+    Location,
+    RemotePath,
+    format_location,
+    parse_location,
+)
 from dualgap.errors import InvalidInputError, PermissionDeniedError
-from dualgap.node.importer import write_segments
-from dualgap.node.source_files import describe_file, encode_file, inspect_file
+from dualgap.node.context import NodeContext
+from dualgap.node.importer import MAX_CONCURRENT_PUTS, write_partition
+from dualgap.node.parser_messages import DescribeFiles, OpenFile
+from dualgap.node.parser_pool import ParserPool
+from dualgap.node.source_files import inspect_file
 from dualgap.protocol.import_planning import SourceDescription
 from dualgap.protocol.records import Partition
 from dualgap.protocol.worker_operations import (
@@ -21,11 +33,21 @@ from dualgap.protocol.worker_operations import (
 )
 from dualgap.storage.blob_client import BlobClient
 
+# A parser process keeps about this many cores busy, until its threads contend for the GIL.
+CORES_PER_PARSER = 2
+
 
 class ImportDirectory:
-    def __init__(self, directory: AnyLocation | None, blobs: BlobClient) -> None:
+    """Files are parsed in other processes, which leaves the GIL to the worker's own rows."""
+
+    def __init__(self, context: NodeContext, blobs: BlobClient) -> None:
+        directory = context.import_directory
         self._directory = None if directory is None else parse_location(directory)
+        self._context = context
         self._blobs = blobs
+        self._put_semaphore = asyncio.Semaphore(MAX_CONCURRENT_PUTS)
+        self._pool: ParserPool | None = None
+        self._operation_count = 0
 
     async def list_files(self, request: ListWorkerFiles) -> FileListing:
         if self._directory is None:
@@ -33,18 +55,38 @@ class ImportDirectory:
         return await run_blocking(self._create_listing, self._directory.resolve(), request.paths)
 
     async def describe_file(self, request: DescribeWorkerFile) -> SourceDescription:
-        name = request.file.name
-        return await run_blocking(describe_file, self._locate_path(name), name, request.options)
+        path = format_location(self._locate_path(request.file.name))
+        with self._use_pool() as pool:
+            async with pool.acquire_parser() as parser:
+                results = await parser.send_request(
+                    DescribeFiles([os.fsencode(path)], request.options)
+                )
+        return replace(results[0][1], name=request.file.name)
 
     async def import_file(self, request: ImportWorkerFile) -> Partition:
-        file, plan = request.file, request.plan
-        path = self._locate_path(file.name)
-        invalid_counts: list[int] = []
-        segments = encode_file(
-            path, file, request.options, plan.rows_per_block, count_cores(), invalid_counts.append
-        )
-        partition = await write_segments(self._blobs, segments, plan)
+        plan, invalid_counts = request.plan, list[int]()
+        file = replace(request.file, name=format_location(self._locate_path(request.file.name)))
+        open_file = OpenFile(file, request.options, plan.rows_per_block, self._context.thread_count)
+        with self._use_pool() as pool:
+            async with aclosing(pool.parse_file(open_file, invalid_counts.append)) as segments:
+                partition = await write_partition(
+                    self._blobs, lambda: anext(segments, None), plan, self._put_semaphore
+                )
         return replace(partition, invalid_row_count=sum(invalid_counts))
+
+    @contextmanager
+    def _use_pool(self) -> Iterator[ParserPool]:
+        """The parsers end with the last operation, which releases their memory."""
+        assert self._context.fork_parser is not None
+        process_count = math.ceil(self._context.thread_count / CORES_PER_PARSER)
+        self._pool = self._pool or ParserPool(process_count, self._context.fork_parser)
+        self._operation_count += 1
+        try:
+            yield self._pool
+        finally:
+            self._operation_count -= 1
+            if not self._operation_count:
+                self._pool.close()
 
     def _create_listing(self, root: Any, names: tuple[str, ...]) -> FileListing:
         files, missing_paths = {}, []

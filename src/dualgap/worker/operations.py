@@ -46,7 +46,7 @@ _Handler = Callable[[Any], Coroutine[Any, Any, Any]]
 def add_operation_handlers(
     context: NodeContext, blobs: BlobClient, block_cache: BlockCache
 ) -> None:
-    files = ImportDirectory(context.import_directory, blobs)
+    files = ImportDirectory(context, blobs)
     audits = AuditTasks(blobs, block_cache, context.thread_count)
     handlers: dict[Any, _Handler] = {
         ListWorkerFiles: files.list_files,

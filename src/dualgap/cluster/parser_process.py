@@ -1,4 +1,4 @@
-"""The fork server of the parser processes: `python -m dualgap.client.parser_process [PATH]`.
+"""The fork server of the parser processes: `python -m dualgap.cluster.parser_process [PATH]`.
 
 The children inherit the reader for the format of PATH, and Numba unless that format needs none.
 Standard input is a socket. For each descriptor that arrives on it, a child serves the requests of
@@ -22,8 +22,8 @@ from dualgap.cluster.process_setup import (
 
 def run_fork_server() -> None:
     with freeze_new_objects():
-        from dualgap.client.parser_service import ParserService, load_kernels
         from dualgap.data.readers import import_reader
+        from dualgap.node.parser_service import ParserService, load_kernels
 
         if len(sys.argv) == 1 or import_reader(sys.argv[1]):
             load_kernels()

@@ -1,4 +1,4 @@
-"""Requests from a client to its parser processes, over a socket pair."""
+"""Requests from a client or a worker to its parser processes, over a socket pair."""
 
 import struct
 

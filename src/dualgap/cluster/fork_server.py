@@ -1,0 +1,65 @@
+"""Starts the processes of node/parser_pool.py.
+
+The pools of multiprocessing are not used because they run a caller's main module again, or else
+fork a process that has threads.
+"""
+
+import atexit
+import os
+import selectors
+import socket
+import threading
+
+from dualgap.cluster.child_processes import ChildProcess, start_module
+from dualgap.data.locations import AnyLocation
+
+SOCKET_BUFFER_BYTES = 2**22
+
+
+class ForkServer:
+    """Runs parser_process.py from its first use until this process exits."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._control: socket.socket | None = None
+        self._process: ChildProcess | None = None
+
+    def start_process(self, sample_path: AnyLocation | None = None) -> socket.socket:
+        """Return the control socket, without waiting until the server has loaded its code.
+
+        A new server also loads the reader for the format of sample_path.
+        """
+        with self._lock:
+            if self._control and self._process and _is_closed_by_peer(self._control):
+                self._process.wait()
+                self._control.close()
+                self._control = None
+            if self._control is None:
+                arguments = [] if sample_path is None else [str(sample_path)]
+                control, remote = socket.socketpair()
+                with remote, open(os.devnull, "wb") as null_file:
+                    streams = remote.fileno(), null_file.fileno(), None
+                    self._process = start_module(
+                        "dualgap.cluster.parser_process", arguments, streams
+                    )
+                self._control = control
+                atexit.register(control.close)
+            return self._control
+
+    def fork_parser(self) -> socket.socket:
+        connection, remote = socket.socketpair()
+        connection.setblocking(False)
+        with remote:
+            remote.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+            socket.send_fds(self.start_process(), [b"\0"], [remote.fileno()])
+        return connection
+
+
+def _is_closed_by_peer(control: socket.socket) -> bool:
+    """The fork server never writes, so its socket is readable only after it has exited."""
+    with selectors.DefaultSelector() as selector:
+        selector.register(control, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
+fork_server = ForkServer()
