@@ -19,8 +19,6 @@ from tests.simulation.workload import Workload
 # Virtual seconds. The longest timeout that a lost message can leave a node waiting for is 60 s.
 RECOVERY_TIMEOUT = 90.0
 POLL_SECONDS = 0.1
-# The history checker would report the migration of a version as a change.
-FIXED_CONSTANTS = {"coordinator.weight_migration.POLL_SECONDS": 1e9}
 
 
 class LogHandler(logging.Handler):
@@ -56,7 +54,7 @@ class Simulation:
         """Raise Violation if a check fails. inject_faults replaces the scenario's faults."""
         scheduler, logger = self.cluster.scheduler, logging.getLogger("dualgap")
         with contextlib.ExitStack() as stack:
-            for name, value in (FIXED_CONSTANTS | self.cluster.scenario.constants).items():
+            for name, value in self.cluster.scenario.constants.items():
                 stack.enter_context(mock.patch(f"dualgap.{name}", value))
             handlers = [LogHandler(scheduler, is_verbose)]
             stack.enter_context(mock.patch.multiple(logger, handlers=handlers, propagate=False))

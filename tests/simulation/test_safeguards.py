@@ -1,5 +1,6 @@
 """Breaks one safeguard at a time, and requires that some seed reports the matching violation."""
 
+import asyncio
 import dataclasses
 import itertools
 from functools import partial
@@ -13,7 +14,7 @@ from dualgap.coordinator import garbage_collector, leader, root_writer
 from dualgap.coordinator.leader import Leader
 from dualgap.coordinator.reads import StateReader
 from dualgap.node import cluster_binding, leader_link
-from dualgap.protocol import evaluation, transitions
+from dualgap.protocol import api, evaluation, transitions
 from dualgap.protocol.attempt import Attempt
 from dualgap.server.shard_host import ShardHost
 from dualgap.server.staged_updates import StagedUpdates
@@ -23,11 +24,13 @@ from dualgap.storage.mark_client import MarkClient
 from dualgap.storage.marks import MarkService
 from dualgap.storage.pack_store import PackStore
 from dualgap.storage.placement import ServerSet
+from dualgap.worker import job as worker_job
+from dualgap.worker.row_store import RowStore
 from tests.node import test_cluster_binding
 from tests.node import test_replication_status as status_tests
 from tests.simulation import test_double_faults
 from tests.simulation.metadata import MetadataClient
-from tests.simulation.runner import Simulation
+from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EAGER_COLLECTION, Fault, Scenario, generate_scenario
 from tests.simulation.violations import Violation
 from tests.storage import test_blobs, test_root_register
@@ -50,8 +53,9 @@ def accept_late_update(monkeypatch):
     """A shard also sums the updates of workers whose report missed the inclusion list."""
     original = StagedUpdates.close_attempt
 
-    def close_attempt(staged, base, included):
-        return original(staged, base, sorted({*included, *staged._updates}))
+    def close_attempt(staged, request):
+        included = tuple(sorted({*request.included_workers, *staged._updates}))
+        return original(staged, replace(request, included_workers=included))
 
     monkeypatch.setattr(StagedUpdates, "close_attempt", close_attempt)
 
@@ -61,7 +65,7 @@ def accept_update_of_earlier_attempt(monkeypatch):
     original, late_requests = ShardHost.push_update, {}
 
     async def push_update(host, request):
-        key = host, request.features.worker_id, request.features.digest, request.parameters.is_sweep
+        key = host, request.worker_id, len(request.payload)
         payload = late_requests.pop(key, request).payload
         if (is_staged := await original(host, replace(request, payload=payload))) is False:
             late_requests[key] = request
@@ -73,31 +77,29 @@ def accept_update_of_earlier_attempt(monkeypatch):
 def accept_duplicate_update(monkeypatch):
     original = StagedUpdates.stage_update
 
-    def stage_update(staged, worker_id, features, payload):
+    def stage_update(staged, worker_id, payload):
         if worker_id in staged._updates:
-            staged.total.add_update(features, payload, 1)
-        return original(staged, worker_id, features, payload)
+            staged._total.add_update(payload, 1)
+        return original(staged, worker_id, payload)
 
     monkeypatch.setattr(StagedUpdates, "stage_update", stage_update)
 
 
-def accept_stale_duals(monkeypatch, reports_their_state=False):
+def accept_stale_duals(monkeypatch):
     """A worker whose update was not committed continues from the duals that it had staged."""
-    original = BlockSet.stage_duals
+    original = RowStore.stage_duals
 
-    def stage_duals(blocks, groups, staged, duals):
-        original(blocks, groups, staged, duals)
-        for block_id in staged.block_ids:
-            entries = blocks._duals[block_id]
-            entry = entries[staged.state]
-            for state in entries:
-                entries[state] = entry if reports_their_state else entry._replace(state=state)
+    def stage_duals(store, keys, duals, state):
+        original(store, keys, duals, state)
+        for key, values in zip(keys, duals, strict=True):
+            store._duals[key] = dict.fromkeys(store._duals[key], values)
 
-    monkeypatch.setattr(BlockSet, "stage_duals", stage_duals)
+    monkeypatch.setattr(RowStore, "stage_duals", stage_duals)
 
 
 def ignore_starting_states(monkeypatch):
-    accept_stale_duals(monkeypatch, reports_their_state=True)
+    """A worker reports other starting duals than the base's, and the leader includes it."""
+    monkeypatch.setattr(worker_job, "list_states", lambda groups: (("0" * 32, (0,)),))
     monkeypatch.setattr(Attempt, "has_base_duals", lambda *_: True)
 
 
@@ -127,13 +129,13 @@ def skip_high_water_mark(monkeypatch):
 
 
 def report_gap_from_partial_sum(monkeypatch):
-    def compute_bounds(partial):
-        sums, row_count = partial.get_sums()
-        if row_count == 0:
-            return None
-        return evaluation.compute_bounds(partial._problem, partial._summaries, sums)
+    original = evaluation.Evaluation.add_report
 
-    monkeypatch.setattr(evaluation.Evaluation, "compute_bounds", compute_bounds)
+    def add_report(partial, ready):
+        original(partial, ready)
+        partial._is_evaluated[:] = partial._is_evaluated.any()
+
+    monkeypatch.setattr(evaluation.Evaluation, "add_report", add_report)
 
 
 def collect_referenced_blob(monkeypatch):
@@ -256,6 +258,25 @@ def run_duplicate_of_the_only_server():
     Simulation(scenario).run_scenario()
 
 
+def read_from_deposed_leader():
+    """The read reaches a paused leader after its successor has committed a deletion."""
+    simulation = Simulation(Scenario(0, activities=()))
+    cluster, client = simulation.cluster, simulation.client
+
+    async def inject_faults():
+        await wait_until(lambda: simulation.history.states[-1].datasets)
+        await asyncio.sleep(1.0)
+        (machine,) = cluster.list_leaders()
+        machine.loop.pause_count += 1
+        await client.send_change(api.DeleteDataset("window"))
+        read = asyncio.create_task(client.call_coordinator(api.ListDatasets(), machine.address))
+        await asyncio.sleep(0.1)
+        machine.loop.resume_process()
+        assert await read == {}
+
+    simulation.run_scenario(inject_faults)
+
+
 # The defect, the faults that expose it, and the checks that may report it.
 MUTATIONS = [
     (acknowledge_before_fsync, ["cluster_power_loss"], ["durability"]),
@@ -265,7 +286,6 @@ MUTATIONS = [
     (accept_duplicate_update, ["duplication"], ["model"]),
     (accept_stale_duals, ["kill", "loss"], ["model", "gap"]),
     (ignore_starting_states, ["kill", "loss"], ["update"]),
-    (serve_read_from_deposed_leader, ["pause", "partition"], ["linearizability"]),
     (skip_high_water_mark, ["rollback"], ["linearizability", "history"]),
     (report_gap_from_partial_sum, ["kill", "pause"], ["gap"]),
     (collect_referenced_blob, ["pause"], ["durability"]),
@@ -278,6 +298,7 @@ MUTATIONS = [
 ]
 # Defects that only a specific schedule exposes, and the test that has that schedule.
 SCRIPTED_MUTATIONS = {
+    serve_read_from_deposed_leader: read_from_deposed_leader,
     admit_duplicate_node: run_duplicate_of_the_only_server,
     forget_store_id: (
         test_cluster_binding.test_holder_does_not_fork_its_cluster_into_an_empty_store
