@@ -71,6 +71,24 @@ def test_cross_learns_an_interaction(run_on_cluster, unique_name):
     assert predict_row({"a": 1, "b": 0}, load_model("m.npz")) > 0.9
 
 
+def test_offset_column_is_an_untransformed_base_margin(run_on_cluster, unique_name):
+    # Both groups have a rate of 1/2, so the optimal intercept is the negated offset.
+    Path("a.csv").write_text("label,price,base\n" + "1,.5,7.5\n0,.5,7.5\n1,2,7.5\n0,2,7.5\n" * 5)
+    options = "--offset-column base --numeric-transform log --features 99 --gap 1e-9"
+    run_on_cluster(f"train a.csv {options} --model {unique_name} --output m.npz")
+    model = load_model("m.npz")
+    assert model.intercept == pytest.approx(-7.5, abs=1e-3)
+    assert predict_row({"price": 2, "base": 7.5 + np.log(3)}, model) == pytest.approx(0.75, 1e-3)
+    assert run_on_cluster(f"audit --model {unique_name} --json").fields["match"]
+
+
+def test_mixed_label_conventions_name_a_file_of_each(run_on_cluster, unique_name):
+    Path("a.svm").write_text("1 1:1\n0 2:1\n")
+    Path("b.svm").write_text("1 1:1\n-1 2:1\n")
+    stderr = run_on_cluster(f"train a.svm b.svm --model {unique_name}", 2).stderr
+    assert "a.svm has 0, 1" in stderr and "b.svm has -1, 1" in stderr
+
+
 def test_warm_start_keeps_hashing_version_1(run_on_cluster, unique_name):
     Path("a.csv").write_text("label,flag\n1,True\n0,False\n")
     Path("b.csv").write_text("label,flag\n1,True\n0,False\n1,False\n")

@@ -1,0 +1,73 @@
+"""A job must not exhaust the nodes' memory, and deleted rows must not stay on workers."""
+
+import asyncio
+
+import pytest
+
+from dualgap.errors import InvalidInputError
+from dualgap.node.context import NodeContext
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import EAGER_COLLECTION, Scenario
+
+
+def create_simulation():
+    constants = EAGER_COLLECTION | {"storage.block_cache.EXPIRY_SECONDS": 1.0}
+    return Simulation(Scenario(0, activities=(), read_seconds=50.0, constants=constants))
+
+
+async def run_job(simulation, name):
+    states = simulation.history.states
+    await wait_until(lambda: states[-1].datasets)
+    await simulation.client.send_change(
+        api.SubmitJob(JobOptions(name, name, ("window",), gap=0.01))
+    )
+    await wait_until(lambda: states[-1].find_job(name).state == "certified")
+
+
+@pytest.mark.parametrize(("role", "subject"), [("server", "features"), ("worker", "rows")])
+def test_job_is_refused_until_the_nodes_have_enough_memory(monkeypatch, role, subject):
+    simulation, memory_sizes = create_simulation(), {role: 100}
+
+    def create_context(node_id, **fields):
+        byte_count = memory_sizes.get(node_id.partition("-")[0], 2**30)
+        return NodeContext(node_id=node_id, memory_byte_count=byte_count, **fields)
+
+    async def submit_jobs():
+        await asyncio.sleep(2)
+        request = api.SubmitJob(JobOptions("refused", "refused", ("window",)))
+        with pytest.raises(InvalidInputError, match=f"{subject} need .* memory, but the {role}s"):
+            await simulation.client.network.call("coordinator-0", request, 5.0)
+        assert not simulation.history.states[-1].jobs
+        memory_sizes.clear()
+        for machine in simulation.cluster.list_machines(role):
+            machine.restart_with_store(machine.metadata)
+            await asyncio.sleep(2)
+        await run_job(simulation, "admitted")
+
+    monkeypatch.setattr("tests.simulation.cluster.NodeContext", create_context)
+    simulation.run_scenario(submit_jobs)
+
+
+def test_deleted_rows_leave_the_memory_and_disks_of_present_and_absent_workers():
+    simulation = create_simulation()
+    workers = simulation.cluster.list_machines("worker")
+
+    def count_blocks(machine):
+        return len(machine.node._store.blocks), len(machine.disks[0].list_files())
+
+    async def delete_rows():
+        await run_job(simulation, "model")
+        await simulation.client.send_change(api.DeleteDataset("window", None))
+        await asyncio.sleep(10)
+        assert all(min(count_blocks(machine)) for machine in workers), "a version needs its rows"
+        workers[0].begin_outage(loses_power=False)
+        await simulation.client.send_change(api.DeleteModel("model"))
+        await wait_until(lambda: all(count_blocks(machine) == (0, 0) for machine in workers[1:]))
+        assert workers[0].disks[0].list_files()
+        workers[0].end_outage()
+        await asyncio.sleep(1)
+        await wait_until(lambda: count_blocks(workers[0]) == (0, 0))
+
+    simulation.run_scenario(delete_rows)
