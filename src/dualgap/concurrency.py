@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
@@ -136,8 +136,33 @@ class Notifier:
         self._event.set()
         self._event = asyncio.Event()
 
-    async def wait_for_notification(self, timeout: float) -> None:
+    async def wait_for_notification(self, timeout: float | None) -> None:
         """Return after the next notification, or after timeout seconds."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 await self._event.wait()
+
+
+class PrioritySemaphore:
+    """A semaphore that admits the waiter with the highest priority first."""
+
+    def __init__(self, count: int) -> None:
+        self._free_count = count
+        self._priorities: list[float] = []
+        self._notifier = Notifier()
+
+    @contextlib.asynccontextmanager
+    async def acquire_permit(self, priority: float) -> AsyncIterator[None]:
+        self._priorities.append(priority)
+        try:
+            while not self._free_count or priority < max(self._priorities):
+                await self._notifier.wait_for_notification(None)
+        finally:
+            self._priorities.remove(priority)
+            self._notifier.notify_waiters()
+        self._free_count -= 1
+        try:
+            yield
+        finally:
+            self._free_count += 1
+            self._notifier.notify_waiters()

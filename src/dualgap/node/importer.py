@@ -1,11 +1,10 @@
 """Stores the segments of a file or matrix as a partition."""
 
-import asyncio
 from collections.abc import Awaitable, Callable, Generator
 
 import msgspec
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import PrioritySemaphore, run_blocking
 from dualgap.data.summary import RowSummary, merge_summaries
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.import_planning import PartitionPlan
@@ -38,20 +37,21 @@ async def write_partition(
     blobs: BlobClient,
     read_segment: Callable[[], Awaitable[Segment | None]],
     plan: PartitionPlan,
-    put_semaphore: asyncio.Semaphore | None = None,
+    put_semaphore: PrioritySemaphore | None = None,
 ) -> Partition:
     """Store segments until read_segment returns None, reading each while earlier ones are written.
 
     The blobs are garbage unless AddPartitions commits the result. Concurrent calls can share
     their limit on puts through put_semaphore.
     """
-    semaphore = put_semaphore or asyncio.Semaphore(MAX_CONCURRENT_PUTS)
+    semaphore = put_semaphore or PrioritySemaphore(MAX_CONCURRENT_PUTS)
     blocks: list[BlockReference] = []
     summaries = []
     rows_digest = ""
 
     async def put_segment(segment: Segment) -> None:
-        async with semaphore:
+        # Workers preload each complete partition, so only small ones should end with the import.
+        async with semaphore.acquire_permit(plan.source.estimated_row_count):
             await retry_unavailable(
                 lambda: blobs.put_blob(segment.content, plan.stamp, PUT_TIMEOUT), PUT_RETRY_SECONDS
             )
@@ -62,7 +62,7 @@ async def write_partition(
             rows_digest = segment.rows_digest
             blocks.extend(segment.blocks)
             summaries.append(segment.summary)
-            if puts.pending_count == MAX_CONCURRENT_PUTS:
+            if puts.pending_count > MAX_CONCURRENT_PUTS:  # One more waits for the next permit.
                 await (await puts.pop_task())
             puts.start_task(put_segment(segment))
         while puts.pending_count:

@@ -40,6 +40,8 @@ class BlockCache:
         self._write_lock = asyncio.Lock()
         self._writes = TaskSet()
         self._unwritten_size = 0
+        # Guarded by _write_lock. Listing the files for each write would take quadratic time.
+        self._file_sizes: dict[str, int] = {}
         self._request_count = 0
         self._last_request_indices: dict[str, int] = {}
 
@@ -111,7 +113,7 @@ class BlockCache:
         return contents
 
     def _write_files(self, contents: dict[str, Buffer]) -> None:
-        sizes = self._disk.list_files()
+        sizes = self._file_sizes = self._file_sizes or self._disk.list_files()
         used_size = sum(sizes.values())
         usable_size = used_size + self._disk.get_free_byte_count() - MIN_FREE_SIZE
         size_limit = min(self.capacity, MAX_DISK_SHARE * usable_size)
@@ -119,14 +121,16 @@ class BlockCache:
         for name in sorted(sizes, key=lambda name: self._last_request_indices.get(name, 0)):
             if used_size > size_limit:
                 self._disk.delete_file(name)
-                used_size -= sizes[name]
+                used_size -= sizes.pop(name)
         if size_limit >= 0:
             for name, content in contents.items():
+                sizes[name] = len(content)
                 self._disk.write_file(name, 0, [content])
 
     def _delete_files(self, names: Iterable[str]) -> None:
         for name in names:
             self._disk.delete_file(name)
+            self._file_sizes.pop(name, None)
 
 
 def _get_segment(file_name: str) -> Digest:

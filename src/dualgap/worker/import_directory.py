@@ -1,6 +1,5 @@
 """The files that a worker may import: those under one local directory or URI."""
 
-import asyncio
 import math
 import os
 from collections.abc import Iterator
@@ -9,7 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import PrioritySemaphore, run_blocking
 from dualgap.data.listing import list_partition_files, translate_errors
 from dualgap.data.locations import (
     Location,
@@ -45,7 +44,7 @@ class ImportDirectory:
         self._directory = None if directory is None else parse_location(directory)
         self._context = context
         self._blobs = blobs
-        self._put_semaphore = asyncio.Semaphore(MAX_CONCURRENT_PUTS)
+        self._put_semaphore = PrioritySemaphore(MAX_CONCURRENT_PUTS)
         self._pool: ParserPool | None = None
         self._operation_count = 0
 
