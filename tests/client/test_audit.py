@@ -13,6 +13,7 @@ from dualgap.errors import CollectedError, InvalidInputError, NotCertifiedError
 from dualgap.node import audit_tasks
 from dualgap.protocol.api import GetVersion, OpenImport
 from dualgap.protocol.manifest import Manifest
+from dualgap.solver.parameters import StepKind
 from dualgap.solver.shard.state import WEIGHTS_PART
 from dualgap.storage.weights import WeightIndex
 from tests.client.problems import create_problem
@@ -190,3 +191,13 @@ def test_audit_on_workers_survives_a_failed_worker():
         version = client.train_model(MODEL, "rows", features=40_000)
         cluster.kill_nodes([read_record(client, version.manifest, Manifest).groups[0].worker_id])
         assert client.audit_version(MODEL, on_workers=True).mismatches == []
+
+
+def test_calibrated_version_matches(shared_client, unique_name):
+    generator = np.random.default_rng(0)
+    matrix = generator.random((20_000, 60)) < 0.1
+    labels = matrix @ generator.normal(size=60) + generator.logistic(size=len(matrix)) > 9
+    shared_client.import_matrix(unique_name, matrix * 1.0, labels)
+    version = shared_client.train_model(unique_name, unique_name, gap=1e-2)
+    assert read_record(shared_client, version.manifest, Manifest).step.kind == StepKind.CALIBRATE
+    assert shared_client.audit_version(unique_name).mismatches == []
