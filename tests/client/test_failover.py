@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from dualgap import Client, LocalCluster, ModelReader, create_job_options
-from dualgap.client import evaluation
 from dualgap.cluster.certificates import create_certificates
 from dualgap.errors import PermissionDeniedError, UnavailableError
+from dualgap.node import dataset_evaluation
 from dualgap.transport.calls import Access
 from tests.client.problems import create_problem, write_partitions
 from tests.helpers import wait_until
@@ -80,7 +80,7 @@ def test_waiting_survives_cluster_restart(cluster, client):
 
 def test_operations_with_dead_worker(cluster, client, credentials, monkeypatch):
     version = client.train_model("model", "rows")
-    monkeypatch.setattr(evaluation, "SCAN_BATCH_SIZE", 1)
+    monkeypatch.setattr(dataset_evaluation, "SCAN_BATCH_SIZE", 1)
     cluster.kill_nodes(["worker-0"])
     metrics = client.evaluate_version("model", "rows")
     assert metrics["row_count"] == 600

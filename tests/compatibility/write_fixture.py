@@ -122,7 +122,7 @@ def write_fixture(output_directory: Path, metadata: str) -> None:
     if metadata == "etcd":
         ports = itertools.count(LOCK_PORT + 1)
         for node in layout.nodes:
-            node.ports = list(itertools.islice(ports, 2 if node.role == "metadata" else 1))
+            node.ports = list(itertools.islice(ports, 3 if node.role == "metadata" else 1))
     output_directory.mkdir(parents=True)
     (output_directory / "cluster").mkdir()
     write_layout(output_directory / "cluster", layout)

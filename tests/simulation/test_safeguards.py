@@ -7,7 +7,6 @@ from functools import partial
 from unittest import mock
 
 import pytest
-from dualgap.worker.block_set import BlockSet
 from msgspec.structs import replace
 
 from dualgap.coordinator import garbage_collector, leader, root_writer
