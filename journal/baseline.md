@@ -1,7 +1,7 @@
 # The baseline
 
-Commit `76ed1a2`, tagged `baseline`, is the first that runs the main job from files to an audited
-model. The packages were written separately against fixed interfaces, and the first run certified.
+The journal's `baseline` is commit `76ed1a2`; clones have no such tag. It is the first that runs the
+main job from files to an audited model. The packages were written separately against fixed interfaces, and the first run certified.
 
     dualgap generate DATA --rows 4000000 --features 50000 --partitions 400
     dualgap train DATA --workers K --l2 10/n --json

@@ -17,7 +17,7 @@ pipeline.md. There are now 160 blocks per worker instead of 64, and the machine 
 Each peer's effort was searched again on the new seed. LIBLINEAR's first effort overshoots (errors of 3e-5
 to 6e-5), because the next smaller one gave 1.4e-4. Spark and Vowpal Wabbit alternated with `d0bfa85`, where
 one of six first jobs took 7 rounds. One repeated job on a single worker took 8. Budgets that interrupt a
-pass on a suddenly slower core are the likely cause, which was not confirmed. The `baseline` tag refuses
+pass on a suddenly slower core are the likely cause, which was not confirmed. The baseline (76ed1a2) refuses
 `train --dataset`, so it has no repeated job, and `measure` fails there after printing the first one.
 
 The second series was at `03f5e43` (pipeline.md has the changes):

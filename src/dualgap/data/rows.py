@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -49,22 +48,6 @@ class Rows:
         maxima = np.zeros(len(features))
         np.maximum.at(maxima, ranks, abs(self.values[entries]))
         return list(zip(features.tolist(), maxima.tolist(), strict=True))
-
-    def sample_columns(self, sample_count: int) -> tuple[NDArray[Any], ...]:
-        """Describe the features that have a valued entry in most of sample_count equidistant rows.
-
-        Return their indices, and the estimated count, mean and standard deviation of such entries.
-        """
-        sample = np.arange(1, 2 * sample_count, 2) * self.row_count // (2 * sample_count)
-        starts, stops = self.valued_offsets[sample], self.valued_offsets[sample + 1]
-        entries = np.repeat(stops - np.cumsum(stops - starts), stops - starts)
-        entries += np.arange(len(entries))
-        features, ranks = np.unique(self.valued_indices[entries], return_inverse=True)
-        values, counts = self.values[entries], np.bincount(ranks)
-        means = np.bincount(ranks, values) / counts
-        deviations = np.sqrt(np.bincount(ranks, (values - means[ranks]) ** 2) / counts)
-        columns = features, counts * (self.row_count / sample_count), means, deviations
-        return tuple(column[2 * counts > sample_count] for column in columns)
 
 
 def concatenate_rows(parts: Sequence[Rows]) -> Rows:
