@@ -7,7 +7,6 @@ Blocks have a few rows each, so nearly all of the time is a cost per block or pe
 """
 
 import argparse
-import math
 import os
 from pathlib import Path
 from unittest.mock import patch
@@ -39,7 +38,7 @@ def main() -> None:
     add_cluster_arguments(parser)
     arguments = parser.parse_args()
     with start_cluster(arguments) as (cluster, client):
-        with patch("dualgap.protocol.import_planning.BLOCK_COUNT_FACTOR", math.inf):
+        with patch("dualgap.protocol.import_planning.MIN_BLOCK_SIZE_FACTOR", 0):
             client.import_files(DATASET, arguments.data)
         first = measure_job(cluster, client, max_rounds=1)
         short = measure_job(cluster, client, max_rounds=1)

@@ -34,10 +34,10 @@ def count_rows(client, dataset):
         ([18 * 10**6, 4 * 10**6] * 200, None, [400, 400]),
         ([10**7], 400, [400]),
         ([10**7] * 1000, None, [160]),
-        ([10**6, 10**5] * 20, None, [1024, 171]),
-        ([10**4] * 400, None, [40]),
-        ([6400], None, [640]),
-        ([3], None, [3]),
+        ([10**6, 10**5] * 20, None, [892, 89]),
+        ([10**4] * 400, None, [16]),
+        ([6400], None, [86]),
+        ([3], None, [1]),
     ],
 )
 def test_block_count(row_counts, expected_partitions, expected_block_counts):

@@ -6,7 +6,9 @@ import pytest
 
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.protocol import api
+from dualgap.protocol.messages import LoadBlocks, PreloadBlocks
 from dualgap.protocol.records import JobOptions
+from tests.simulation.datasets import encode_partition
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -27,6 +29,28 @@ async def run_job(simulation, name, is_finished=lambda job: job.state == "certif
     )
     await wait_until(lambda: is_finished(states[-1].find_job(name)))
     return states[-1].find_job(name)
+
+
+def test_job_fetches_no_block_of_a_preloaded_partition():
+    simulation, reports = create_simulation(WORKER_COUNT), {PreloadBlocks: [], LoadBlocks: []}
+    partition = encode_partition("large")
+
+    async def run_preloaded_job():
+        await asyncio.sleep(5.0)
+        (leader,), request = (
+            simulation.cluster.list_leaders(),
+            api.AnnouncePartition(partition.partition),
+        )
+        await simulation.client.network.call(leader.address, request, 5.0)
+        await asyncio.sleep(1.0)
+        await run_job(simulation, "job", gap=0.01)
+
+    simulation.cluster.bus.reply_observers.append(
+        lambda _, request, reply: reports.get(type(request), []).append(reply)
+    )
+    simulation.run_scenario(run_preloaded_job)
+    assert sum(report.byte_count for report in reports[PreloadBlocks]) == len(partition.segment)
+    assert [report.byte_count for report in reports[LoadBlocks]] == [0] * WORKER_COUNT
 
 
 def delay_loads(simulation, get_seconds):
@@ -65,7 +89,8 @@ def test_load_misses_the_deadline_only_if_the_others_were_twice_as_fast(slowdown
 
     async def check_first_round():
         await asyncio.sleep(5.0)
-        record = (await run_job(simulation, "job", gap=0.01)).recent_rounds[0]
+        job = await run_job(simulation, "job", gap=0.01)
+        record = simulation.history.states[-1].list_rounds(job)[0]
         assert record.included_workers == expected_count
         assert record.elapsed_seconds < 4 * 5.0
 

@@ -16,7 +16,7 @@ from tests.simulation.scenario import Scenario
 WORKER_COUNT = 8
 CONSTANTS = {
     "solver.controller.rules._MAX_PASS_COUNT": 1,
-    "solver.local.block_scanner._GROUP_ROW_COUNT": 1,
+    "solver.local.block_scanner._MIN_GROUP_ROWS": 1,
     "solver.local.pass_runner.MIN_CALL_ROWS": 8,
     "protocol.planning.MIN_SHARD_FEATURES": 4,
 }

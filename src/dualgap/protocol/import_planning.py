@@ -15,8 +15,9 @@ from dualgap.storage.digests import Digest, compute_digest
 MAX_BLOCKS_PER_PARTITION = 1024
 # Each block costs the leader time in every round.
 MAX_BLOCKS_PER_DATASET = 160_000
-# Small blocks cost more than their mixing gains: n rows get at most this times sqrt(n) blocks.
-BLOCK_COUNT_FACTOR = 8
+# Each block also costs a worker as much as 150 rows, so among n rows it has at least this times
+# the cube root of n. Few rounds need about 80 blocks per worker (journal/scheduling.md).
+MIN_BLOCK_SIZE_FACTOR = 4
 
 
 class SourceFile(msgspec.Struct, frozen=True):
@@ -90,7 +91,7 @@ def plan_partitions(
     row_counts += [sources[index].estimated_row_count for index in new_identities]
     growth = max(1.0, (expected_partitions or 0) / len(row_counts))
     block_count = min(MAX_BLOCKS_PER_PARTITION, MAX_BLOCKS_PER_DATASET / (len(row_counts) * growth))
-    min_row_count = math.sqrt(sum(row_counts) * growth) / BLOCK_COUNT_FACTOR
+    min_row_count = MIN_BLOCK_SIZE_FACTOR * math.cbrt(sum(row_counts) * growth)
     return {
         index: PartitionPlan(
             sources[index],

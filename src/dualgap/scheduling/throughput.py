@@ -18,8 +18,8 @@ MIN_SHARE, MAX_SHARE = 0.25, 1.5
 SLOW_SHARE = 0.5
 # A worker without a share gets TRIAL_SHARE after this many attempts, and then ever more rarely.
 MIN_IDLE_ATTEMPTS, MAX_BACKOFF_FACTOR, TRIAL_SHARE = 20, 16, 0.3
-# Loads share the servers and the network, so only a large difference is the worker's own.
-LOAD_NOISE_FACTOR = 1.5
+# Loads compete with an import and with each other, so only a large difference is the worker's own.
+LOAD_NOISE_FACTOR = 3.0
 
 
 class Throughput:
