@@ -30,6 +30,7 @@ MEMORY_SAMPLE_SECONDS = 0.5
 
 def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--workers", type=int, required=True)
+    parser.add_argument("--threads", type=int, help="per worker (default: its share of the cores)")
     parser.add_argument("--servers", type=int)
     parser.add_argument("--metadata", choices=("sqlite", "etcd"))
     parser.add_argument("--tls", action="store_true", help="use mutual TLS on every connection")
@@ -42,6 +43,7 @@ def start_cluster(arguments: argparse.Namespace) -> Iterator[tuple[LocalCluster,
         if tls_directory:
             create_certificates(tls_directory)
         options = {"metadata": arguments.metadata, "tls_directory": tls_directory}
+        options["thread_count"] = arguments.threads
         with (
             LocalCluster.start(None, arguments.workers, arguments.servers, **options) as cluster,
             Client(cluster.urls, tls_directory=tls_directory) as client,
@@ -64,7 +66,7 @@ def summarize_rounds(rounds: Sequence[RoundRecord]) -> dict[str, object]:
 
 def compute_median_phases(rounds: Sequence[RoundRecord]) -> dict[str, float]:
     return {
-        name: round(1000 * statistics.median(item.phase_seconds[name] for item in rounds), 1)
+        name: round(1000 * statistics.median(item.phase_seconds.get(name, 0) for item in rounds), 1)
         for name in rounds[0].phase_seconds
     }
 
