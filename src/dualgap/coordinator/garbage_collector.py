@@ -10,7 +10,7 @@ import msgspec
 from dualgap.concurrency import Steps, gather_results, get_loop_time, run_in_slices
 from dualgap.coordinator.term import Term
 from dualgap.errors import NotFoundError, UnavailableError
-from dualgap.node.committed_state import RECORD_TIMEOUT, PlanRows
+from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
 from dualgap.protocol.records import BlockList, Dataset, JobArchive, Partition, Root
 from dualgap.storage.blob_client import BlobRange
@@ -41,14 +41,14 @@ class ManifestReferences(msgspec.Struct, frozen=True):
     pending_block_ids: tuple[int, ...] | None = None
 
 
-class StartingPlan(PlanRows, frozen=True):
+class StartingPlan(Dataset, frozen=True):
     """A job needs the rows and weights of its warm start's source only until its first version."""
 
     retired_partitions: tuple[Partition, ...] = ()
     starting_weights: Digest | None = None
 
 
-Record = Root | Dataset | BlockList | JobArchive | PlanRows | ManifestReferences | WeightIndex
+Record = Root | Dataset | BlockList | JobArchive | ManifestReferences | WeightIndex
 # Maps each referenced blob to its record type, or to None if it references no other blob.
 References = dict[Digest, type[Record] | None]
 ServerStates = tuple[ServerSet, list[NodeIdentity]]
@@ -84,7 +84,7 @@ def list_references(record: Record) -> References:
             partitions = record.partitions + record.retired_partitions
             references = {partition.block_list: BlockList for partition in partitions}
             references[record.starting_weights] = WeightIndex
-        case Dataset() | PlanRows():
+        case Dataset():
             references = {partition.block_list: BlockList for partition in record.partitions}
         case BlockList():
             references = dict.fromkeys(block.location.blob for block in record.blocks)
@@ -95,7 +95,8 @@ def list_references(record: Record) -> References:
             for parts in record.shards + record.base_shards:
                 references.update(dict.fromkeys(parts))
             is_starting = record.round == 0 or record.pending_block_ids
-            references[record.plan] = StartingPlan if is_starting else PlanRows
+            # The plan of every release has the fields of a dataset.
+            references[record.plan] = StartingPlan if is_starting else Dataset
     return {digest: kind for digest, kind in references.items() if digest}
 
 

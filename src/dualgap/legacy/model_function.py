@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dualgap.legacy.records import Metric, Problem
+from dualgap.legacy.records import Problem, ProximalParameters
 
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
@@ -64,30 +64,35 @@ def compute_codes(
 
 
 def create_columns(
-    metric: Metric,
+    proximal: ProximalParameters,
     has_intercept: bool,
     codes: Integers,
     magnitudes: Floats,
     shared: Floats,
     center: Floats,
 ) -> Columns:
-    hessians = np.maximum(metric.curvature * (codes << _CODE_SHIFT).view(float), 1e-100)
-    clipped = _clip(magnitudes, metric.magnitude_range)
-    logarithms = metric.rho_exponent * (hessians.view(np.int64) - _ONE_BITS) + 2.0**52 * (
-        metric.magnitude_exponent * clipped + (1.0 - metric.rho_exponent) * (magnitudes - clipped)
+    hessians = np.maximum(proximal.curvature * (codes << _CODE_SHIFT).view(float), 1e-100)
+    clipped = _clip(magnitudes, proximal.magnitude_range)
+    logarithms = proximal.rho_exponent * (hessians.view(np.int64) - _ONE_BITS) + 2.0**52 * (
+        proximal.magnitude_exponent * clipped
+        + (1.0 - proximal.rho_exponent) * (magnitudes - clipped)
     )
-    rho = metric.rho_scale * (_ONE_BITS + logarithms.astype(np.int64)).view(float)
-    rho += metric.hessian_share * hessians
-    rho = np.maximum(rho, metric.min_marked_share * hessians * (codes & 1))
-    margins = metric.norm_margin * np.sqrt(hessians) + metric.l1_margin * np.sqrt(rho)
-    l1, l2 = metric.l1 - np.minimum(0.5 * metric.l1, margins), np.full(len(rho), metric.l2)
+    rho = proximal.rho_scale * (_ONE_BITS + logarithms.astype(np.int64)).view(float)
+    rho += proximal.hessian_share * hessians
+    rho = np.maximum(rho, proximal.min_marked_share * hessians * (codes & 1))
+    margins = proximal.norm_margin * np.sqrt(hessians) + proximal.l1_margin * np.sqrt(rho)
+    l1, l2 = proximal.l1 - np.minimum(0.5 * proximal.l1, margins), np.full(len(rho), proximal.l2)
     if has_intercept:
-        rho[0], l1[0], l2[0] = max(rho[0] * metric.intercept_factor, metric.min_intercept_rho), 0, 0
+        rho[0], l1[0], l2[0] = (
+            max(rho[0] * proximal.intercept_factor, proximal.min_intercept_rho),
+            0,
+            0,
+        )
     strength, root = l2 + rho, np.sqrt(hessians + l2)
     threshold = np.minimum(l1 / strength, np.finfo(np.float32).max).astype(np.float32).astype(float)
-    spacing = np.minimum(metric.primal_resolution / root, metric.dual_resolution / strength)
+    spacing = np.minimum(proximal.primal_resolution / root, proximal.dual_resolution / strength)
     spacing = np.maximum(spacing, threshold * 2.0**-56 * (spacing > 0))
-    spacing = np.maximum(spacing, metric.min_resolution / root)
+    spacing = np.maximum(spacing, proximal.min_resolution / root)
     spacing = (spacing.view(np.int64) & _EXPONENT_MASK).view(float)
     return Columns(shared, center, rho, strength, l1, threshold, spacing)
 

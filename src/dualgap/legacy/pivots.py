@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.legacy.model_function import Columns, Floats, Integers
-from dualgap.legacy.records import Metric, Problem
+from dualgap.legacy.records import Problem, ProximalParameters
 
 Decimals = NDArray[np.object_]
 _CONTEXT = decimal.Context(prec=114, traps=[])
@@ -35,10 +35,12 @@ class PivotSystem:
         self._matrix[rows, columns.searchsorted(entry_columns)] = _convert_floats(-values)
         self._matrix[np.arange(len(self._pivots)), self._pivots] = Decimal(1)
 
-    def solve_weights(self, problem: Problem, metric: Metric, columns: Columns) -> Floats:
+    def solve_weights(
+        self, problem: Problem, proximal: ProximalParameters, columns: Columns
+    ) -> Floats:
         """Return w. The element of column 0 is meaningless."""
         with decimal.localcontext(_CONTEXT):
-            exact_weights = self._minimize_objective(metric, columns)
+            exact_weights = self._minimize_objective(proximal, columns)
         weights: Floats = exact_weights.astype(float) + 0.0
         if problem.is_constrained and not problem.rounds_coupled_weights:
             # One centered column cancels the effect of rounding on the constraint.
@@ -60,10 +62,10 @@ class PivotSystem:
             weights[self._pivots] += _solve_system(self._matrix[:, self._pivots], residuals)
         return weights.astype(float)
 
-    def _minimize_objective(self, metric: Metric, columns: Columns) -> Decimals:
+    def _minimize_objective(self, proximal: ProximalParameters, columns: Columns) -> Decimals:
         """Block principal pivoting on the signs of w, with Murty's rule against cycles."""
-        pivots, matrix, l2, limits = self._pivots, self._matrix, Decimal(metric.l2), columns.l1
-        limits[pivots] = (metric.l1 + np.where(matrix != 0, limits, 0.0).max(axis=1)) / 2
+        pivots, matrix, l2, limits = self._pivots, self._matrix, Decimal(proximal.l2), columns.l1
+        limits[pivots] = (proximal.l1 + np.where(matrix != 0, limits, 0.0).max(axis=1)) / 2
         limits[self.columns == 0] = np.finfo(float).max
         rho, center, l1 = map(_convert_floats, (columns.rho, columns.center, limits))
         linear = _convert_floats(columns.shared) + rho * center

@@ -65,7 +65,7 @@ class Manifest(msgspec.Struct, frozen=True):
     shards: tuple[tuple[Digest, ...], ...]
 
 
-class Metric(msgspec.Struct, frozen=True, array_like=True):
+class ProximalParameters(msgspec.Struct, frozen=True, array_like=True):
     """The parameters of the model function. Names with an underscore do not affect the weights."""
 
     l1: float
@@ -80,8 +80,8 @@ class Metric(msgspec.Struct, frozen=True, array_like=True):
     primal_resolution: float
     dual_resolution: float
     _local_momentum: float
-    _linear_friction: float
-    _root_friction: float
+    _linear_damping: float
+    _root_damping: float
     _is_initial: float
     magnitude_range: float = 128.0
     min_resolution: float = 0.0
@@ -95,7 +95,7 @@ class ShardState(msgspec.Struct, frozen=True):
     """limbs are the binary, high and low parts of v. vectors starts with the anchor's center."""
 
     format_version: int
-    metric: Metric
+    proximal: ProximalParameters = msgspec.field(name="metric")
     limbs: list[bytes]
     vectors: list[bytes]
     has_history: bool = False

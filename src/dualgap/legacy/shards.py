@@ -16,7 +16,7 @@ from dualgap.legacy.model_function import (
     solve_constraint,
 )
 from dualgap.legacy.pivots import PivotSystem
-from dualgap.legacy.records import SHARD_FORMAT_VERSION, Metric, Problem, ShardState
+from dualgap.legacy.records import SHARD_FORMAT_VERSION, Problem, ProximalParameters, ShardState
 from dualgap.storage.digests import Buffer
 
 _COUNT_SIZE = 8
@@ -38,11 +38,11 @@ def derive_shard_weights(
     features = positions * problem.shard_count + shard_index - 1
     centered = features.searchsorted([feature for feature, _ in problem.offsets])
     statistics = _decode_floats(zstandard.decompress(parts[1])).reshape(4, -1)
-    metric, center = state.metric, _decode_floats(state.vectors[0])
+    proximal, center = state.proximal, _decode_floats(state.vectors[0])
     with np.errstate(all="ignore"):
         codes = compute_codes(problem, statistics, centered)
-        columns = create_columns(metric, shard_index == 0, *codes, shared, center)
-        weights = _compute_weights(problem, metric, columns, features, centered)
+        columns = create_columns(proximal, shard_index == 0, *codes, shared, center)
+        weights = _compute_weights(problem, proximal, columns, features, centered)
     count = features.searchsorted(problem.feature_count)
     return features[:count], weights[:count]
 
@@ -67,13 +67,19 @@ def compute_intercept(problem: Problem, weights: Mapping[int, float]) -> float:
 
 
 def _compute_weights(
-    problem: Problem, metric: Metric, columns: Columns, features: Integers, centered: Integers
+    problem: Problem,
+    proximal: ProximalParameters,
+    columns: Columns,
+    features: Integers,
+    centered: Integers,
 ) -> Floats:
     weights = columns.compute_quantized_weights()
     if problem.has_pivots:
         system = PivotSystem(problem, problem.is_constrained)
         elements = features.searchsorted(system.columns - 1)
-        weights[elements] = system.solve_weights(problem, metric, columns.select_elements(elements))
+        weights[elements] = system.solve_weights(
+            problem, proximal, columns.select_elements(elements)
+        )
     elif problem.is_constrained:
         elements = np.append(0, centered)
         coupled = columns.select_elements(elements)

@@ -17,7 +17,6 @@ from dualgap.node.block_batches import SCAN_BATCH_SIZE, batch_blocks, decode_bat
 from dualgap.node.committed_state import (
     RECORD_TIMEOUT,
     ManifestVersion,
-    PlanRows,
     read_blocks,
     read_manifest,
     read_plan_blocks,
@@ -27,6 +26,7 @@ from dualgap.node.duals import read_duals
 from dualgap.node.retries import retry_unavailable
 from dualgap.node.stored_models import read_model, read_weights
 from dualgap.protocol.manifest import Block, GroupIndex, Manifest, create_weight_index, select_block
+from dualgap.protocol.records import Dataset
 from dualgap.protocol.worker_operations import AuditShare, SumLosses
 from dualgap.solver.certificate.audit import RowAudit, RowAuditor, ShardAudit, audit_shard
 from dualgap.solver.kernels.threads import Threads
@@ -55,7 +55,8 @@ class AuditTasks:
     async def sum_losses(self, request: SumLosses) -> float:
         blobs, model = self._blobs, await read_model(self._blobs, request.version)
         manifest = await blobs.get_record(request.version.manifest, ManifestVersion, RECORD_TIMEOUT)
-        plan = await blobs.get_record(manifest.plan, PlanRows, RECORD_TIMEOUT)
+        # The plan of every release has the fields of a dataset.
+        plan = await blobs.get_record(manifest.plan, Dataset, RECORD_TIMEOUT)
         blocks = await read_blocks(blobs, plan.partitions)
 
         async def sum_batch(batch: list[Block]) -> float:

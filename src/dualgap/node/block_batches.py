@@ -2,8 +2,9 @@
 
 from collections.abc import Iterable, Sequence
 
+from dualgap.data.blocks import decode_block
 from dualgap.data.rows import Rows, concatenate_rows
-from dualgap.node.committed_state import decode_rows
+from dualgap.data.sampling import correct_rows
 from dualgap.protocol.manifest import Block
 from dualgap.storage.digests import Buffer
 
@@ -31,5 +32,9 @@ def batch_blocks(blocks: Iterable[Block], batch_size: int = SCAN_BATCH_SIZE) -> 
 def decode_batch(
     blocks: Sequence[Block], contents: Sequence[Buffer], class_labels: tuple[float, float] | None
 ) -> Rows:
-    pairs = zip(blocks, contents, strict=True)
-    return concatenate_rows([decode_rows(block, content, class_labels) for block, content in pairs])
+    """Decode blocks, and weight their negatives by the inverse of their sampling rates."""
+    parts = list(map(decode_block, contents))
+    for index, block in enumerate(blocks):
+        if class_labels is not None and block.negative_sampling_rate != 1:
+            parts[index] = correct_rows(parts[index], class_labels, block.negative_sampling_rate)
+    return concatenate_rows(parts)

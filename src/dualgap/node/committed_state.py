@@ -5,12 +5,10 @@ from itertools import chain
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from dualgap.concurrency import gather_results, map_concurrently, run_blocking
-from dualgap.data.blocks import decode_block
-from dualgap.data.rows import Rows
-from dualgap.data.sampling import correct_rows
 from dualgap.errors import FormatVersionError
 from dualgap.protocol.manifest import (
     MANIFEST_VERSION,
@@ -21,6 +19,7 @@ from dualgap.protocol.manifest import (
     enumerate_blocks,
 )
 from dualgap.protocol.records import BlockList, Partition
+from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import ShardState, decode_shard_state
 from dualgap.storage.blob_client import BlobClient
@@ -32,12 +31,6 @@ from dualgap.storage.weights import WeightIndex, decode_weight_part
 RECORD_TIMEOUT = 10.0
 SHARD_TIMEOUT = 60.0
 CONCURRENT_SHARD_READS = 4
-
-
-class PlanRows(msgspec.Struct, frozen=True):
-    """The field that the plans of every release have."""
-
-    partitions: tuple[Partition, ...]
 
 
 class ManifestVersion(msgspec.Struct, frozen=True):
@@ -73,11 +66,8 @@ async def read_plan_blocks(blobs: BlobClient, plan: Plan) -> Iterator[list[Block
     scales = plan.weight_scales + plan.retired_weight_scales
 
     def scale_blocks(index: int, blocks: list[Block]) -> list[Block]:
-        changes = {"weight_scale": scales[index], "is_retired": index >= len(plan.partitions)}
-        is_plain = (scales[index], changes["is_retired"]) == (1, False)
-        return (
-            blocks if is_plain else [msgspec.structs.replace(block, **changes) for block in blocks]
-        )
+        is_retired = index >= len(plan.partitions)
+        return [replace(item, weight_scale=scales[index], is_retired=is_retired) for item in blocks]
 
     return map(scale_blocks, range(len(scales)), parts)
 
@@ -86,17 +76,15 @@ async def read_sparse_weights(
     blobs: BlobClient,
     index: WeightIndex | None,
     parts: Sequence[Digest],
-    select_features: Callable[[NDArray[np.int64]], NDArray[np.bool_]],
-) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+    select_features: Callable[[Integers], NDArray[np.bool_]],
+) -> tuple[Integers, Floats]:
     """Return the selected features of parts and of extra_weights, ascending, and their weights."""
 
-    def select_pairs(
-        features: NDArray[np.int64], weights: NDArray[np.float64]
-    ) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+    def select_pairs(features: Integers, weights: Floats) -> tuple[Integers, Floats]:
         is_selected = select_features(features)
         return features[is_selected], weights[is_selected]
 
-    async def read_part(digest: Digest) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+    async def read_part(digest: Digest) -> tuple[Integers, Floats]:
         content = await blobs.get_blob(digest, SHARD_TIMEOUT)
         return await run_blocking(lambda: select_pairs(*decode_weight_part(content)))
 
@@ -131,16 +119,6 @@ async def read_partition_blocks(
             block_count += len(block_list.blocks)
 
     return decode_partitions()
-
-
-def decode_rows(
-    block: Block, content: bytes | memoryview, class_labels: tuple[float, float] | None
-) -> Rows:
-    """Decode a block and weight its negatives by the inverse of their sampling rate."""
-    rows = decode_block(content)
-    if block.negative_sampling_rate == 1 or class_labels is None:
-        return rows
-    return correct_rows(rows, class_labels, block.negative_sampling_rate)
 
 
 async def read_shard(
