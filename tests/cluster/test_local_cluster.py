@@ -17,6 +17,7 @@ from dualgap.cluster.layout import LAYOUT_FILE
 from dualgap.cluster.local import LocalCluster
 from dualgap.cluster.ports import LOOPBACK_HOST, PortReservations
 from dualgap.cluster.processes import ProcessIdentity, identify_process, kill_process_groups
+from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.errors import (
     ConflictError,
     FormatVersionError,
@@ -24,7 +25,6 @@ from dualgap.errors import (
     NotFoundError,
     UnavailableError,
 )
-from dualgap.storage.metadata_factory import open_metadata_store
 from dualgap.transport.calls import Access
 from dualgap.transport.listener import bind_socket
 from dualgap.transport.tls import load_tls

@@ -9,7 +9,7 @@ from tests.client.problems import create_problem
 from tests.helpers import wait_until
 
 
-def test_cluster_resumes_when_the_absent_mark_holder_is_declared_lost():
+def test_cluster_resumes_when_the_absent_witness_is_declared_lost():
     with LocalCluster.start(None, 1, server_count=3, metadata="etcd") as cluster:
         command = ["node", "declare-lost", "server-1", "--cluster", ",".join(cluster.urls)]
         with Client(cluster.urls, retry_timeout=60) as client:

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from dualgap import Client
 from dualgap.cluster.settings import format_sqlite_endpoint
+from dualgap.consensus.metadata_factory import open_metadata_store
+from dualgap.consensus.root_register import RootPointer, RootRegister
 from dualgap.errors import FormatVersionError
 from dualgap.legacy.records import Manifest
 from dualgap.protocol.records import Root
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.metadata_factory import open_metadata_store
 from dualgap.storage.records import decode_record, encode_record
-from dualgap.storage.root_register import RootPointer, RootRegister
 from dualgap.transport.tcp import TcpNetwork
 from tests.compatibility.test_fixtures import RELEASE_DIRECTORY, start_copy
 from tests.coordinator.helpers import send_request

@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 import psutil
 
 from dualgap.cluster.ports import PortReservations
-from dualgap.storage.etcd_gateway import GATEWAY_HOST
+from dualgap.consensus.etcd_gateway import GATEWAY_HOST
 from tests.faults.client import run_dualgap, wait_until
 from tests.faults.proxy import HOST, ProxyNetwork, Rule
 from tests.helpers import DUALGAP_COMMAND

@@ -1,4 +1,4 @@
-"""etcd members and holders of the high-water mark that return with an old or empty disk."""
+"""etcd members and witnesses that return with an old or empty disk."""
 
 from tests.faults.messages import MARK_UPDATE
 
@@ -8,16 +8,16 @@ def test_old_disks_cannot_roll_back_reads(open_proxied_scenario, tmp_path):
     with open_proxied_scenario() as scenario, scenario.run_endless_job():
         cluster = scenario.cluster
         restored, lagging, current = cluster.list_nodes("metadata")
-        holder = cluster.wait_for_message(MARK_UPDATE)
-        old_disks = {key: cluster.copy_disk(key, tmp_path / key) for key in (restored, holder)}
+        witness = cluster.wait_for_message(MARK_UPDATE)
+        old_disks = {key: cluster.copy_disk(key, tmp_path / key) for key in (restored, witness)}
         cluster.kill_nodes([lagging])
         scenario.wait_for_rounds(10)
-        cluster.kill_nodes([restored, current, holder])
+        cluster.kill_nodes([restored, current, witness])
         for coordinator in cluster.urls:
             scenario.wait_for_refusal(coordinator)
         for node_id, old_disk in old_disks.items():
             cluster.replace_disk(node_id, old_disk)
-        cluster.start_nodes([restored, lagging, holder])
+        cluster.start_nodes([restored, lagging, witness])
         scenario.wait_for_rounds()
 
         # The third member returns with an empty disk, and must then be able to replace another.

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from dualgap.consensus.root_record import RootRecord
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.cluster_binding import CLUSTER_FILE
 from dualgap.node.retries import retry_unavailable
@@ -15,7 +16,6 @@ from dualgap.storage.blob_owner import (
     write_owner_file,
 )
 from dualgap.storage.records import decode_record
-from dualgap.storage.root_record import RootRecord
 from tests.simulation.identity_faults import copy_machine, use_foreign_store
 from tests.simulation.metadata import MetadataServer
 from tests.simulation.network import MemoryNetwork
@@ -36,18 +36,18 @@ async def call_new_coordinator(cluster, request):
     return await retry_unavailable(lambda: network.call("new-coordinator-0", request, 5.0), 10.0)
 
 
-def test_holder_does_not_fork_its_cluster_into_an_empty_store():
+def test_witness_does_not_fork_its_cluster_into_an_empty_store():
     """Empty servers with its peers' ids would catch up from it. On its return, it would impose
     the mark of that fork on its own cluster.
     """
     simulation = Simulation(Scenario(0, activities=()))
     cluster = simulation.cluster
-    holder = cluster.machines["server-0"]
+    witness = cluster.machines["server-0"]
 
     async def visit_empty_store():
         await wait_until(lambda: simulation.history.states[-1].datasets)
         coordinator, _, *servers = copy_to_empty_store(cluster)
-        holder.restart_with_store(coordinator.metadata)
+        witness.restart_with_store(coordinator.metadata)
         for machine in coordinator, *servers:
             for disk in machine.disks:
                 disk.restore_snapshot({})
@@ -56,7 +56,7 @@ def test_holder_does_not_fork_its_cluster_into_an_empty_store():
             for request in [api.DeleteDataset("window")] + [api.DrainNode("server-0", False)] * 9:
                 await call_new_coordinator(cluster, request)
         assert refusal.errisinstance(UnavailableError)
-        holder.restart_with_store(cluster.metadata)
+        witness.restart_with_store(cluster.metadata)
         await asyncio.sleep(5.0)
         await simulation.client.send_change(api.DrainNode("server-0", False))
         assert "window" in await simulation.client.send_request(api.ListDatasets())

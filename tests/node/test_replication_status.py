@@ -59,16 +59,16 @@ def test_count_is_never_zero_after_a_server_has_stopped(stop_server):
     simulation.run_scenario(poll_status)
 
 
-def test_zero_count_implies_that_a_lost_mark_holder_was_replaced():
+def test_zero_count_implies_that_a_lost_witness_was_replaced():
     simulation, servers = create_idle_simulation(server_count=10)
 
     async def destroy_servers():
         await asyncio.sleep(3.0)
         await wait_for_repair(simulation)
-        holders = [server for server in servers if "mark-0" in server.disks[1].files]
-        assert len(holders) == 5
-        for holder in holders:
-            erase_server(holder)
+        witnesses = [server for server in servers if "mark-0" in server.disks[1].files]
+        assert len(witnesses) == 5
+        for witness in witnesses:
+            erase_server(witness)
             await wait_for_repair(simulation)
         await simulation.client.send_change(api.DeleteDataset("window"))
 

@@ -234,7 +234,7 @@ class FaultInjector:
             )
 
     async def _declare_servers_lost(self, list_lost_ids):
-        """Act as the operator, whose decision each later restart of a holder needs again."""
+        """Act as the operator, whose decision each later restart of a witness needs again."""
         while True:
             await asyncio.sleep(OPERATOR_SECONDS)
             for node_id in list_lost_ids():

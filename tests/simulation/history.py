@@ -2,9 +2,9 @@
 
 from msgspec.structs import astuple, replace
 
+from dualgap.consensus.root_record import RootRecord
 from dualgap.protocol import api
 from dualgap.storage.records import decode_record
-from dualgap.storage.root_record import RootRecord
 from tests.simulation.replicas import ReplicaIndex
 from tests.simulation.round_checks import RoundChecker
 from tests.simulation.state import State, get_submitted_options
@@ -70,7 +70,7 @@ class History:
             f"{pointer} derives from {parent}, which is not committed",
         )
         if pointer.sequence < len(self.states):
-            return  # A change of the mark holders, or a swap on a store that is still rolled back.
+            return  # A change of the witnesses, or a swap on a store that is still rolled back.
         state = self.candidates.pop(pointer.digest, None)
         if state is None:
             state = State(self.replicas, pointer.digest)

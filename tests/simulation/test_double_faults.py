@@ -147,7 +147,7 @@ def test_rolling_restart_needs_only_the_readiness_check(server_count, down_count
     assert experiment.run_faults(inject_faults) <= MAX_OUTAGE_SECONDS
 
 
-def test_restarted_holder_is_not_ready_until_it_has_caught_up():
+def test_restarted_witness_is_not_ready_until_it_has_caught_up():
     experiment = ServiceExperiment(0, server_count=3)
     down, restarted, _ = experiment.servers
 
@@ -156,7 +156,7 @@ def test_restarted_holder_is_not_ready_until_it_has_caught_up():
         await experiment.restart_machine(restarted, 0.1)
         await asyncio.sleep(10)
         for machine in restarted, experiment.cluster.machines["coordinator-0"]:
-            assert f"mark holder {down.node_id} at" in await experiment.read_refusal(machine)
+            assert f"witness {down.node_id} at" in await experiment.read_refusal(machine)
         down.end_outage()
         await experiment.wait_until_ready(experiment.cluster.machines.values())
 

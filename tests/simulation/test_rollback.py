@@ -5,19 +5,19 @@ import contextlib
 
 import pytest
 
+from dualgap.consensus.root_record import RootRecord
+from dualgap.consensus.root_register import ROOT_KEY
 from dualgap.errors import UnavailableError
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
 from dualgap.storage.records import decode_record
-from dualgap.storage.root_record import RootRecord
-from dualgap.storage.root_register import ROOT_KEY
 from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Fault, Scenario
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_vote_of_a_holder_that_then_lost_its_disk_does_not_count(seed):
+def test_vote_of_a_witness_that_then_lost_its_disk_does_not_count(seed):
     """server-0 marks a root, loses its disk while the store is rolled back, and catches up before
     server-1 receives that root. The late vote of server-1 must not complete a majority.
     """
@@ -50,11 +50,11 @@ def test_vote_of_a_holder_that_then_lost_its_disk_does_not_count(seed):
         deletion = asyncio.create_task(client.send_change(api.DeleteDataset("window")))
         await asyncio.sleep(0.2)
         cluster.metadata.discard_revisions(1000)
-        holder = cluster.machines["server-0"]
-        holder.begin_outage(loses_power=True)
-        holder.disks[1].restore_snapshot({})
-        holder.end_outage()
-        await wait_until(lambda: holder.node and holder.node._link.joined.is_set())
+        witness = cluster.machines["server-0"]
+        witness.begin_outage(loses_power=True)
+        witness.disks[1].restore_snapshot({})
+        witness.end_outage()
+        await wait_until(lambda: witness.node and witness.node._link.joined.is_set())
         await read_datasets(follower)
         assert not deletion.done()
         await deletion
@@ -89,7 +89,7 @@ def test_job_waits_for_servers_whose_registrations_were_lost(seed):
         servers_without_mark = [
             machine
             for machine in cluster.list_machines("server")
-            if all(machine.node_id != holder.node_id for holder in record.all_holders)
+            if all(machine.node_id != witness.node_id for witness in record.all_witnesses)
         ]
         for machine in servers_without_mark:
             machine.begin_outage(loses_power=False)

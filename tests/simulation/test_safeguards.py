@@ -9,6 +9,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from dualgap.consensus import witness
+from dualgap.consensus.witness import WitnessService
+from dualgap.consensus.witness_client import WitnessClient
 from dualgap.coordinator import garbage_collector, leader, root_writer
 from dualgap.coordinator.leader import Leader
 from dualgap.coordinator.reads import StateReader
@@ -17,14 +20,12 @@ from dualgap.protocol import api, evaluation, transitions
 from dualgap.protocol.attempt import Attempt
 from dualgap.server.shard_host import ShardHost
 from dualgap.server.staged_updates import StagedUpdates
-from dualgap.storage import marks
 from dualgap.storage.blob_service import BlobService
-from dualgap.storage.mark_client import MarkClient
-from dualgap.storage.marks import MarkService
 from dualgap.storage.pack_store import PackStore
 from dualgap.storage.placement import ServerSet
 from dualgap.worker import job as worker_job
 from dualgap.worker.row_store import RowStore
+from tests.consensus import test_root_register
 from tests.node import test_cluster_binding
 from tests.node import test_replication_status as status_tests
 from tests.simulation import test_double_faults
@@ -32,7 +33,7 @@ from tests.simulation.metadata import MetadataClient
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EAGER_COLLECTION, Fault, Scenario, generate_scenario
 from tests.simulation.violations import Violation
-from tests.storage import test_blobs, test_root_register
+from tests.storage import test_blobs
 
 MAX_SEED_COUNT = 500
 
@@ -124,7 +125,7 @@ def skip_high_water_mark(monkeypatch):
     async def raise_marks(client, record):
         return record
 
-    monkeypatch.setattr(MarkClient, "raise_marks", raise_marks)
+    monkeypatch.setattr(WitnessClient, "raise_marks", raise_marks)
 
 
 def report_gap_from_partial_sum(monkeypatch):
@@ -223,13 +224,13 @@ def count_one_server_twice(monkeypatch):
     monkeypatch.setattr(BlobService, "_put_blob", put_blob)
 
 
-def skip_silent_mark_holder(monkeypatch):
+def skip_silent_witness(monkeypatch):
     all_node_ids = property(lambda _: ("s0", "s1", "s2"), lambda *_: None)
-    monkeypatch.setattr(MarkService, "_lost_node_ids", all_node_ids, raising=False)
+    monkeypatch.setattr(WitnessService, "_lost_node_ids", all_node_ids, raising=False)
 
 
-def skip_two_of_five_mark_holders(monkeypatch):
-    monkeypatch.setattr(marks, "count_optional_peers", lambda holders: 2)
+def skip_two_of_five_witnesses(monkeypatch):
+    monkeypatch.setattr(witness, "count_optional_peers", lambda witnesses: 2)
 
 
 def acknowledge_two_replicas(monkeypatch):
@@ -240,8 +241,8 @@ def report_unconfirmed_scan(monkeypatch):
     monkeypatch.setattr(garbage_collector.GarbageCollector, "_probe_servers", skip_check)
 
 
-def report_scan_without_mark_holders(monkeypatch):
-    monkeypatch.setattr(MarkClient, "require_all_votes", skip_check)
+def report_scan_without_witnesses(monkeypatch):
+    monkeypatch.setattr(WitnessClient, "require_all_votes", skip_check)
 
 
 def repair_only_referenced_blobs(monkeypatch):
@@ -300,7 +301,7 @@ SCRIPTED_MUTATIONS = {
     serve_read_from_deposed_leader: read_from_deposed_leader,
     admit_duplicate_node: run_duplicate_of_the_only_server,
     forget_store_id: (
-        test_cluster_binding.test_holder_does_not_fork_its_cluster_into_an_empty_store
+        test_cluster_binding.test_witness_does_not_fork_its_cluster_into_an_empty_store
     ),
     adopt_unidentified_blobs: partial(
         test_cluster_binding.test_server_without_its_id_keeps_its_blobs_in_another_cluster,
@@ -311,11 +312,11 @@ SCRIPTED_MUTATIONS = {
         test_cluster_binding.test_server_stores_no_blob_before_its_cluster_id
     ),
     count_one_server_twice: test_blobs.test_server_with_two_addresses_is_one_replica,
-    skip_silent_mark_holder: partial(
-        test_root_register.test_holder_with_a_stale_disk_reads_its_peers_first, 4, False, False
+    skip_silent_witness: partial(
+        test_root_register.test_witness_with_a_stale_disk_reads_its_peers_first, 4, False, False
     ),
-    skip_two_of_five_mark_holders: partial(
-        test_root_register.test_holder_with_a_stale_disk_reads_its_peers_first, 5, False, False
+    skip_two_of_five_witnesses: partial(
+        test_root_register.test_witness_with_a_stale_disk_reads_its_peers_first, 5, False, False
     ),
     acknowledge_two_replicas: partial(
         test_double_faults.test_blob_survives_both_faults_although_one_server_is_slow, 0
@@ -323,8 +324,8 @@ SCRIPTED_MUTATIONS = {
     report_unconfirmed_scan: partial(
         status_tests.test_count_is_never_zero_after_a_server_has_stopped, status_tests.kill_server
     ),
-    report_scan_without_mark_holders: (
-        status_tests.test_zero_count_implies_that_a_lost_mark_holder_was_replaced
+    report_scan_without_witnesses: (
+        status_tests.test_zero_count_implies_that_a_lost_witness_was_replaced
     ),
     repair_only_referenced_blobs: (
         status_tests.test_open_import_survives_the_replacement_of_every_server

@@ -10,13 +10,13 @@ from collections import Counter, defaultdict
 
 import msgspec
 
+from dualgap.consensus.root_register import RootRegister
+from dualgap.consensus.witness import WitnessService
 from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs
 from dualgap.storage.blob_service import BlobService
-from dualgap.storage.marks import MarkService
 from dualgap.storage.placement import ServerInfo, ServerSet
-from dualgap.storage.root_register import RootRegister
 from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Access, Router, get_reply_decoder
 from tests.simulation import disk as simulated_disk
@@ -140,7 +140,7 @@ class MemoryCluster:
         disk = self.disks[address] = disk or self.disks[address].copy_durable_state()
         router = self.routers[address] = Router()
         tasks = self.tasks[address] = TaskSet()
-        marks = MarkService(node_id, disk, router, self.metadata, self.create_client())
+        marks = WitnessService(node_id, disk, router, self.metadata, self.create_client())
         tasks.start_task(BlobService(node_id, disk, router, self, lambda stamp: None).run())
         tasks.start_task(marks.run())
         self.servers[address] = ServerInfo(node_id, address, "")

@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from dualgap.consensus.root_register import RootPointer
 from dualgap.errors import DiskFullError, InvalidInputError, NotFoundError, UnavailableError
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.blob_messages import MAX_REPLY_SIZE, DeleteBlobs, PutBlob
@@ -11,7 +12,6 @@ from dualgap.storage.blob_service import RECORD_RESERVE_SIZE, SCRUB_PASS_INTERVA
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.placement import ServerInfo, rank_servers, select_servers
-from dualgap.storage.root_register import RootPointer
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
 
 

@@ -122,5 +122,6 @@ async def test_compaction_bounds_disk_use_while_reads_continue():
         for blob in blobs:
             store.remove_blob(blob.digest)
         await asyncio.gather(store.reclaim_space(), store.reclaim_space(), read_retained_blobs())
-        assert disk.get_used_byte_count() < 2 * store.live_byte_count + 2 * SHARED_PACK_SIZE
+        live_byte_count = sum(entry.length for entry in store.entries.values())
+        assert disk.get_used_byte_count() < 2 * live_byte_count + 2 * SHARED_PACK_SIZE
     await assert_blobs_stored(disk.copy_durable_state(), retained)

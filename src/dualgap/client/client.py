@@ -83,7 +83,7 @@ class Client:
         self._send_write(api.DrainNode(node_id, is_draining))
 
     def declare_server_lost(self, node_id: str) -> None:
-        """Let restarted holders of the high-water mark vote without a peer whose disk is lost."""
+        """Let restarted witnesses vote without a peer whose disk is lost."""
         self._send_write(api.DeclareServerLost(node_id))
 
     def import_files(

@@ -13,9 +13,9 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from dualgap.cluster.processes import kill_on_parent_exit
+from dualgap.consensus.etcd_gateway import GATEWAY_HOST
+from dualgap.consensus.metadata import MAX_VOTER_COUNT, MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError
-from dualgap.storage.etcd_gateway import GATEWAY_HOST
-from dualgap.storage.metadata import MAX_VOTER_COUNT, MIN_VOTER_COUNT
 from dualgap.transport.addresses import format_address, parse_address
 from dualgap.transport.tls import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
 

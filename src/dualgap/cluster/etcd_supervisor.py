@@ -35,14 +35,12 @@ from dualgap.cluster.etcd_views import (
 )
 from dualgap.cluster.ready_route import add_ready_route
 from dualgap.concurrency import gather_results, get_loop_time
+from dualgap.consensus.etcd_gateway import EtcdGateway, Message
+from dualgap.consensus.etcd_store import create_read_transaction
+from dualgap.consensus.metadata import MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError, UnavailableError
-from dualgap.storage.etcd_gateway import EtcdGateway, Message
-from dualgap.storage.etcd_store import create_read_transaction
-from dualgap.storage.metadata import MIN_VOTER_COUNT
 from dualgap.transport.http import create_application
 from dualgap.transport.tls import load_tls
-
-__all__ = ["EtcdSettings", "supervise_etcd"]
 
 logger = logging.getLogger(__name__)
 

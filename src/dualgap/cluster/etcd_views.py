@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from dualgap.storage.etcd_gateway import Message
+from dualgap.consensus.etcd_gateway import Message
 
 # The list that one member reports: None if it is unreachable or foreign, empty if its disk is.
 MemberView = list[Message] | None

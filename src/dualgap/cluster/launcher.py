@@ -39,11 +39,11 @@ from dualgap.cluster.processes import (
     kill_process_groups,
 )
 from dualgap.cluster.settings import NodeSettings, format_sqlite_endpoint
+from dualgap.consensus.lease import LEASE_KEY
+from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, DualgapError
 from dualgap.node.leader_link import get_registration_key
-from dualgap.storage.lease import LEASE_KEY
-from dualgap.storage.metadata_factory import open_metadata_store
 
 OWNER_POLL_SECONDS = 0.2
 _OUTPUT_DESCRIPTOR, _ERROR_DESCRIPTOR = 1, 2

@@ -18,9 +18,9 @@ from dualgap.cluster.versioned_files import (
     read_versioned_file,
     write_versioned_file,
 )
+from dualgap.consensus.metadata import REPLICA_COUNT, count_voters
 from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
-from dualgap.storage.metadata import REPLICA_COUNT, count_voters
 
 LAYOUT_FILE = "cluster.json"
 LOG_DIRECTORY = "logs"

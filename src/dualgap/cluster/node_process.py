@@ -55,7 +55,8 @@ def _load_training_roles() -> RoleFunction:
 async def _serve_metadata(
     settings: NodeSettings, node_id: str, report_ready: Callable[[], None]
 ) -> None:
-    from dualgap.cluster.etcd_supervisor import EtcdSettings, supervise_etcd
+    from dualgap.cluster.etcd_process import EtcdSettings
+    from dualgap.cluster.etcd_supervisor import supervise_etcd
 
     await supervise_etcd(
         EtcdSettings(

@@ -14,6 +14,7 @@ from dualgap.cluster.fork_server import fork_server
 from dualgap.cluster.peer_connections import connect_to_peers
 from dualgap.cluster.ready_route import add_ready_route
 from dualgap.cluster.settings import NodeSettings
+from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.coordinator import http as coordinator_http
 from dualgap.coordinator.node import Coordinator
 from dualgap.data.parallel import count_cores
@@ -22,7 +23,6 @@ from dualgap.node.readiness import CheckReadiness
 from dualgap.server import http as server_http
 from dualgap.server.node import Server
 from dualgap.storage.disk import FileDisk
-from dualgap.storage.metadata_factory import open_metadata_store
 from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.http import add_cluster_check, create_application, run_application

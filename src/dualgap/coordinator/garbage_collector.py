@@ -144,7 +144,9 @@ class GarbageCollector:
         server_set, identities = self._get_server_states()
         live_ids = {server.node_id for server in server_set.servers if server.is_live}
         probes = (probe_server(server) for server in identities if server.node_id in live_ids)
-        await gather_results([confirm_leadership(), writer.register.require_all_holders(), *probes])
+        await gather_results(
+            [confirm_leadership(), writer.register.require_all_witnesses(), *probes]
+        )
 
     def _get_server_states(self) -> ServerStates:
         servers = self._term.membership.list_members("server")

@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
 
 from dualgap.concurrency import await_with_check, gather_results, get_loop_time
+from dualgap.consensus.lease import LeaderLease
+from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
 from dualgap.coordinator.reads import StateReader
 from dualgap.coordinator.root_writer import RootWriter
@@ -19,9 +21,7 @@ from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply, LeaderRedirect, NodeLoad
-from dualgap.storage.lease import LeaderLease
 from dualgap.storage.placement import GetServerSet, ServerSet
-from dualgap.storage.root_register import RootRegister
 from dualgap.transport.calls import Access, Request, Router, get_reply_decoder
 
 logger = logging.getLogger(__name__)
@@ -108,7 +108,7 @@ class Coordinator:
         return self.blobs.server_set
 
     async def _declare_server_lost(self, request: api.DeclareServerLost) -> None:
-        await self._register.declare_holder_lost(request.node_id)
+        await self._register.declare_witness_lost(request.node_id)
 
     async def _handle_as_leader(self, request: Request[Any]) -> Any:
         if self._leader is None:
@@ -167,7 +167,7 @@ class Coordinator:
         self._leader, self._term_start_error = Leader(term), ""
         self._lease.holder_changes.notify_waiters()
         try:
-            await gather_results([self._leader.run_term(), self._maintain_mark_holders()])
+            await gather_results([self._leader.run_term(), self._maintain_witnesses()])
         finally:
             self._leader, term.writer.is_fenced = None, True
             term.writer.commits.notify_waiters()
@@ -186,8 +186,8 @@ class Coordinator:
         await self.binding.adopt_cluster_id(self._register.cluster_id)
         return Term(self.context, self.blobs, self.reader, writer, nodes)
 
-    async def _maintain_mark_holders(self) -> None:
+    async def _maintain_witnesses(self) -> None:
         while True:
             await asyncio.sleep(MAINTENANCE_SECONDS)
             with contextlib.suppress(UnavailableError):
-                await self._register.maintain_holders()
+                await self._register.maintain_witnesses()

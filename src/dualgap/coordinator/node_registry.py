@@ -4,10 +4,10 @@ import logging
 
 import msgspec
 
+from dualgap.consensus.metadata import MetadataStore
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.membership import Member, Membership
-from dualgap.storage.metadata import MetadataStore
 
 logger = logging.getLogger(__name__)
 

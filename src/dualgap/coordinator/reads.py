@@ -5,6 +5,8 @@ from typing import Any, TypeVar
 import msgspec
 
 from dualgap.concurrency import gather_results
+from dualgap.consensus.root_record import RootPointer
+from dualgap.consensus.root_register import RootRegister
 from dualgap.errors import CollectedError, NotFoundError, UnavailableError
 from dualgap.protocol import transitions
 from dualgap.protocol.api import (
@@ -26,7 +28,6 @@ from dualgap.protocol.records import (
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
-from dualgap.storage.root_register import RootPointer, RootRegister
 from dualgap.tasks import TaskCache
 
 Record = TypeVar("Record", bound=msgspec.Struct)

@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from dualgap.concurrency import Notifier, gather_results, get_loop_time, start_shared_task
+from dualgap.consensus.root_record import RootPointer
+from dualgap.consensus.root_register import RootRegister
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.protocol.api import IMPORT_LEASE_SECONDS
@@ -14,7 +16,6 @@ from dualgap.protocol.records import Root
 from dualgap.protocol.transitions import validate_stamp
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.records import EncodedRecord
-from dualgap.storage.root_register import RootPointer, RootRegister
 
 Transition = Callable[[Root], Root]
 

@@ -18,6 +18,8 @@ from typing import NamedTuple
 import msgspec
 
 from dualgap.concurrency import run_disk_operation
+from dualgap.consensus.root_record import RootRecord
+from dualgap.consensus.root_register import read_root_record
 from dualgap.errors import ConflictError, ForeignClusterError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.storage.blob_owner import (
@@ -29,8 +31,6 @@ from dualgap.storage.blob_owner import (
 )
 from dualgap.storage.disk import Disk
 from dualgap.storage.record_files import read_record_file, write_record_file
-from dualgap.storage.root_record import RootRecord
-from dualgap.storage.root_register import read_root_record
 from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)

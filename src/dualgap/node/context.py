@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from dualgap.storage.metadata import MetadataStore
+from dualgap.consensus.metadata import MetadataStore
 from dualgap.transport.calls import Network, Router
 
 

@@ -10,6 +10,7 @@ import msgspec
 from xxhash import xxh32_intdigest
 
 from dualgap.concurrency import gather_results, get_loop_time
+from dualgap.consensus.metadata import MetadataStore
 from dualgap.errors import ForeignClusterError, UnavailableError
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
 from dualgap.node.context import NodeContext
@@ -25,7 +26,6 @@ from dualgap.protocol.heartbeats import (
     NodeLoad,
 )
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.metadata import MetadataStore
 from dualgap.storage.placement import ServerInfo, ServerSet
 from dualgap.transport.calls import Access, Request
 

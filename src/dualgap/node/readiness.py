@@ -1,13 +1,13 @@
 """Decides whether a node has resumed its duties, so that the next one may be restarted."""
 
+from dualgap.consensus.metadata import count_voters
+from dualgap.consensus.root_record import RaiseMark
+from dualgap.consensus.root_register import read_root_record
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.protocol.api import CountResponses, Role
 from dualgap.storage.blob_messages import FindBlobs
-from dualgap.storage.metadata import count_voters
 from dualgap.storage.placement import ServerSet
-from dualgap.storage.root_record import RaiseMark
-from dualgap.storage.root_register import read_root_record
 from dualgap.transport.calls import Request
 
 READINESS_TIMEOUT = 5.0
@@ -27,10 +27,10 @@ async def require_ready_role(context: NodeContext, role: Role, server_set: Serve
     await network.call(context.address, FindBlobs([]), READINESS_TIMEOUT)
     record = await read_root_record(context.metadata)
     usable_count = len({server.address for server in server_set.servers if server.accepts_blobs})
-    if record.outgoing_holders or 0 < len(record.holders) < count_voters(usable_count):
-        raise UnavailableError("the leader is changing the holders of the high-water mark")
+    if record.outgoing_witnesses or 0 < len(record.witnesses) < count_voters(usable_count):
+        raise UnavailableError("the leader is changing the witnesses")
     if any(
         context.node_id == item.node_id or context.address == item.address
-        for item in record.holders
+        for item in record.witnesses
     ):
         await network.call(context.address, RaiseMark(record), READINESS_TIMEOUT)

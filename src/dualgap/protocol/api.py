@@ -54,7 +54,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
 
     They are None from any change of the servers (restart, loss, drain) until the next scan.
     An under_replicated_blob_count of 0 was also confirmed during the request: the scanned server
-    processes and all holders of the high-water mark answered.
+    processes and all witnesses answered.
     """
 
     leader: str
@@ -82,7 +82,7 @@ class DrainNode(Change[None], frozen=True):
 
 
 class DeclareServerLost(Request[None], frozen=True):
-    """Let the holders of the high-water mark continue without one of them. Needs no leader."""
+    """Let the witnesses continue without one of them. Needs no leader."""
 
     node_id: str
 

@@ -1,6 +1,7 @@
 """The server: stores blobs, may hold the high-water mark, and hosts the shards sent to it."""
 
 from dualgap.concurrency import gather_results
+from dualgap.consensus.witness import WitnessService
 from dualgap.errors import UnavailableError
 from dualgap.node.cluster_binding import ServerDisks
 from dualgap.node.committed_state import RECORD_TIMEOUT
@@ -23,7 +24,6 @@ from dualgap.solver.parameters import ShardReduction
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.digests import Digest
 from dualgap.storage.disk import Disk
-from dualgap.storage.marks import MarkService
 from dualgap.tasks import TaskCache
 
 
@@ -38,7 +38,7 @@ class Server:
         self._blob_service = BlobService(
             context.node_id, blob_disk, context.router, context.network, self.binding.admit_write
         )
-        self._mark_service = MarkService(
+        self._witness_service = WitnessService(
             context.node_id, mark_disk, context.router, context.metadata, self._link.blobs
         )
         self.model_files = ModelFiles(self._link)
@@ -53,7 +53,7 @@ class Server:
         context.router.add_handler(ApplyStep, self._apply_step)
 
     async def run(self) -> None:
-        services = (self._link, self._blob_service, self._mark_service)
+        services = (self._link, self._blob_service, self._witness_service)
         await gather_results([*(service.run() for service in services), self._release_idle_hosts()])
 
     async def _release_idle_hosts(self) -> None:

@@ -55,7 +55,6 @@ class PackStore:
 
     def __init__(self, disk: Disk, is_durable: bool) -> None:
         self.entries: dict[Digest, PackEntry] = {}
-        self.live_byte_count = 0
         self._disk = disk
         self._is_durable = is_durable
         self._packs: dict[str, _Pack] = {}
@@ -130,7 +129,6 @@ class PackStore:
         pack = self._packs[entry.file_name]
         del pack.live_digests[digest]
         pack.live_size -= HEADER_SIZE + entry.length
-        self.live_byte_count -= entry.length
 
     async def reclaim_space(self) -> None:
         """Delete packs that are less than half live, after rewriting their live blobs.
@@ -229,7 +227,6 @@ class PackStore:
         pack = self._packs[entry.file_name]
         pack.live_digests[digest] = None
         pack.live_size += HEADER_SIZE + entry.length
-        self.live_byte_count += entry.length
 
     def _discard_corrupt_entry(self, digest: Digest, entry: PackEntry) -> None:
         if self.entries.get(digest) == entry:

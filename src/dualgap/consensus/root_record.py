@@ -1,4 +1,4 @@
-"""The value that the metadata store and the mark holders keep, and the requests that carry it."""
+"""The value that the metadata store and the witnesses keep, and the requests that carry it."""
 
 import msgspec
 from msgspec.structs import replace
@@ -15,30 +15,30 @@ class RootPointer(msgspec.Struct, frozen=True):
 INITIAL_POINTER = RootPointer(0, None)
 
 
-class MarkHolder(msgspec.Struct, frozen=True, array_like=True):
-    """A server that starts at the address of a lost holder is that holder with an empty disk."""
+class Witness(msgspec.Struct, frozen=True, array_like=True):
+    """A server that starts at the address of a lost witness is that witness with an empty disk."""
 
     node_id: str
     address: str
 
 
-def count_majority(holders: tuple[MarkHolder, ...]) -> int:
-    return len(holders) // 2 + 1
+def count_majority(witnesses: tuple[Witness, ...]) -> int:
+    return len(witnesses) // 2 + 1
 
 
-def count_optional_peers(holders: tuple[MarkHolder, ...]) -> int:
-    """Return how many peers a restarted holder may omit: 0 among three holders, 1 among five.
+def count_optional_peers(witnesses: tuple[Witness, ...]) -> int:
+    """Return how many peers a restarted witness may omit: 0 among three witnesses, 1 among five.
 
     Without its own disk, each marked record is on count_majority - 1 peers, and it must read one.
     """
-    return count_majority(holders) - 2
+    return count_majority(witnesses) - 2
 
 
 class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
-    """revision increases by 1 with each change of the pointer or of the holders.
+    """revision increases by 1 with each change of the pointer or of the witnesses.
 
-    A record is *marked* once a majority of holders, and of outgoing_holders if there are any, has
-    stored it. A holder stores at most one record per revision, and a record is only derived from
+    A record is *marked* once a majority of witnesses, and of outgoing_witnesses if any, has
+    stored it. A witness stores at most one record per revision, and a record is only derived from
     a marked one. Marked records therefore form one chain, even if the store is rolled back, and
     previous_pointer, the pointer of the preceding revision, is committed. The one exception is
     repeat_record, whose result has previous_pointer == pointer.
@@ -50,19 +50,19 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     revision: int
     pointer: RootPointer
     previous_pointer: RootPointer
-    holders: tuple[MarkHolder, ...]
-    outgoing_holders: tuple[MarkHolder, ...]
+    witnesses: tuple[Witness, ...] = msgspec.field(name="holders")
+    outgoing_witnesses: tuple[Witness, ...] = msgspec.field(name="outgoing_holders")
     cluster_id: str = ""
 
     @property
-    def all_holders(self) -> tuple[MarkHolder, ...]:
-        """The current and the outgoing holders, each once."""
-        return tuple(dict.fromkeys(self.holders + self.outgoing_holders))
+    def all_witnesses(self) -> tuple[Witness, ...]:
+        """The current and the outgoing witnesses, each once."""
+        return tuple(dict.fromkeys(self.witnesses + self.outgoing_witnesses))
 
-    def derive_record(self, pointer: RootPointer, holders: tuple[MarkHolder, ...]) -> "RootRecord":
-        outgoing_holders = () if holders == self.holders else self.holders
+    def derive_record(self, pointer: RootPointer, witnesses: tuple[Witness, ...]) -> "RootRecord":
+        outgoing_witnesses = () if witnesses == self.witnesses else self.witnesses
         return RootRecord(
-            self.revision + 1, pointer, self.pointer, holders, outgoing_holders, self.cluster_id
+            self.revision + 1, pointer, self.pointer, witnesses, outgoing_witnesses, self.cluster_id
         )
 
     def repeat_record(self) -> "RootRecord":
@@ -76,7 +76,7 @@ INITIAL_RECORD = RootRecord(0, INITIAL_POINTER, INITIAL_POINTER, (), ())
 class MarkReply(msgspec.Struct, frozen=True):
     """peek_count is the number of PeekMark requests that the server has answered.
 
-    lost_node_ids are the holders that were declared lost since the server last voted.
+    lost_node_ids are the witnesses that were declared lost since the server last voted.
     """
 
     node_id: str
@@ -96,6 +96,6 @@ class PeekMark(Request[MarkReply], frozen=True):
 
 
 class SkipHolder(Request[None], frozen=True):
-    """Stop waiting for a holder whose disk an operator has declared lost."""
+    """Stop waiting for a witness whose disk an operator has declared lost."""
 
     node_id: str

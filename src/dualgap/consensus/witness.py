@@ -4,13 +4,8 @@ import asyncio
 import logging
 
 from dualgap.concurrency import run_disk_operation
-from dualgap.errors import UnavailableError
-from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.disk import Disk
-from dualgap.storage.mark_client import MarkClient, describe_absent_holder, select_newest
-from dualgap.storage.metadata import MetadataStore
-from dualgap.storage.record_files import read_record_file, write_record_file
-from dualgap.storage.root_record import (
+from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.root_record import (
     INITIAL_RECORD,
     MarkReply,
     PeekMark,
@@ -19,7 +14,12 @@ from dualgap.storage.root_record import (
     SkipHolder,
     count_optional_peers,
 )
-from dualgap.storage.root_register import read_root_record
+from dualgap.consensus.root_register import read_root_record
+from dualgap.consensus.witness_client import WitnessClient, describe_absent_witness, select_newest
+from dualgap.errors import UnavailableError
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.disk import Disk
+from dualgap.storage.record_files import read_record_file, write_record_file
 from dualgap.tasks import Batcher
 from dualgap.transport.calls import Router
 
@@ -51,8 +51,8 @@ class MarkFile:
         self._next_slot_index = 1 - self._next_slot_index
 
 
-class MarkService:
-    """Runs on every server, and is idle until a RaiseMark request names it as a holder.
+class WitnessService:
+    """Runs on every server, and is idle until a RaiseMark request names it as a witness.
 
     A server cannot tell whether its disk is current, so after every start it reads the marks of
     its peers before it answers RaiseMark. Silent peers beyond count_optional_peers may have the
@@ -65,7 +65,7 @@ class MarkService:
         self._node_id = node_id
         self._file = MarkFile(disk)
         self._metadata = metadata
-        self._client = MarkClient(blobs)
+        self._client = WitnessClient(blobs)
         self._mark = INITIAL_RECORD
         self._newest_requested = INITIAL_RECORD
         self._peek_count = 0
@@ -77,7 +77,7 @@ class MarkService:
         self._writes = Batcher(self._store_newest)
         router.add_handler(RaiseMark, self._raise_mark)
         router.add_handler(PeekMark, self._peek_mark)
-        router.add_handler(SkipHolder, self._skip_holder)
+        router.add_handler(SkipHolder, self._skip_witness)
 
     async def run(self) -> None:
         self._mark = await run_disk_operation(self._file.load_mark)
@@ -96,25 +96,27 @@ class MarkService:
         await asyncio.Future()
 
     async def _read_peers(self) -> RootRecord:
-        """Return the newest mark, following changes of the holders to the current ones."""
+        """Return the newest mark, following changes of the witnesses to the current ones."""
         records = [self._mark]
         queried: list[str] = []
         while True:
             # Stored marks precede the requested record, which may be a fork of equal revision.
             newest = select_newest([*records, self._newest_requested])
-            peers = [holder for holder in newest.holders if holder.node_id != self._node_id]
-            addresses = [self._client.resolve_address(holder) for holder in peers]
+            peers = [witness for witness in newest.witnesses if witness.node_id != self._node_id]
+            addresses = [self._client.resolve_address(witness) for witness in peers]
             if addresses == queried:
                 return await self._resolve_fork(newest, records)
             marks = await self._client.peek_marks(addresses)
             records += marks.values()
             queried = addresses
-            if select_newest([newest, *records]).holders != newest.holders:
+            if select_newest([newest, *records]).witnesses != newest.witnesses:
                 continue
             silent = [item for item in zip(peers, addresses, strict=True) if item[1] not in marks]
             awaited = [item for item in silent if item[0].node_id not in self._lost_node_ids]
-            if len(awaited) > count_optional_peers(newest.holders):
-                raise UnavailableError("; ".join(describe_absent_holder(*item) for item in awaited))
+            if len(awaited) > count_optional_peers(newest.witnesses):
+                raise UnavailableError(
+                    "; ".join(describe_absent_witness(*item) for item in awaited)
+                )
             if awaited != silent:
                 records.append(await read_root_record(self._metadata))
 
@@ -143,7 +145,7 @@ class MarkService:
                     await self._caught_up.wait()
             except TimeoutError:
                 raise UnavailableError(
-                    f"mark holder {self._node_id} has restarted, and {self._catch_up_error}"
+                    f"witness {self._node_id} has restarted, and {self._catch_up_error}"
                 ) from None
         if request.record.revision > self._mark.revision:
             await self._writes.submit_item(request.record)
@@ -155,8 +157,8 @@ class MarkService:
         self._peek_count += 1
         return self._create_reply()
 
-    async def _skip_holder(self, request: SkipHolder) -> None:
-        logger.warning("mark_holder_declared_lost node=%s", request.node_id)
+    async def _skip_witness(self, request: SkipHolder) -> None:
+        logger.warning("witness_declared_lost node=%s", request.node_id)
         self._lost_node_ids = tuple(dict.fromkeys([*self._lost_node_ids, request.node_id]))
 
     def _create_reply(self) -> MarkReply:

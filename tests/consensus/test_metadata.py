@@ -6,10 +6,10 @@ from base64 import b64encode
 import pytest
 
 from dualgap.cli.main import main
+from dualgap.consensus.etcd_gateway import EtcdGateway
+from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.errors import InvalidInputError, UnavailableError
-from dualgap.storage.etcd_gateway import EtcdGateway
-from dualgap.storage.metadata_factory import open_metadata_store
-from tests.storage.etcd_cluster import EtcdCluster, retry_operation
+from tests.consensus.etcd_cluster import EtcdCluster, retry_operation
 
 
 async def check_store_contract(store):

@@ -8,23 +8,21 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from dualgap.concurrency import gather_results, get_loop_time
-from dualgap.errors import ConflictError, UnavailableError
-from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.blob_messages import ListBlobs
-from dualgap.storage.blob_owner import RootAuthor
-from dualgap.storage.holder_selection import HolderSelector, select_initial_holders
-from dualgap.storage.mark_client import MarkClient, SplitVoteError, select_newest
-from dualgap.storage.metadata import MetadataStore
-from dualgap.storage.records import decode_record, encode_record
-from dualgap.storage.root_record import (
+from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.root_record import (
     INITIAL_RECORD,
     RootPointer,
     RootRecord,
     count_optional_peers,
 )
+from dualgap.consensus.witness_client import SplitVoteError, WitnessClient, select_newest
+from dualgap.consensus.witness_selection import WitnessSelector, select_initial_witnesses
+from dualgap.errors import ConflictError, UnavailableError
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.blob_messages import ListBlobs
+from dualgap.storage.blob_owner import RootAuthor
+from dualgap.storage.records import decode_record, encode_record
 from dualgap.tasks import Batcher
-
-__all__ = ["ROOT_KEY", "RootPointer", "RootRegister", "read_root_record"]
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +58,7 @@ async def _retry_operation(
 class RootRegister:
     """No method returns or acknowledges a pointer before its record is marked (see RootRecord).
 
-    With replica_count = 1 there are no holders, and every stored record counts as marked.
+    With replica_count = 1 there are no witnesses, and every stored record counts as marked.
     The first commit of a cluster gives it new_cluster_id.
     """
 
@@ -69,8 +67,8 @@ class RootRegister:
         self._metadata = metadata
         self._blobs = blobs
         self._has_marks = metadata.replica_count > 1
-        self._marks = MarkClient(blobs)
-        self._selector = HolderSelector()
+        self._marks = WitnessClient(blobs)
+        self._selector = WitnessSelector()
         self._reads: Batcher[None, RootPointer] = Batcher(lambda _: self._read_marked_pointer())
         self._write_lock = asyncio.Lock()
         self._marked_record: RootRecord | None = None  # None while the stored one is unknown.
@@ -88,7 +86,7 @@ class RootRegister:
     async def recover_pointer(self) -> RootPointer:
         """Return the committed pointer, after restoring a rolled-back store from the mark.
 
-        In a new replicated cluster this chooses the holders, and raises UnavailableError until
+        In a new replicated cluster this chooses the witnesses, and raises UnavailableError until
         three servers of the server set answer.
         """
         async with self._write_lock:
@@ -104,27 +102,27 @@ class RootRegister:
             if base is None or base.pointer != expected:
                 base = await self._recover_record()
             while base.pointer == expected:
-                record = base.derive_record(new, base.holders)
+                record = base.derive_record(new, base.witnesses)
                 record = replace(record, cluster_id=await self._choose_cluster_id(base))
                 if await self._commit_record(base, record):
                     return
-                # A rollback or a change of holders fails the swap although the pointer is equal.
+                # A rollback or a change of witnesses fails the swap although the pointer is equal.
                 base = await self._recover_record()
             if base.pointer != new:
                 raise ConflictError(f"the root pointer is {base.pointer}, expected {expected}")
 
-    async def require_all_holders(self) -> None:
-        """Raise UnavailableError unless every holder votes. This makes a restarted one catch up."""
+    async def require_all_witnesses(self) -> None:
+        """Raise UnavailableError unless every witness votes. A restarted one then catches up."""
         await self._marks.require_all_votes(self._newest_marked)
 
-    async def declare_holder_lost(self, node_id: str) -> None:
-        """Apply an operator's decision that a holder will not return with its disk."""
+    async def declare_witness_lost(self, node_id: str) -> None:
+        """Apply an operator's decision that a witness will not return with its disk."""
         if not self._has_marks:
-            raise ConflictError("a cluster on SQLite has no holders of the high-water mark")
-        await self._marks.declare_holder_lost(node_id, await read_root_record(self._metadata))
+            raise ConflictError("a cluster on SQLite has no witnesses")
+        await self._marks.declare_witness_lost(node_id, await read_root_record(self._metadata))
 
-    async def maintain_holders(self) -> None:
-        """Restore a rolled-back store, and adapt the holders to the live servers."""
+    async def maintain_witnesses(self) -> None:
+        """Restore a rolled-back store, and adapt the witnesses to the live servers."""
         if not self._has_marks:
             return
         base = self._marked_record
@@ -134,27 +132,29 @@ class RootRegister:
                 # Recovery is unnecessary if a concurrent commit explains the difference.
                 base = await self._recover_record() if latest is None or latest is base else latest
         now = get_loop_time()
-        holders = self._selector.select_holders(base.holders, self._blobs.server_set.servers, now)
-        if holders == base.holders and not base.outgoing_holders:
-            # In an idle cluster, a restarted holder must catch up while its peers still answer.
+        witnesses = self._selector.select_witnesses(
+            base.witnesses, self._blobs.server_set.servers, now
+        )
+        if witnesses == base.witnesses and not base.outgoing_witnesses:
+            # In an idle cluster, a restarted witness must catch up while its peers still answer.
             with contextlib.suppress(UnavailableError):
-                await self.require_all_holders()
+                await self.require_all_witnesses()
             return
-        # A new holder must read its peers before it votes.
-        marks = await self._marks.peek_marks(holder.address for holder in holders)
-        if len(holders) - len(marks) > count_optional_peers(holders):
+        # A new witness must read its peers before it votes.
+        marks = await self._marks.peek_marks(witness.address for witness in witnesses)
+        if len(witnesses) - len(marks) > count_optional_peers(witnesses):
             return
         async with self._write_lock:
             current = await self._recover_record()
-            if current.holders != base.holders:
+            if current.witnesses != base.witnesses:
                 return
             # The first record needs majorities of both groups, and the second ends the transition.
-            while current.holders != holders or current.outgoing_holders:
-                record = current.derive_record(current.pointer, holders)
+            while current.witnesses != witnesses or current.outgoing_witnesses:
+                record = current.derive_record(current.pointer, witnesses)
                 if not await self._commit_record(current, record):
                     return
                 current = record
-        logger.info("mark_holders_changed node_ids=%s", [holder.node_id for holder in holders])
+        logger.info("witnesses_changed node_ids=%s", [witness.node_id for witness in witnesses])
 
     async def _choose_cluster_id(self, base: RootRecord) -> str:
         """A cluster that is older than cluster ids gets one that its servers can verify."""
@@ -176,8 +176,8 @@ class RootRegister:
                     f"the metadata store at sequence={record.pointer.sequence} is behind the "
                     f"high-water mark at sequence={mark.pointer.sequence}"
                 )
-            # If the holders are unchanged, no revision above mark's was marked before this read.
-            is_bounded = mark.holders == queried.holders == record.holders
+            # If the witnesses are unchanged, no revision above mark's was marked before this read.
+            is_bounded = mark.witnesses == queried.witnesses == record.witnesses
             mark = await self._raise_marks(record)
             if mark == record:
                 return record.pointer
@@ -186,7 +186,7 @@ class RootRegister:
                 return mark.previous_pointer
 
     async def _raise_marks(self, record: RootRecord) -> RootRecord:
-        if self._has_marks and not record.holders:
+        if self._has_marks and not record.witnesses:
             raise UnavailableError("no leader has initialized or restored the root pointer yet")
         mark = await self._marks.raise_marks(record) if self._has_marks else record
         if mark == record:
@@ -224,7 +224,7 @@ class RootRegister:
             except SplitVoteError:
                 successor = record.repeat_record()
             except UnavailableError:
-                # The store may have been rolled back to before its current holders were chosen.
+                # The store may have been rolled back to before its current witnesses were chosen.
                 successor = await self._search_servers(record)
                 if successor == record:
                     raise
@@ -250,11 +250,11 @@ class RootRegister:
             raise UnavailableError(
                 f"the cluster may not be new: start the servers at {', '.join(silent)}"
             )
-        # An erased store also loses the registrations, so the holders may not be known yet.
+        # An erased store also loses the registrations, so the witnesses may not be known yet.
         listings = await gather_results(
             self._blobs.network.call(address, ListBlobs(), RETRY_TIMEOUT) for address in marks
         )
         if any(listings):
             raise UnavailableError("servers store blobs, but no known server has a high-water mark")
-        holders = select_initial_holders([servers[address] for address in sorted(marks)])
-        return newest.derive_record(newest.pointer, holders)
+        witnesses = select_initial_witnesses([servers[address] for address in sorted(marks)])
+        return newest.derive_record(newest.pointer, witnesses)

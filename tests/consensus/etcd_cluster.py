@@ -9,8 +9,8 @@ import subprocess
 import psutil
 
 from dualgap.cluster.ports import PortReservations
+from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.errors import UnavailableError
-from dualgap.storage.metadata_factory import open_metadata_store
 from dualgap.transport.tls import load_tls
 from tests.helpers import DUALGAP_COMMAND
 

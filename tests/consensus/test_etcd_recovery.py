@@ -10,9 +10,9 @@ import pytest
 
 from dualgap.cluster.certificates import create_certificates
 from dualgap.cluster.etcd_process import read_minor_version
+from dualgap.consensus.etcd_gateway import EtcdGateway
 from dualgap.errors import UnavailableError
-from dualgap.storage.etcd_gateway import EtcdGateway
-from tests.storage.etcd_cluster import EtcdCluster, retry_operation
+from tests.consensus.etcd_cluster import EtcdCluster, retry_operation
 
 # `make test` unpacks etcd 3.5 here.
 ETCD_35_DIRECTORY = os.environ.get("ETCD_35_DIRECTORY", "")

@@ -5,7 +5,7 @@ from typing import Protocol
 OPERATION_TIMEOUT = 2.0
 # On etcd, blobs have this many replicas.
 REPLICA_COUNT = 3
-# The numbers of etcd members and of mark holders. With five, one may be down while another
+# The numbers of etcd members and of witnesses. With five, one may be down while another
 # restarts, because a restarted voter does not count until it has caught up.
 MIN_VOTER_COUNT, MAX_VOTER_COUNT = 3, 5
 

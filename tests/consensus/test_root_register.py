@@ -4,11 +4,17 @@ import random
 
 import pytest
 
+from dualgap.consensus.root_record import (
+    INITIAL_POINTER,
+    INITIAL_RECORD,
+    RaiseMark,
+    RootPointer,
+    Witness,
+)
+from dualgap.consensus.root_register import ROOT_KEY, read_root_record
+from dualgap.consensus.witness import MarkFile
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
-from dualgap.storage.marks import MarkFile
 from dualgap.storage.records import encode_record
-from dualgap.storage.root_record import INITIAL_POINTER, INITIAL_RECORD, MarkHolder, RaiseMark
-from dualgap.storage.root_register import ROOT_KEY, RootPointer, read_root_record
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
 
 
@@ -22,7 +28,7 @@ async def advance_pointer(register, commit_count=1):
 
 async def run_maintenance(register, duration=6):
     for _ in range(duration):
-        await register.maintain_holders()
+        await register.maintain_witnesses()
         await asyncio.sleep(1)
 
 
@@ -56,7 +62,7 @@ async def test_concurrent_reads_share_one_quorum_read():
 
 
 @use_virtual_time
-async def test_two_holders_are_necessary_and_sufficient():
+async def test_two_witnesses_are_necessary_and_sufficient():
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     await advance_pointer(register)
@@ -71,7 +77,7 @@ async def test_two_holders_are_necessary_and_sufficient():
 
 
 @use_virtual_time
-async def test_holders_with_full_disks_still_store_marks():
+async def test_witnesses_with_full_disks_still_store_marks():
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     await advance_pointer(register, 4)
@@ -132,7 +138,7 @@ async def test_rolled_back_store_refuses_reads_until_it_is_restored(recovery, is
     if recovery == "new_leader":
         assert await cluster.create_register().recover_pointer() == pointer
     elif recovery == "maintenance":
-        await leader.maintain_holders()
+        await leader.maintain_witnesses()
     else:
         await leader.swap_pointer(pointer, pointer := RootPointer(5, "d5"))
     assert await reader.read_pointer() == pointer
@@ -142,10 +148,10 @@ async def test_rolled_back_store_refuses_reads_until_it_is_restored(recovery, is
 @pytest.mark.parametrize("is_disk_empty", [False, True])
 @pytest.mark.parametrize("server_count", [4, 5])
 @use_virtual_time
-async def test_holder_with_a_stale_disk_reads_its_peers_first(
+async def test_witness_with_a_stale_disk_reads_its_peers_first(
     server_count, is_disk_empty, is_store_erased
 ):
-    """s0 and the paused holders are the bare majority that has the last commit."""
+    """s0 and the paused witnesses are the bare majority that has the last commit."""
     cluster = MemoryCluster(server_count)
     paused, lagging = (["s1", "s3"], ["s2", "s4"]) if server_count == 5 else (["s1"], ["s2"])
     register = cluster.create_register()
@@ -169,7 +175,7 @@ async def test_holder_with_a_stale_disk_reads_its_peers_first(
 
 
 @use_virtual_time
-async def test_cluster_recovers_from_a_power_loss_that_destroys_one_holder():
+async def test_cluster_recovers_from_a_power_loss_that_destroys_one_witness():
     cluster = MemoryCluster(3)
     pointer = await advance_pointer(cluster.create_register(), 3)
     for address in cluster.servers:
@@ -182,13 +188,13 @@ async def test_cluster_recovers_from_a_power_loss_that_destroys_one_holder():
         await asyncio.sleep(300)
     for node_id, error_type in ("s1", ConflictError), ("s7", NotFoundError):
         with pytest.raises(error_type):
-            await register.declare_holder_lost(node_id)
-    await register.declare_holder_lost("s0")
+            await register.declare_witness_lost(node_id)
+    await register.declare_witness_lost("s0")
     assert await register.recover_pointer() == pointer
 
 
 @use_virtual_time
-async def test_five_holders_recover_from_that_power_loss_without_an_operator():
+async def test_five_witnesses_recover_from_that_power_loss_without_an_operator():
     cluster = MemoryCluster(5)
     pointer = await advance_pointer(cluster.create_register(), 3)
     for address in cluster.servers:
@@ -199,46 +205,46 @@ async def test_five_holders_recover_from_that_power_loss_without_an_operator():
 
 
 @use_virtual_time
-async def test_holders_follow_the_number_of_servers_and_their_zones():
-    async def list_holders(duration):
+async def test_witnesses_follow_the_number_of_servers_and_their_zones():
+    async def list_witnesses(duration):
         await run_maintenance(register, duration)
         assert await advance_pointer(register) == await cluster.create_register().read_pointer()
-        return sorted(item.node_id for item in (await read_root_record(cluster.metadata)).holders)
+        return sorted(item.node_id for item in (await read_root_record(cluster.metadata)).witnesses)
 
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     await advance_pointer(register)
     cluster.start_server("s3", MemoryDisk())
-    assert await list_holders(1) == ["s0", "s1", "s2"]
+    assert await list_witnesses(1) == ["s0", "s1", "s2"]
     cluster.start_server("s4", MemoryDisk())
-    assert await list_holders(1) == ["s0", "s1", "s2", "s3", "s4"]
+    assert await list_witnesses(1) == ["s0", "s1", "s2", "s3", "s4"]
     cluster.stop_server("s0")
     cluster.update_server("s0", is_live=False)
-    assert len(await list_holders(50)) == 5
-    assert await list_holders(15) == ["s1", "s2", "s3"]
+    assert len(await list_witnesses(50)) == 5
+    assert await list_witnesses(15) == ["s1", "s2", "s3"]
     for address in "b0", "b1", "b2", "c0":
         cluster.start_server(address, MemoryDisk())
         cluster.update_server(address, zone=address[0])
-    assert await list_holders(1) == ["b0", "b1", "c0", "s1", "s2"]
+    assert await list_witnesses(1) == ["b0", "b1", "c0", "s1", "s2"]
     for address in "b0", "b1", "b2", "s1":
         cluster.update_server(address, is_draining=True)
-    assert await list_holders(1) == ["c0", "s2", "s3"]
+    assert await list_witnesses(1) == ["c0", "s2", "s3"]
 
 
-def move_holder(cluster):
+def move_witness(cluster):
     """Start s2 at another address, and an empty server with a new id at its recorded one."""
     cluster.start_server("moved", cluster.disks["s2"].copy_durable_state(), node_id="s2")
     cluster.start_server("s2", MemoryDisk(), node_id="new")
 
 
 @use_virtual_time
-async def test_server_at_the_old_address_does_not_substitute_for_a_moved_holder():
-    """The silent holder has the only mark of the last commit, and only one disk is old."""
+async def test_server_at_the_old_address_does_not_substitute_for_a_moved_witness():
+    """The silent witness has the only mark of the last commit, and only one disk is old."""
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     await advance_pointer(register)
-    move_holder(cluster)
-    await register.require_all_holders()
+    move_witness(cluster)
+    await register.require_all_witnesses()
     old_values, old_disk = dict(cluster.metadata.values), cluster.disks["s0"].copy_durable_state()
     router = cluster.routers.pop("s1")
     pointer = await advance_pointer(register)
@@ -247,7 +253,7 @@ async def test_server_at_the_old_address_does_not_substitute_for_a_moved_holder(
     cluster.start_server("s0", old_disk)
     cluster.metadata.values = old_values
     for _ in range(2):
-        with pytest.raises(UnavailableError, match="holder s2 at moved does not answer"):
+        with pytest.raises(UnavailableError, match="witness s2 at moved does not answer"):
             await register.recover_pointer()
         await asyncio.sleep(300)
     cluster.start_server("moved")
@@ -256,7 +262,7 @@ async def test_server_at_the_old_address_does_not_substitute_for_a_moved_holder(
 
 @pytest.mark.parametrize("replacement", ["same_address", "new_address", "drain"])
 @use_virtual_time
-async def test_mark_survives_the_replacement_of_every_holder(replacement):
+async def test_mark_survives_the_replacement_of_every_witness(replacement):
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     await advance_pointer(register)
@@ -271,8 +277,8 @@ async def test_mark_survives_the_replacement_of_every_holder(replacement):
             cluster.update_server(address, is_live=False)
         await run_maintenance(register)
         pointer = await advance_pointer(register)
-    holders = (await read_root_record(cluster.metadata)).holders
-    assert sorted(holder.node_id for holder in holders) == ["new-s0", "new-s1", "new-s2"]
+    witnesses = (await read_root_record(cluster.metadata)).witnesses
+    assert sorted(witness.node_id for witness in witnesses) == ["new-s0", "new-s1", "new-s2"]
     cluster.metadata.values = old_values
     with pytest.raises(UnavailableError):
         await register.read_pointer()
@@ -280,7 +286,7 @@ async def test_mark_survives_the_replacement_of_every_holder(replacement):
 
 
 @use_virtual_time
-async def test_erased_store_with_unknown_holders_is_not_a_new_cluster():
+async def test_erased_store_with_unknown_witnesses_is_not_a_new_cluster():
     cluster = MemoryCluster(8)
     await advance_pointer(cluster.create_register())
     for address in "s0", "s1", "s2", "s3", "s4":
@@ -293,13 +299,13 @@ async def test_erased_store_with_unknown_holders_is_not_a_new_cluster():
 
 @pytest.mark.parametrize("forked_address", ["s1", "s2"])
 @use_virtual_time
-async def test_empty_holder_does_not_adopt_an_unmarked_fork(forked_address):
+async def test_empty_witness_does_not_adopt_an_unmarked_fork(forked_address):
     for seed in range(5):
         cluster = MemoryCluster(3, seed=seed)
         register = cluster.create_register()
         await advance_pointer(register)
         base = await read_root_record(cluster.metadata)
-        fork = base.derive_record(RootPointer(2, "rolled back"), base.holders)
+        fork = base.derive_record(RootPointer(2, "rolled back"), base.witnesses)
         await cluster.call(forked_address, RaiseMark(fork), 5.0)
         pointer = await advance_pointer(register)
         cluster.start_server("s0", MemoryDisk())
@@ -307,7 +313,7 @@ async def test_empty_holder_does_not_adopt_an_unmarked_fork(forked_address):
 
 
 async def create_forks(cluster, addresses_by_record):
-    """Store each record as after a rollback, and deliver it only to the holders at addresses."""
+    """Store each record as after a rollback, and deliver it only to the witnesses at addresses."""
     for record, addresses in addresses_by_record.items():
         cluster.metadata.values[ROOT_KEY] = encode_record(record)
         for address in addresses:
@@ -315,36 +321,36 @@ async def create_forks(cluster, addresses_by_record):
 
 
 @pytest.mark.parametrize("is_store_behind", [False, True])
-@pytest.mark.parametrize("is_holder_lost", [False, True])
+@pytest.mark.parametrize("is_witness_lost", [False, True])
 @use_virtual_time
-async def test_recovery_continues_after_each_holder_stored_another_fork(
-    is_holder_lost, is_store_behind
+async def test_recovery_continues_after_each_witness_stored_another_fork(
+    is_witness_lost, is_store_behind
 ):
     cluster = MemoryCluster(3)
     register = cluster.create_register()
     await advance_pointer(register)
     base = await read_root_record(cluster.metadata)
     forks = {
-        base.derive_record(RootPointer(2, key), base.holders): [key] for key in cluster.servers
+        base.derive_record(RootPointer(2, key), base.witnesses): [key] for key in cluster.servers
     }
     await create_forks(cluster, forks | ({base: []} if is_store_behind else {}))
-    if is_holder_lost:
+    if is_witness_lost:
         cluster.stop_server("s0")
         with pytest.raises(UnavailableError):  # s0 may have completed the majority of either fork.
             await register.recover_pointer()
-        await register.declare_holder_lost("s0")
+        await register.declare_witness_lost("s0")
     assert await register.recover_pointer() in [fork.pointer for fork in forks]
     assert await advance_pointer(register) == await cluster.create_register().read_pointer()
 
 
 @use_virtual_time
-async def test_recovery_adopts_a_rolled_back_change_of_holders_that_has_a_majority():
+async def test_recovery_adopts_a_rolled_back_change_of_witnesses_that_has_a_majority():
     cluster = MemoryCluster(4)
     register = cluster.create_register()
     pointer = await advance_pointer(register)
     base = await read_root_record(cluster.metadata)
-    change = base.derive_record(pointer, (*base.holders[1:], MarkHolder("s3", "s3")))
-    fork = base.derive_record(RootPointer(2, "fork"), base.holders)
+    change = base.derive_record(pointer, (*base.witnesses[1:], Witness("s3", "s3")))
+    fork = base.derive_record(RootPointer(2, "fork"), base.witnesses)
     await create_forks(cluster, {change: ["s0", "s1"], fork: ["s2"]})
     assert await register.recover_pointer() == pointer
 
@@ -395,7 +401,7 @@ class RegisterHistory:
                     digest_at_start = self.newest_digest
                     await register.swap_pointer(previous, pointer)
                     self.record_pointer(digest_at_start, pointer)
-                await register.maintain_holders()
+                await register.maintain_witnesses()
             await asyncio.sleep(0.5)
 
 

@@ -1,6 +1,6 @@
 import asyncio
 
-from dualgap.storage.lease import LeaderLease
+from dualgap.consensus.lease import LeaderLease
 from tests.storage.fakes import MemoryStore, measure_duration, use_virtual_time
 
 

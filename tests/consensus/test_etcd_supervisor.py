@@ -7,10 +7,10 @@ import aiohttp
 import psutil
 import pytest
 
-from dualgap.cluster.etcd_supervisor import EtcdSettings
+from dualgap.cluster.etcd_process import EtcdSettings
+from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.errors import InvalidInputError, UnavailableError
-from dualgap.storage.metadata_factory import open_metadata_store
-from tests.storage.etcd_cluster import EtcdCluster
+from tests.consensus.etcd_cluster import EtcdCluster
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""The documented procedures for holders of the high-water mark that lose their disk."""
+"""The documented procedures for witnesses that lose their disk."""
 
 import contextlib
 import re
@@ -9,14 +9,14 @@ from tests.faults.client import require_success, wait_until
 from tests.faults.messages import MARK_UPDATE
 from tests.faults.proxy import Rule
 
-HOLDER_COUNT = 3
+WITNESS_COUNT = 3
 
 
-def find_holders(scenario):
+def find_witnesses(scenario):
     """Return the servers that receive the mark, which a status with three replicas sends."""
     cluster = scenario.cluster
 
-    def observe_holders():
+    def observe_witnesses():
         scenario.wait_for_repair()
         with contextlib.ExitStack() as stack:
             rules = {
@@ -26,26 +26,26 @@ def find_holders(scenario):
             for rule in rules.values():
                 stack.enter_context(cluster.network.apply_rule(rule))
             scenario.wait_for_repair()
-        holders = [server for server, rule in rules.items() if rule.match_count]
-        return holders if len(holders) == HOLDER_COUNT else None
+        witnesses = [server for server, rule in rules.items() if rule.match_count]
+        return witnesses if len(witnesses) == WITNESS_COUNT else None
 
-    return wait_until(observe_holders, f"{HOLDER_COUNT} holders")
+    return wait_until(observe_witnesses, f"{WITNESS_COUNT} witnesses")
 
 
 def list_suggested_nodes(event):
     """Require that the request was refused. Returns the node ids that its error suggests."""
-    assert not event.is_success, f"{event} succeeded before the holders had caught up"
+    assert not event.is_success, f"{event} succeeded before the witnesses had caught up"
     return sorted(set(re.findall(r"dualgap node declare-lost ([\w-]+)", str(event.response))))
 
 
 @pytest.mark.parametrize("is_silent", [False, True])
 def test_error_leads_to_recovery_when_a_machine_does_not_return(open_proxied_scenario, is_silent):
-    """The machine has a member, a coordinator and a holder. Without power, it is silent."""
+    """The machine has a member, a coordinator and a witness. Without power, it is silent."""
     with open_proxied_scenario() as scenario, scenario.run_endless_job():
-        cluster, holder = scenario.cluster, find_holders(scenario)[0]
-        machine = ["metadata-0", "coordinator-0", holder]
+        cluster, witness = scenario.cluster, find_witnesses(scenario)[0]
+        machine = ["metadata-0", "coordinator-0", witness]
         client, reader = map(scenario.create_client, ["coordinator-0", "coordinator-1"])
-        declaration = ["node", "declare-lost", holder]
+        declaration = ["node", "declare-lost", witness]
         assert client.run_command("operator", declaration, {}).status == 2
         others = [node_id for node_id in cluster.list_nodes() if node_id not in machine]
         cluster.pause_nodes(cluster.list_nodes())
@@ -56,12 +56,12 @@ def test_error_leads_to_recovery_when_a_machine_does_not_return(open_proxied_sce
         request = {"model": scenario.model, "selector": "latest"}
         wait_until(
             lambda: (
-                list_suggested_nodes(reader.send_once("read", "GET", path, request)) == [holder]
+                list_suggested_nodes(reader.send_once("read", "GET", path, request)) == [witness]
             ),
-            f"an error that names {holder}",
+            f"an error that names {witness}",
         )
         event = client.run_once("operator", ["status"], {})
-        assert list_suggested_nodes(event) == [holder], event.response
+        assert list_suggested_nodes(event) == [witness], event.response
         require_success(client.run_command("operator", declaration, {}))
         scenario.client = reader
         scenario.wait_for_rounds()
@@ -73,14 +73,14 @@ def test_error_leads_to_recovery_when_a_machine_does_not_return(open_proxied_sce
         scenario.wait_for_repair()
 
 
-def test_two_holders_can_be_replaced_by_empty_servers(open_proxied_scenario):
+def test_two_witnesses_can_be_replaced_by_empty_servers(open_proxied_scenario):
     with open_proxied_scenario() as scenario:
         cluster, version = scenario.cluster, scenario.certify_model()["version"]
-        holders = find_holders(scenario)[:2]
-        cluster.kill_nodes(holders)
-        for holder in holders:
-            cluster.replace_disk(holder)
-        cluster.start_nodes(holders)
+        witnesses = find_witnesses(scenario)[:2]
+        cluster.kill_nodes(witnesses)
+        for witness in witnesses:
+            cluster.replace_disk(witness)
+        cluster.start_nodes(witnesses)
         scenario.wait_for_live_nodes()
         scenario.wait_for_repair()
         assert scenario.get_head()["version"] == version

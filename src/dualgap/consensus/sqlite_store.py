@@ -11,8 +11,8 @@ from typing import TypeVar
 from xxhash import xxh3_64_hexdigest
 
 from dualgap.concurrency import get_loop_time, run_blocking
+from dualgap.consensus.metadata import OPERATION_TIMEOUT
 from dualgap.errors import UnavailableError
-from dualgap.storage.metadata import OPERATION_TIMEOUT
 
 Result = TypeVar("Result")
 

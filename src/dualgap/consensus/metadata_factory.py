@@ -4,9 +4,9 @@ import ssl
 from collections.abc import Sequence
 from pathlib import Path
 
+from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.sqlite_store import SqliteStore
 from dualgap.errors import InvalidInputError
-from dualgap.storage.metadata import MetadataStore
-from dualgap.storage.sqlite_store import SqliteStore
 
 SQLITE_SCHEME = "sqlite://"
 
@@ -21,6 +21,6 @@ def open_metadata_store(endpoints: Sequence[str], tls: ssl.SSLContext | None) ->
             f"--metadata-endpoints must be one sqlite:///PATH or a list of {scheme}HOST:PORT "
             f"(https if and only if --tls-directory is given), got {','.join(endpoints)!r}"
         )
-    from dualgap.storage.etcd_store import EtcdStore  # aiohttp is slow to import.
+    from dualgap.consensus.etcd_store import EtcdStore  # aiohttp is slow to import.
 
     return EtcdStore(endpoints, tls)

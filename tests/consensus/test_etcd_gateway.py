@@ -7,8 +7,8 @@ import socket
 
 import uvloop
 
+from dualgap.consensus.etcd_gateway import EtcdGateway
 from dualgap.errors import UnavailableError
-from dualgap.storage.etcd_gateway import EtcdGateway
 
 
 def test_cancelled_call_closes_no_other_descriptor():

@@ -7,9 +7,9 @@ from collections import Counter
 from collections.abc import Sequence
 
 from dualgap.concurrency import get_loop_time
+from dualgap.consensus.etcd_gateway import EtcdGateway, Message
+from dualgap.consensus.metadata import OPERATION_TIMEOUT, REPLICA_COUNT
 from dualgap.errors import ForeignClusterError, UnavailableError
-from dualgap.storage.etcd_gateway import EtcdGateway, Message
-from dualgap.storage.metadata import OPERATION_TIMEOUT, REPLICA_COUNT
 from dualgap.tasks import CompletionQueue, TaskSet
 
 KEY_PREFIX = b"dualgap/"

@@ -7,8 +7,8 @@ import logging
 import msgspec
 
 from dualgap.concurrency import Notifier, get_loop_time
+from dualgap.consensus.metadata import MetadataStore
 from dualgap.errors import UnavailableError
-from dualgap.storage.metadata import MetadataStore
 from dualgap.storage.records import decode_record, encode_record
 
 logger = logging.getLogger(__name__)

@@ -1,0 +1,1 @@
+"""Agreement on the root pointer and the leader: the metadata stores and the witnesses."""
