@@ -133,6 +133,7 @@ class WorkerJob:
     ) -> StepResult:
         request, solver = control.request, self._store.solver
         if request.phase != "pass":
+            solver.prepare_scan(step)
             timer.end_phase("decode")
             scan_blocks = (
                 solver.evaluate_blocks if request.is_evaluation else solver.compute_statistics

@@ -16,10 +16,10 @@ from dualgap.solver.certificate.bounds import (
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.block import DenseBlock, choose_dense_repair
 from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
-from dualgap.solver.kernels.fixed_point import VALUED_LIMB_COUNT
+from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings
-from dualgap.solver.local.block_scanner import BlockScanner, create_sparse_sums, never_expire
+from dualgap.solver.local.block_scanner import BlockScanner, never_expire
 from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
 from dualgap.solver.local.model import LocalModel
 from dualgap.solver.local.scans import SparseSums
@@ -62,8 +62,11 @@ class RowAuditor:
             [intercept] * problem.objective.fit_intercept, weights[list(problem.dense_features)]
         )
         self._matrix = LocalMatrix(problem.dense_features, threads)
-        self._sparse_weights: Floats = np.zeros((0, 1))
-        self._sums, self._row_sums = create_sparse_sums(0, 0), np.zeros(SUM_COUNT)
+        self._sums = SparseSums(
+            np.zeros((0, 1 + BINARY_LIMB_COUNT), np.int64),
+            np.zeros((0, VALUED_LIMB_COUNT), np.int64),
+        )
+        self._row_sums = np.zeros(SUM_COUNT)
         self._dense_sums = np.zeros((VALUED_LIMB_COUNT, problem.dense_count), np.int64)
         self._row_count = self._infeasible_count = self._weight_count = 0
 
@@ -77,14 +80,11 @@ class RowAuditor:
         matrix, stored = self._matrix, np.concatenate(duals)
         matrix.add_blocks(rows)
         count, start = matrix.numbering.count, self._weight_count
-        self._sparse_weights, self._weight_count = extend_array(self._sparse_weights, count), count
-        new_features = matrix.numbering.get_features()[start:]
-        self._sparse_weights[start:count, 0] = self._weights[new_features]
         self._sums = SparseSums(*map(extend_array, self._sums, (count, matrix.slots.count)))
+        sparse_weights, self._weight_count = self._sums.binary.view(np.float64), count
+        sparse_weights[start:count, 0] = self._weights[matrix.numbering.get_features()[start:]]
         settings = create_row_settings(self._problem, matrix.frequent_count, False)
-        scanner = BlockScanner(
-            matrix, selection, settings, self._dense_weights, self._sparse_weights
-        )
+        scanner = BlockScanner(matrix, selection, settings, self._dense_weights, sparse_weights)
         if len(stored) != scanner.table.first_rows[-1]:
             raise ValueError(f"got {len(stored)} duals for {scanner.table.first_rows[-1]} rows")
         self._row_sums += scanner.evaluate_rows(self._repair, stored, never_expire)[1]

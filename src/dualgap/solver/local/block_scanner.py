@@ -9,7 +9,7 @@ import numpy as np
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import compute_factor
 from dualgap.solver.kernels.arrays import Floats, Integers
-from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
+from dualgap.solver.kernels.fixed_point import VALUED_LIMB_COUNT
 from dualgap.solver.local.batches import RUN_SHIFT, RowSettings, transpose_transform
 from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
 from dualgap.solver.local.pass_runner import Clock, choose_call_size, list_runs
@@ -34,11 +34,6 @@ NO_WEIGHTS = np.zeros((0, 1))
 
 def never_expire() -> float:
     return 0.0
-
-
-def create_sparse_sums(number_count: int, slot_count: int) -> SparseSums:
-    shapes = (number_count, BINARY_LIMB_COUNT), (slot_count, VALUED_LIMB_COUNT)
-    return SparseSums(*(np.zeros(shape, np.int64) for shape in shapes))
 
 
 class Statistics(NamedTuple):
@@ -128,7 +123,10 @@ class BlockScanner:
         settings = StatisticsSettings(
             1.0, dual_factor, float(quantum), shift, scales.sparse, scales.squares, dense_scales
         )
-        frequent = [create_sparse_sums(count, count) for _ in range(self._thread_count)]
+        frequent = [
+            SparseSums(*(np.zeros((count, item.shape[1]), np.int64) for item in sums))
+            for _ in range(self._thread_count)
+        ]
         parts = [
             Statistics(
                 np.zeros((VALUED_LIMB_COUNT, size), np.int64),

@@ -16,6 +16,7 @@ from dualgap.solver.kernels.arrays import (
     Words,
     allocate_aligned,
 )
+from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.intrinsics import prefetch_element
 from dualgap.solver.kernels.limb_tables import (
     decode_tables,
@@ -107,6 +108,15 @@ class LocalModel:
             self.apply_payloads(problem, payloads, np.zeros(0), None)
         return self.records.view(np.float64).reshape(-1, 4)
 
+    def clear_sums(self) -> SparseSums:
+        """Return zero sums, which occupy all of the records except for the weights."""
+        self._reserve_records()
+        words = self.records.view(np.int64).reshape(-1, 4)[: self._matrix.numbering.count]
+        self._matrix.threads.map_items(
+            _clear_limbs, np.array_split(words, self._matrix.threads.count)
+        )
+        return SparseSums(words, np.zeros((self._matrix.slots.count, VALUED_LIMB_COUNT), np.int64))
+
     def apply_payloads(
         self,
         problem: Problem,
@@ -135,13 +145,10 @@ class LocalModel:
             arrays = self._lists.numbers[shard], columns.ranks, columns.scales, square_sums
             _set_records(model, *arrays, changes, problem.scales.dual_unit, self.records)
 
-        self._applied, count = (), self._matrix.numbering.count
-        self._add_new_features()
-        if len(self.records) < count:
-            self.records = self.records[:0].copy()
-            self.records = allocate_aligned((int(_RECORD_HEADROOM * count),), RECORD_TYPE)
+        self._applied = ()
+        self._reserve_records()
         self._matrix.threads.map_items(apply_payload, range(self.shard_count))
-        self._applied = count, *payloads
+        self._applied = self._matrix.numbering.count, *payloads
 
     def encode_updates(self, valued_sums: Integers) -> list[bytes]:
         """Encode the changes of the records and of the slots since apply_payloads."""
@@ -158,14 +165,14 @@ class LocalModel:
 
     def encode_statistics(self, sums: SparseSums) -> list[bytes]:
         def encode_update(shard: int) -> bytes:
-            pairs = zip(sums, (self._lists, self._slots), strict=True)
+            lists, slots = self._lists, self._slots
             return encode_tables(
-                *(
-                    gather_table(
-                        limbs, 0, limbs.shape[1], lists.numbers[shard], lists.positions[shard]
-                    )
-                    for limbs, lists in pairs
-                )
+                gather_table(
+                    sums.binary, 1, BINARY_LIMB_COUNT, lists.numbers[shard], lists.positions[shard]
+                ),
+                gather_table(
+                    sums.valued, 0, VALUED_LIMB_COUNT, slots.numbers[shard], slots.positions[shard]
+                ),
             )
 
         self._add_new_features()
@@ -174,6 +181,13 @@ class LocalModel:
     def _add_new_features(self) -> None:
         self._lists.add_new_features()
         self._slots.add_new_features()
+
+    def _reserve_records(self) -> None:
+        self._add_new_features()
+        if len(self.records) < (count := self._matrix.numbering.count):
+            self.records = self.records[:0].copy()
+            self.records = allocate_aligned((int(_RECORD_HEADROOM * count),), RECORD_TYPE)
+            self._applied = ()
 
     def _get_columns(self, shard: int, payload: Buffer) -> _Columns:
         feature_count, cached = self._lists.count + self._slots.count, self._columns.get(shard)
@@ -204,6 +218,12 @@ def _group_keys(
         keys[offsets[shard]] = np.int64(features[number] // divisor) << 32 | number
         offsets[shard] += 1
     return keys, offsets
+
+
+@compile_kernel()
+def _clear_limbs(words: Integers) -> None:
+    for number in range(len(words)):
+        words[number, 1] = words[number, 2] = words[number, 3] = 0
 
 
 @compile_kernel()

@@ -80,7 +80,10 @@ class StatisticsSettings(NamedTuple):
 
 
 class SparseSums(NamedTuple):
-    """The limbs of fixed_point.py, with a row for each number and for each slot."""
+    """The limbs of fixed_point.py, with a row for each number and for each slot.
+
+    A row of binary has the layout of a record: the limbs follow the weight.
+    """
 
     binary: Integers
     valued: Integers
@@ -243,10 +246,10 @@ def _add_sparse_sums(
             integer = np.int64(batch[_COEFFICIENTS + channel * BATCH_SIZE + index])
             if integer != 0:
                 for entry in range(entries.frequent_count):
-                    frequent.binary[entries.frequent[entry], channel] += integer
+                    frequent.binary[entries.frequent[entry], 1 + channel] += integer
                 for entry in range(entries.infrequent_count):
-                    limb = shared.binary.shape[1] * np.int64(entries.infrequent[entry]) + channel
-                    add_element(shared.binary, limb, integer, settings.is_shared)
+                    row = (1 + BINARY_LIMB_COUNT) * np.int64(entries.infrequent[entry])
+                    add_element(shared.binary, row + 1 + channel, integer, settings.is_shared)
         for entry in range(entries.valued_count):
             slot, value = np.int64(entries.slots[entry]), entries.values[entry]
             is_private = slot < len(frequent.valued)

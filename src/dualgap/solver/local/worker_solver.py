@@ -12,7 +12,7 @@ from dualgap.solver.kernels.arrays import Floats, Integers, extend_array, join_v
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import RowSettings, create_row_settings
-from dualgap.solver.local.block_scanner import NO_WEIGHTS, BlockScanner, create_sparse_sums
+from dualgap.solver.local.block_scanner import NO_WEIGHTS, BlockScanner
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
 from dualgap.solver.local.model import LocalModel, ModelPayloads
@@ -102,10 +102,18 @@ class WorkerSolver:
             scanner = BlockScanner(self.matrix, changes, settings, np.zeros(counts[0]))
             self._weight_sum += scanner.add_square_sums(self._square_sums)
 
+    def prepare_scan(self, step: StepInput) -> None:
+        """Do the work of the next two methods that does not depend on the number of rows."""
+        model = self._get_model(step.problem)
+        if step.payloads:
+            model.get_weights(step.problem, step.payloads)
+        else:
+            model.clear_sums()
+
     def compute_statistics(self, step: StepInput, clock: Clock) -> StepResult:
         problem, scanner = step.problem, self._create_scanner(step, step.problem.is_warm)
         duals = self._concatenate_duals(step.duals, scanner.table.first_rows)
-        sums = create_sparse_sums(self.matrix.numbering.count, self.matrix.slots.count)
+        sums = self._get_model(problem).clear_sums()
         factor, quantum = problem.inherited_dual_factor, step.parameters.passes.quantum
         count, statistics = scanner.add_statistics(problem, factor, quantum, duals, sums, clock)
         first_rows = scanner.table.first_rows
