@@ -21,21 +21,21 @@ from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply
 from dualgap.protocol.membership import Member
 from dualgap.transport.calls import Access, Request
 
+_CHANGE_HANDLERS: dict[type[Request[Any]], Callable[[Operations, Any], Awaitable[Any]]] = {
+    api.AddPartitions: Operations.add_partitions,
+    api.DeleteDataset: Operations.delete_dataset,
+    api.SubmitJob: Operations.submit_job,
+    api.CancelJob: Operations.cancel_job,
+    api.PromoteVersion: Operations.promote_version,
+    api.AddVersion: Operations.add_version,
+    api.PinVersion: Operations.pin_version,
+    api.DeleteModel: Operations.delete_model,
+    api.DrainNode: Operations.drain_node,
+}
 LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
-    api.GetStatus: Access.READER,
-    api.GetJob: Access.READER,
-    api.OpenImport: Access.OPERATOR,
-    api.AnnouncePartition: Access.OPERATOR,
-    api.CloseImport: Access.OPERATOR,
-    api.AddPartitions: Access.OPERATOR,
-    api.DeleteDataset: Access.OPERATOR,
-    api.SubmitJob: Access.OPERATOR,
-    api.CancelJob: Access.OPERATOR,
-    api.PromoteVersion: Access.OPERATOR,
-    api.AddVersion: Access.OPERATOR,
-    api.PinVersion: Access.OPERATOR,
-    api.DeleteModel: Access.OPERATOR,
-    api.DrainNode: Access.OPERATOR,
+    **dict.fromkeys([api.GetStatus, api.GetJob], Access.READER),
+    **dict.fromkeys([api.OpenImport, api.AnnouncePartition, api.CloseImport], Access.OPERATOR),
+    **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
 # A leader does not resign earlier than this, which gives all nodes time to find it.
@@ -49,20 +49,9 @@ class Leader:
         self._jobs = JobQueue(term)
         self._collector = GarbageCollector(term)
         self._preloader = Preloader(term, term.worker_history)
-        self._operations = operations = Operations(term)
+        self._operations = Operations(term)
         self._server_set = term.blobs.server_set
         self._server_set_id = term.create_id()
-        self._exclusive_handlers: dict[type, Callable[[Any], Awaitable[Any]]] = {
-            api.AddPartitions: operations.add_partitions,
-            api.DeleteDataset: operations.delete_dataset,
-            api.SubmitJob: operations.submit_job,
-            api.CancelJob: operations.cancel_job,
-            api.PromoteVersion: operations.promote_version,
-            api.AddVersion: operations.add_version,
-            api.PinVersion: operations.pin_version,
-            api.DeleteModel: operations.delete_model,
-            api.DrainNode: operations.drain_node,
-        }
         self._update_server_set()
 
     async def run_term(self) -> None:
@@ -111,10 +100,10 @@ class Leader:
                 return await self._preloader.preload_partition(request.partition)
             case api.CloseImport():
                 return writer.release_import_lease(request.lease_id)
-        handler = self._exclusive_handlers[type(request)]
-        if isinstance(request, api.Change):
-            handler = functools.partial(self._operations.apply_once, handler=handler)
-        return await self._operations.run_exclusively(functools.partial(handler, request))
+        assert isinstance(request, api.Change)
+        operations = self._operations
+        handler = functools.partial(_CHANGE_HANDLERS[type(request)], operations)
+        return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
 
     async def _run_clock(self) -> None:
         while not self._term.writer.is_fenced:

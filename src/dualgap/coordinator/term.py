@@ -43,7 +43,6 @@ class Term:
         self.worker_history = WorkerHistory()
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
-        self.inherited_job_ids = {job.options.job_id for job in writer.root.jobs}
         self._id_counter = 0
         self._blocks = TaskCache[object, BlockTable](3)
 
