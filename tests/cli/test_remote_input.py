@@ -55,7 +55,8 @@ class Bucket:
 
 def write_input(directory):
     frame = pd.DataFrame({"label": [0, 1] * 30, "price": 0.5, "site": ["a/b", "c d", "e"] * 20})
-    frame.to_parquet(directory / "table", partition_cols=["site"])
+    # Fixed names, because moto keeps its objects if this process sets the fixture up again.
+    frame.to_parquet(directory / "table", partition_cols=["site"], basename_template="{i}.parquet")
     (directory / "table/_SUCCESS").touch()
     frame.to_csv(directory / "table/rest.csv.gz", index=False)
     for file_format in ("npz", "libsvm", "parquet"):

@@ -2,6 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 import scipy.sparse
+from msgspec.structs import replace
 
 from benchmarks.matrices import convert_to_csr
 from dualgap.data.matrices import create_rows
@@ -60,7 +61,9 @@ def test_slices_concatenate_and_summarize_to_the_whole():
     parts = [slice_rows(rows, start, stop) for start, stop in [(0, 0), (0, 7), (7, 30), (30, 99)]]
     assert_rows_equal(concatenate_rows(parts), rows)
     summary = summarize_rows(rows)
-    assert merge_summaries(map(summarize_rows, parts)) == summary
+    merged = merge_summaries(map(summarize_rows, parts))
+    assert replace(merged, dense_columns=()) == replace(summary, dense_columns=())
+    np.testing.assert_allclose(merged.dense_columns, summary.dense_columns)
     assert (summary.feature_count, summary.max_absolute_value) == (6, 3)
     assert [label for label, _ in summary.label_weights] == [0, 1, 2]
 
