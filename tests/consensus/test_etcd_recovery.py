@@ -6,13 +6,14 @@ import shutil
 import subprocess
 
 import aiohttp
+import psutil
 import pytest
 
 from dualgap.cluster.certificates import create_certificates
 from dualgap.cluster.etcd_process import read_minor_version
 from dualgap.consensus.etcd_gateway import EtcdGateway
 from dualgap.errors import UnavailableError
-from tests.consensus.etcd_cluster import EtcdCluster, retry_operation
+from tests.consensus.etcd_cluster import EtcdCluster, retry_operation, wait_until_exited
 
 # `make test` unpacks etcd 3.5 here.
 ETCD_35_DIRECTORY = os.environ.get("ETCD_35_DIRECTORY", "")
@@ -175,6 +176,26 @@ def test_members_recover_when_one_of_two_voters_loses_its_disk(tmp_path, etcd_ve
             cluster.start_members(1)
             await cluster.replace_value(None, b"1")
             assert await cluster.read_from_all_members("key") == [b"1"] * 3
+
+    asyncio.run(run_test())
+
+
+def test_terminated_etcd_keeps_its_data(tmp_path, etcd_version):
+    """systemd sends SIGTERM to etcd too, which must not look like the member's removal."""
+
+    async def run_test():
+        async with EtcdCluster(tmp_path) as cluster:
+            await cluster.replace_value(None, b"1")
+            await cluster.read_from_all_members("key")
+            await cluster.kill_members(1, 2)
+            supervisor = psutil.Process(cluster.processes[0].pid)
+            (etcd_process,) = supervisor.children()
+            etcd_process.terminate()
+            await wait_until_exited(etcd_process)
+            await asyncio.sleep(5)
+            assert any(cluster.directories[0].glob("etcd/member/wal/*.wal"))
+            cluster.start_members(1)
+            assert await cluster.read_from_member(0, "key") == b"1"
 
     asyncio.run(run_test())
 
