@@ -19,3 +19,6 @@ so a worker asks them every 10 s which of its segments exist. It skips the check
 Pack files kept removed bytes until half of a pack was dead, and did not record a block's segment. The cache is now one file per block,
 named after its segment. With 1M rows on 2 workers, 23 MiB per worker stayed while a version was retained, and were gone within 10 s of
 `model delete`; on a worker that was down, within 13 s of its restart.
+
+Releasing the rows did not lower a worker's RSS, because nodes make glibc keep freed pages. With `malloc_trim` it falls from 517 to 357 MiB,
+against 319 MiB at the start.

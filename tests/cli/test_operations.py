@@ -98,7 +98,9 @@ def test_loaded_model_is_served_and_retrained(run_on_cluster, shared_client, dat
     }
     assert len(losses) == 1
     assert "loaded" in run_on_cluster(f"audit --model {name}", exit_status=2).stderr
-    run_on_cluster(f"train --dataset {dataset} --model {name} --warm-start")
+    run_on_cluster(f"train --dataset {dataset} --model {name} --warm-start --job-id {name}")
+    assert shared_client.get_job(name).job.warm_start_version == 2
+    assert shared_client.audit_version(name).is_match
 
     run_on_cluster(f"train --dataset {dataset} --model {name} --max-rounds 3 --gap 1e-12", 3)
     run_on_cluster(f"export --model {name} --version latest --output model.npz")

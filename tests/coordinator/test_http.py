@@ -16,6 +16,7 @@ from tests.coordinator.helpers import (
     CERTIFIED_MODEL,
     DATASET,
     ENDLESS_JOB_FIELDS,
+    ENDLESS_JOB_FIELDS,
     get_json,
     send_request,
     train_certified_model,
@@ -199,16 +200,18 @@ def test_the_status_lists_every_node(cluster, url):
     assert roles[status["leader"]] == "coordinator"
 
 
-def test_collected_weights_are_410_and_their_version_remains_readable(url, running_job):
-    versions_url = f"{url}/v1/models/{running_job}/versions"
+def test_collected_weights_are_410_and_their_version_remains_readable(url, client, unique_name):
+    # With the default penalty, the versions that other tests retain would have the same blobs.
+    body = {"id": unique_name, "model": unique_name, "l2": "0.7/n", **ENDLESS_JOB_FIELDS}
+    send_request("POST", f"{url}/v1/jobs", body | {"max_rounds": 20}).parse_json()
+    assert client.wait_for_job(unique_name).round_count == 20
+    versions_url = f"{url}/v1/models/{unique_name}/versions"
 
     def get_weights_status(version):
         redirect = send_request("GET", f"{versions_url}/{version}/weights")
         return send_request("GET", redirect.headers["Location"]).status
 
     # Servers cache the last files that they built, so the test requests more than they cache.
-    wait_until(lambda: get_json(f"{versions_url}/latest")["version"] >= 20)
-    send_request("DELETE", f"{url}/v1/jobs/{running_job}").parse_json()
     wait_until(lambda: {get_weights_status(version) for version in range(1, 10)} == {410})
     assert get_json(f"{versions_url}/1")["version"] == 1
 

@@ -134,8 +134,7 @@ class Operations:
             return job
         transitions.require_idle_model(root, options.model)
         source = transitions.find_certified_version(root, options.model)
-        if not (options.warm_start and source and source.manifest):
-            source = None
+        source = source if options.warm_start else None
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
         first_options = options
         candidates: tuple[Candidate, ...] = ()

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Callable
 
 from dualgap.concurrency import gather_results, get_loop_time, start_shared_task
 from dualgap.errors import UnavailableError
@@ -24,6 +25,7 @@ from dualgap.storage.digests import Digest
 from dualgap.storage.disk import Disk
 from dualgap.tasks import TaskSet
 from dualgap.worker.attempt_control import AttemptControl
+from dualgap.worker.free_memory import trim_heap
 from dualgap.worker.job import WorkerJob
 from dualgap.worker.operations import add_operation_handlers
 from dualgap.worker.row_store import RowStore
@@ -72,7 +74,11 @@ class Worker:
         if keys := {
             key for key, block in blocks.items() if block.reference.location.blob in segments
         }:
-            self._tasks.start_task(self._store.release_blocks(lambda key: key in keys))
+            self._tasks.start_task(self._discard_rows(keys.__contains__))
+
+    async def _discard_rows(self, is_released: Callable[[int], bool]) -> None:
+        await self._store.release_blocks(is_released)
+        trim_heap()
 
     async def _register_files(self) -> None:
         """Make every leader list this worker while it is absent, so that no import omits it."""
@@ -85,7 +91,7 @@ class Worker:
             self._job = None
             if self._store.blocks and get_loop_time() - self._use_time >= self._retention_seconds:
                 self._exchange = ShardExchange(self._context)
-                await self._store.release_blocks(lambda _: True)
+                await self._discard_rows(lambda _: True)
 
     def _get_load(self) -> NodeLoad:
         return NodeLoad(self._disk.get_free_byte_count())
