@@ -16,7 +16,6 @@ from tests.coordinator.helpers import (
     CERTIFIED_MODEL,
     DATASET,
     ENDLESS_JOB_FIELDS,
-    ENDLESS_JOB_FIELDS,
     get_json,
     send_request,
     train_certified_model,
