@@ -5,7 +5,9 @@ import asyncio
 import pytest
 
 from dualgap.coordinator.worker_pool import WorkerPool
+from dualgap.node.context import NodeContext
 from dualgap.protocol import api
+from dualgap.protocol.memory import estimate_row_bytes
 from dualgap.protocol.messages import LoadBlocks, PreloadBlocks
 from dualgap.protocol.records import JobOptions
 from tests.simulation.datasets import encode_partition
@@ -51,6 +53,23 @@ def test_job_fetches_no_block_of_a_preloaded_partition():
     simulation.run_scenario(run_preloaded_job)
     assert sum(report.byte_count for report in reports[PreloadBlocks]) == len(partition.segment)
     assert [report.byte_count for report in reports[LoadBlocks]] == [0] * WORKER_COUNT
+
+
+def test_worker_with_little_memory_gets_few_rows(monkeypatch):
+    def create_context(**fields):
+        is_small = fields["node_id"] == "worker-0"
+        return NodeContext(**fields, memory_byte_count=row_bytes // 4 if is_small else None)
+
+    async def run_jobs():
+        await asyncio.sleep(5.0)
+        await run_job(simulation, "job", gap=0.01)
+
+    summary = encode_partition("large").partition.summary
+    row_bytes = estimate_row_bytes(summary.row_count, summary.nonzero_count, summary.feature_count)
+    monkeypatch.setattr("tests.simulation.cluster.NodeContext", create_context)
+    monkeypatch.setattr(WorkerPool, "record_error", lambda *arguments: pytest.fail(str(arguments)))
+    simulation = create_simulation(3)
+    simulation.run_scenario(run_jobs)
 
 
 def delay_loads(simulation, get_seconds):

@@ -41,15 +41,10 @@ class Preloader:
         shares = self._history.throughput.compute_shares(sorted(workers))
         self._partition_count += 1
         self._dense_features = choose_dense_features(partition.summary)
-        positions = (np.arange(len(blocks)) + self._partition_count * GOLDEN_RATIO % 1) / len(
-            blocks
-        )
-        indices = np.empty(len(blocks), np.int64)
-        indices[interleave_indices(len(blocks))] = cut_stripes(
-            positions, np.array([*shares.values()])
-        )
+        offset, weights = self._partition_count * GOLDEN_RATIO % 1, np.array([*shares.values()])
+        ranks = np.argsort(interleave_indices(len(blocks)))
+        indices, worker_ids = cut_stripes((ranks + offset) / len(blocks), weights), list(shares)
         keys = np.array([block.key for block in blocks], np.uint64)
-        worker_ids = list(shares)
         for index in np.unique(indices).tolist():
             worker, block_ids = workers[worker_ids[index]], np.flatnonzero(indices == index)
             self._history.record_blocks(worker, keys[block_ids])
@@ -59,13 +54,12 @@ class Preloader:
 
     async def _send_queue(self, worker: NodeIdentity) -> None:
         membership, throughput = self._term.membership, self._history.throughput
+        network = self._term.context.network
         try:
             while blocks := self._queues[worker]:
                 self._queues[worker] = []
                 request = PreloadBlocks(tuple(blocks), self._dense_features)
-                report = await self._term.context.network.call(
-                    worker.address, request, PRELOAD_TIMEOUT
-                )
+                report = await network.call(worker.address, request, PRELOAD_TIMEOUT)
                 throughput.record_load(worker.node_id, report.byte_count, report.seconds)
                 # This limits the leader's calls per second like its heartbeats.
                 await asyncio.sleep(membership.get_heartbeat_seconds())

@@ -3,6 +3,7 @@
 import logging
 import statistics
 from collections.abc import Callable, Collection, Sequence
+from itertools import filterfalse
 from typing import Any, TypeVar
 
 import numpy as np
@@ -19,7 +20,8 @@ from dualgap.transport.calls import Request
 
 logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
-# A server is slow if its shard takes this many times the median, and most of a round.
+RequestFactory = Callable[[ShardReference], Request[Reply]]
+# A server is slow if its shard takes this many times the median, and that part of a deadline.
 SLOW_SERVER_RATIO = 4
 SUSPENSION_DEADLINES = 4
 
@@ -44,13 +46,11 @@ class ShardPool:
     """A shard that moves during an attempt gets the updates and the leader's calls again."""
 
     def __init__(self, term: Term, timing: Timing, shard_count: int) -> None:
-        self._term = term
-        self._timing = timing
-        self._shard_count = shard_count
+        self._term, self._timing, self._shard_count = term, timing, shard_count
         self._servers: list[NodeIdentity] = []
         self._references: list[ShardReference] = []
         self._moved_indices: set[int] = set()
-        self._earlier_calls: list[Callable[[ShardReference], Request[Any]]] = []
+        self._earlier_calls: list[RequestFactory[Any]] = []
         self._call_seconds = np.zeros(shard_count)
         self._slow_servers: list[NodeIdentity] = []
 
@@ -83,7 +83,7 @@ class ShardPool:
             self._term.membership.record_sent_bytes(server.node_id, count)
 
     async def call_shards(
-        self, attempt: Attempt, create_request: Callable[[ShardReference], Request[Reply]]
+        self, attempt: Attempt, create_request: RequestFactory[Reply]
     ) -> list[Reply]:
         """Call every shard of a closed attempt. A failed call is repeated on another server."""
 
@@ -101,45 +101,39 @@ class ShardPool:
         return replies
 
     async def _call_shard(
-        self,
-        attempt: Attempt,
-        index: int,
-        create_request: Callable[[ShardReference], Request[Reply]],
+        self, attempt: Attempt, index: int, create_request: RequestFactory[Reply]
     ) -> Reply:
         context, server, shard = self._term.context, self._servers[index], self._references[index]
-        timeout = 2 * self._timing.get_transfer_timeout()
-
-        async def call_node(node: NodeIdentity, request: Request[Any]) -> Any:
-            def require_live_nodes() -> None:
-                if not (self._is_live(node) and self._is_live(server)):
-                    raise UnavailableError(
-                        f"{node.node_id} or {server.node_id} is absent or has restarted"
-                    )
-
-            try:
-                call = context.network.call(node.address, request, timeout)
-                return await await_with_check(
-                    call, require_live_nodes, self._term.get_tick_seconds()
-                )
-            except UnavailableError as error:
-                if node is server:
-                    self.suspend_server(server.address, str(error))
-                raise
-
         if index in self._moved_indices:
             resend = ResendUpdate(attempt.request.attempt_id, index, server.address)
-            members = self._term.membership.members
-            await gather_results(
-                call_node(members[key].identity, resend) for key in attempt.included
-            )
+            workers = (self._term.membership.members[key].identity for key in attempt.included)
+            await gather_results(self._call_node(worker, resend, server) for worker in workers)
             for create_earlier_request in self._earlier_calls:
-                await call_node(server, create_earlier_request(shard))
+                await self._call_node(server, create_earlier_request(shard), server)
             if self._servers[index] is server:
                 self._moved_indices.discard(index)
         start_time = context.get_monotonic_time()
-        reply: Reply = await call_node(server, create_request(shard))
+        reply = await self._call_node(server, create_request(shard), server)
         self._call_seconds[index] += context.get_monotonic_time() - start_time
         return reply
+
+    async def _call_node(
+        self, node: NodeIdentity, request: Request[Reply], server: NodeIdentity
+    ) -> Reply:
+        """Call node, and give up as soon as it or server is lost."""
+
+        def require_live_nodes() -> None:
+            if lost := next(filterfalse(self._is_live, (node, server)), None):
+                raise UnavailableError(f"node {lost.node_id} is absent or has restarted")
+
+        timeout = 2 * self._timing.get_transfer_timeout()
+        try:
+            call = self._term.context.network.call(node.address, request, timeout)
+            return await await_with_check(call, require_live_nodes, self._term.get_tick_seconds())
+        except UnavailableError as error:
+            if node is server:
+                self.suspend_server(server.address, str(error))
+            raise
 
     def _is_live(self, node: NodeIdentity) -> bool:
         member = self._term.membership.members[node.node_id]

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
@@ -15,6 +16,7 @@ from dualgap.protocol.block_table import BlockTable
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import DualGroup, GroupIndex, Manifest, Plan
 from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
+from dualgap.protocol.memory import estimate_row_bytes
 from dualgap.protocol.messages import LoadBlocks
 from dualgap.scheduling.assignment import BlockAssignment
 from dualgap.scheduling.throughput import SLOW_SHARE
@@ -27,6 +29,7 @@ FAILOVER_SECONDS = 1.5
 MAX_ABSENCE_SECONDS = 4.0
 MAX_CONSECUTIVE_ERRORS = 2
 MAX_PERMANENT_ERRORS = 5
+MAX_MEMORY_FRACTION = 0.8
 # These end a load that no quorum of faster loads exposes as late.
 LOAD_TIMEOUT_DEADLINES, MIN_LOAD_BYTES_PER_SECOND = 30, 1e6
 
@@ -35,7 +38,7 @@ class WorkerPool:
     """manifest must be kept at the job's last commit, because loads read its duals.
 
     The worker of each of cached_groups probably has the group's blocks. changes is notified when
-    a worker has replied or left.
+    a wait may be over.
     """
 
     def __init__(
@@ -57,9 +60,8 @@ class WorkerPool:
         cached_blocks = [(group.worker_id, group.block_ids) for group in cached_groups]
         recorded_blocks = term.worker_history.take_blocks(table, self.workers)
         self.scheduler = BlockAssignment(table, [*cached_blocks, *recorded_blocks])
-        self._term = term
-        self._plan = plan
-        self._timing = timing
+        self._term, self._plan, self._timing = term, plan, timing
+        self._byte_count = int(table.byte_counts.sum())
         self._throughput = term.worker_history.throughput
         self._previous_owners = {group.worker_id for group in cached_groups}
         self._loaders: dict[str, asyncio.Task[None]] = {}
@@ -107,25 +109,20 @@ class WorkerPool:
 
     async def avoid_workers(self, block_ids: Mapping[str, Sequence[int]]) -> None:
         """Have others load these blocks of each worker, if that takes less than a round."""
-        shares = {
-            key: share for key, share in self.shares.items() if share and key not in block_ids
-        }
+        shares = {key: item for key, item in self.shares.items() if item and key not in block_ids}
         ids = [block_id for part in block_ids.values() for block_id in part]
         byte_count = self.table.byte_counts[ids].sum() / max(1, len(shares))
+        seconds = self._throughput.estimate_load_seconds(byte_count)
         round_seconds, start_time = self._timing.get_round_seconds(), self._term.membership.time
-        if (
-            not (ids and shares)
-            or self._throughput.estimate_load_seconds(byte_count) > round_seconds
-        ):
+        if not (ids and shares) or seconds > round_seconds:
             return
         self.scheduler.spread_blocks(ids, shares)
         self._start_loaders()
         # A block stays with its owner if the worker that loads it is slow too.
         count_moving = partial(self.scheduler.count_moving_blocks, np.array(ids))
         await self.wait_until(lambda: 3 * count_moving() <= len(ids), round_seconds)
-        await self.wait_until(
-            lambda: not count_moving(), (self._term.membership.time - start_time) / 2
-        )
+        seconds = self._term.membership.time - start_time
+        await self.wait_until(lambda: not count_moving(), seconds / 2)
 
     async def wait_until(self, condition: Callable[[], bool], timeout: float) -> None:
         """Keep the pool up to date until condition holds, or for timeout seconds."""
@@ -140,10 +137,8 @@ class WorkerPool:
         if max(self._permanent_errors.values(), default=0) >= MAX_PERMANENT_ERRORS:
             raise NotCertifiedError(f"repeated error on {self.last_error}")
         membership, timing = self._term.membership, self._timing
-        share_bytes = self.table.byte_counts.sum() / max(1, len(self.workers))
-        timing.reload_seconds = self._throughput.estimate_load_seconds(
-            RELOAD_FRACTION * share_bytes
-        )
+        reload_bytes = RELOAD_FRACTION * self._byte_count / max(1, len(self.workers))
+        timing.reload_seconds = self._throughput.estimate_load_seconds(reload_bytes)
         timing.absence_seconds = membership.min_absence_seconds
         membership.absence_seconds = min(MAX_ABSENCE_SECONDS, timing.get_deadline_seconds() / 2)
         for task in self._loaders.values():
@@ -163,9 +158,19 @@ class WorkerPool:
                 self._evict_worker(worker_id, f"missed the deadline of {seconds:.2f} s")
         self._missed_deadlines.clear()
         if self._needs_plan and self.workers and self._is_membership_settled():
-            self._needs_plan, self.shares = False, self._throughput.compute_shares(self.workers)
+            self._needs_plan, self.shares = False, self._compute_shares()
             self.scheduler.update_targets(self.shares)
             self._start_loaders()
+
+    def _compute_shares(self) -> dict[str, float]:
+        """A worker's rows must fit its memory, however fast it is."""
+        shares, problem = self._throughput.compute_shares(self.workers), self._plan.problem
+        counts = problem.row_count, problem.nonzero_count, len(problem.dense_features)
+        share_per_byte = MAX_MEMORY_FRACTION * sum(shares.values()) / estimate_row_bytes(*counts)
+        return {
+            key: min(share, share_per_byte * (self.workers[key].memory_byte_count or math.inf))
+            for key, share in shares.items()
+        }
 
     def _evict_worker(self, worker_id: str, reason: str) -> None:
         logger.warning("worker_evicted worker=%s reason=%r", worker_id, reason)

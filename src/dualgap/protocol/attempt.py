@@ -2,31 +2,13 @@
 
 from collections.abc import Iterable, Mapping
 
-from msgspec.structs import replace
-
 from dualgap.protocol.manifest import DualGroup
-from dualgap.protocol.messages import Ready, RunAttempt
+from dualgap.protocol.messages import Ready, RunAttempt, TransferFailure
 from dualgap.storage.digests import Digest
 
 
 def list_states(groups: Iterable[DualGroup]) -> tuple[tuple[Digest | None, tuple[int, ...]], ...]:
     return tuple((group.state, group.block_ids) for group in groups)
-
-
-def _share_block_ids(ready: Ready, groups: tuple[DualGroup, ...]) -> Ready:
-    """Return an equal report that uses the tuples of groups in place of its own copies.
-
-    The copies are then freed while they are in the processor's cache, and later comparisons of
-    the shared tuples do not visit the integers.
-    """
-    block_ids, states, staged = groups[0].block_ids, list_states(groups), ready.staged_group
-    if ready.starting_states == states:
-        ready = replace(ready, starting_states=states)
-    if staged is not None and staged.block_ids == block_ids:
-        ready = replace(ready, staged_group=replace(staged, block_ids=block_ids))
-    if ready.evaluated_block_ids == block_ids:
-        ready = replace(ready, evaluated_block_ids=block_ids)
-    return ready
 
 
 class Attempt:
@@ -42,13 +24,14 @@ class Attempt:
         self.deadline_seconds = self.wait_seconds = 0.0
         self.pending_workers = dict.fromkeys(groups)
         self.included: dict[str, Ready] = {}
+        self.failures: dict[str, TransferFailure] = {}
 
     def accept_report(self, worker_id: str, ready: Ready) -> bool:
         """Include the report unless it is late, a duplicate, or computed from another state."""
         if not (self.is_report_current(worker_id, ready) and self.has_base_duals(worker_id, ready)):
             return False
         del self.pending_workers[worker_id]
-        self.included[worker_id] = _share_block_ids(ready, self.groups[worker_id])
+        self.included[worker_id] = ready
         return True
 
     def is_report_current(self, worker_id: str, ready: Ready) -> bool:
@@ -60,3 +43,6 @@ class Attempt:
 
     def exclude_worker(self, worker_id: str) -> None:
         self.pending_workers.pop(worker_id, None)
+
+    def list_complete_workers(self) -> list[str]:
+        return [key for key, ready in self.included.items() if ready.completed_fraction == 1]

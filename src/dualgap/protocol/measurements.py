@@ -9,19 +9,13 @@ SLOWEST_WORKER_COUNT = 3
 
 
 def compute_median_phases(reports: Sequence[Ready]) -> dict[str, float]:
-    return {
-        name: statistics.median(ready.phase_seconds[name] for ready in reports)
-        for first in reports[:1]
-        for name in first.phase_seconds
-    }
+    names = reports[0].phase_seconds if reports else {}
+    return {key: statistics.median(item.phase_seconds[key] for item in reports) for key in names}
 
 
 def sum_traffic(reports: Sequence[Ready]) -> dict[str, int]:
-    return {
-        name: sum(ready.traffic[name] for ready in reports)
-        for first in reports[:1]
-        for name in first.traffic
-    }
+    names = reports[0].traffic if reports else {}
+    return {name: sum(ready.traffic[name] for ready in reports) for name in names}
 
 
 def find_slowest_workers(reports: Mapping[str, Ready]) -> tuple[tuple[str, float], ...]:

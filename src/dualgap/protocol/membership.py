@@ -107,10 +107,9 @@ class Membership:
         return {member.identity.node_id: member.identity for member in members}
 
     def is_majority_unreachable(self, role: Role) -> bool:
-        members = self.list_members(role)
         members = [
             member
-            for member in members
+            for member in self.list_members(role)
             if member.sent_byte_count is not None
             and member.identity.node_id not in self.drained_nodes
         ]
@@ -141,10 +140,6 @@ class Membership:
         delay = min(seconds - interval - NORMAL_DELAY_SECONDS, interval)
         self._mean_delay += (delay - self._mean_delay) / (2 * len(self.members))
         decay = 0.5 ** ((self.time - self._delay_time) / DELAY_HALF_LIFE_SECONDS)
-        self._peak_delay, self._delay_time = (
-            max(self._mean_delay, decay * self._peak_delay),
-            self.time,
-        )
-        self.min_absence_seconds = (
-            ABSENCE_HEARTBEATS * interval + ABSENCE_DELAY_FACTOR * self._peak_delay
-        )
+        self._peak_delay = max(self._mean_delay, decay * self._peak_delay)
+        self._delay_time, extension = self.time, ABSENCE_DELAY_FACTOR * self._peak_delay
+        self.min_absence_seconds = ABSENCE_HEARTBEATS * interval + extension

@@ -37,12 +37,11 @@ class Throughput:
         for worker_id in self._loads.keys() - self._samples.keys():
             byte_count, seconds = self._loads[worker_id]
             typical_seconds = byte_count * seconds_per_byte + LOAD_NOISE_SECONDS
-            self._set_speed(
-                worker_id, typical_seconds / (seconds + LOAD_NOISE_SECONDS), LOAD_NOISE_FACTOR
-            )
+            speed = typical_seconds / (seconds + LOAD_NOISE_SECONDS)
+            self._set_speed(worker_id, speed, LOAD_NOISE_FACTOR)
         speeds = {worker_id: self._speeds.get(worker_id, 1.0) for worker_id in worker_ids}
         median = statistics.median_high(speeds.values() or [1.0])
-        shares = {key: speed / median if median else 1.0 for key, speed in speeds.items()}
+        shares = {key: speed / median for key, speed in speeds.items()}
         return {key: min(MAX_SHARE, share) * (share >= MIN_SHARE) for key, share in shares.items()}
 
     def estimate_load_seconds(self, byte_count: float) -> float:
