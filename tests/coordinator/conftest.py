@@ -1,5 +1,7 @@
 """A cluster with a leader, a follower and a certified model."""
 
+import itertools
+
 import pytest
 
 from dualgap import Client, LocalCluster
@@ -10,6 +12,9 @@ from tests.coordinator.helpers import (
     train_certified_model,
 )
 from tests.helpers import wait_until
+
+# Equal jobs would store equal weights, which one job's versions would retain for the other.
+PENALTY_FACTORS = itertools.count(2)
 
 
 @pytest.fixture(scope="package")
@@ -41,6 +46,7 @@ def url(cluster, client, certified_version):
 def running_job(url, unique_name):
     """The name of a job, and of its model, that has committed several rounds."""
     body = {"id": unique_name, "model": unique_name, **ENDLESS_JOB_FIELDS}
+    body["l2"] = f"{next(PENALTY_FACTORS)}/n"
     send_request("POST", f"{url}/v1/jobs", body).parse_json()
     wait_until(lambda: get_json(f"{url}/v1/jobs/{unique_name}")["rounds"] >= 5)
     yield unique_name
