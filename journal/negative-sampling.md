@@ -54,3 +54,6 @@ in log loss, and nearly calibrated at the unchanged penalty.
 The option still means weights. It is released with that objective: stored certificates, audits and absolute penalties refer to it, and the
 hinge loss has no offset. The manual now states what holds, and gives the offset as a recipe with `--offset-column`.
 If the objective may change in a later release, the offset should become the correction for the logistic loss.
+
+Through the new solver and the CLI, on another split of the Criteo sample at a rate of 0.1 (one run each), the holdout ratio and
+log loss were 1.460 and 0.5090 with weights, 1.106 and 0.4581 with weights and `100/n`, and 1.030 and 0.4544 with `--offset-column`.
