@@ -5,6 +5,7 @@ import warnings
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import KW_ONLY, dataclass, field
 from numbers import Integral, Real
 from typing import Any, ClassVar, Self
 
@@ -33,24 +34,17 @@ BYTES_PER_NONZERO = 8
 _shared_cluster = SharedCluster()
 
 
+@dataclass(eq=False, repr=False)
 class _LinearModel(BaseEstimator, ABC):  # type: ignore[misc]
     _loss: ClassVar[Loss]
 
-    def __init__(
-        self,
-        fit_intercept: bool,
-        tol: float,
-        max_iter: int,
-        cluster: str | None,
-        workers: int | None,
-        tls_directory: AnyPath | None,
-    ) -> None:
-        self.fit_intercept = fit_intercept
-        self.tol = tol
-        self.max_iter = max_iter
-        self.cluster = cluster
-        self.workers = workers
-        self.tls_directory = tls_directory
+    _: KW_ONLY
+    fit_intercept: bool = True
+    tol: float = 1e-4
+    max_iter: int = 1000
+    cluster: str | None = None
+    workers: int | None = None
+    tls_directory: AnyPath | None = None
 
     def __sklearn_tags__(self) -> Any:
         tags = super().__sklearn_tags__()
@@ -148,26 +142,13 @@ def _split_penalty(strength: float, l1_ratio: float) -> tuple[float, float]:
     return strength * l1_ratio, strength * (1 - l1_ratio)
 
 
+@dataclass(eq=False, repr=False)
 class _BinaryClassifier(ClassifierMixin, _LinearModel):  # type: ignore[misc]
-    def __init__(
-        self,
-        *,
-        C: float = 1.0,
-        alpha: float | None = None,
-        l1_ratio: float = 0.0,
-        class_weight: dict[Any, float] | str | None = None,
-        fit_intercept: bool = True,
-        tol: float = 1e-4,
-        max_iter: int = 1000,
-        cluster: str | None = None,
-        workers: int | None = None,
-        tls_directory: AnyPath | None = None,
-    ) -> None:
-        super().__init__(fit_intercept, tol, max_iter, cluster, workers, tls_directory)
-        self.C = C
-        self.alpha = alpha
-        self.l1_ratio = l1_ratio
-        self.class_weight = class_weight
+    _: KW_ONLY
+    C: float = 1.0
+    alpha: float | None = None
+    l1_ratio: float = 0.0
+    class_weight: dict[Any, float] | str | None = None
 
     def __sklearn_tags__(self) -> Any:
         tags = super().__sklearn_tags__()
@@ -238,10 +219,10 @@ class LinearSVC(_BinaryClassifier):
     _loss = "hinge"
 
 
+@dataclass(eq=False, repr=False)
 class _Regressor(RegressorMixin, _LinearModel):  # type: ignore[misc]
     _loss = "squared"
-    alpha: float
-    l1_ratio: float
+    alpha: float = 1.0
 
     def predict(self, X: Any) -> Floats:
         return self._compute_margins(X)
@@ -264,41 +245,14 @@ class _Regressor(RegressorMixin, _LinearModel):  # type: ignore[misc]
         self.intercept_ = intercept
 
 
+@dataclass(eq=False, repr=False)
 class ElasticNet(_Regressor):
     """Minimizes MSE / 2 + alpha * (l1_ratio * |w|_1 + (1 - l1_ratio) * |w|^2 / 2)."""
 
-    def __init__(
-        self,
-        alpha: float = 1.0,
-        *,
-        l1_ratio: float = 0.5,
-        fit_intercept: bool = True,
-        tol: float = 1e-4,
-        max_iter: int = 1000,
-        cluster: str | None = None,
-        workers: int | None = None,
-        tls_directory: AnyPath | None = None,
-    ) -> None:
-        super().__init__(fit_intercept, tol, max_iter, cluster, workers, tls_directory)
-        self.alpha = alpha
-        self.l1_ratio = l1_ratio
+    l1_ratio: float = field(default=0.5, kw_only=True)
 
 
 class Lasso(_Regressor):
     """Minimizes MSE / 2 + alpha * |w|_1."""
 
     l1_ratio = 1.0
-
-    def __init__(
-        self,
-        alpha: float = 1.0,
-        *,
-        fit_intercept: bool = True,
-        tol: float = 1e-4,
-        max_iter: int = 1000,
-        cluster: str | None = None,
-        workers: int | None = None,
-        tls_directory: AnyPath | None = None,
-    ) -> None:
-        super().__init__(fit_intercept, tol, max_iter, cluster, workers, tls_directory)
-        self.alpha = alpha
