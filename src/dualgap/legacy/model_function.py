@@ -83,11 +83,8 @@ def create_columns(
     margins = proximal.norm_margin * np.sqrt(hessians) + proximal.l1_margin * np.sqrt(rho)
     l1, l2 = proximal.l1 - np.minimum(0.5 * proximal.l1, margins), np.full(len(rho), proximal.l2)
     if has_intercept:
-        rho[0], l1[0], l2[0] = (
-            max(rho[0] * proximal.intercept_factor, proximal.min_intercept_rho),
-            0,
-            0,
-        )
+        rho[0] = max(rho[0] * proximal.intercept_factor, proximal.min_intercept_rho)
+        l1[0] = l2[0] = 0.0
     strength, root = l2 + rho, np.sqrt(hessians + l2)
     threshold = np.minimum(l1 / strength, np.finfo(np.float32).max).astype(np.float32).astype(float)
     spacing = np.minimum(proximal.primal_resolution / root, proximal.dual_resolution / strength)
