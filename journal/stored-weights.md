@@ -50,6 +50,11 @@ groups, so they are in the workers' disk caches and in proportion to their speed
 client, which needs no barrier and no release message, and recomputes a result that has expired. Storing the sums as
 blobs would have written them three times and needed a stamp.
 
-With 6M rows, 8M features and one two-thread worker, a round takes 1.7 to 2.5 s and the audit 9.4 to 10.2 s. Of 18 CPU
-seconds, decoding blocks takes 4.1, numbering 4.1, packing 1.7, the two scans 2.2, and the shards about 3: an audit
-is mostly a job's load. It cannot use the loaded rows, because they are training state.
+With 6M rows, 8M features and one two-thread worker, a round takes 1.8 to 2.3 s. The audit took 9.4 to 10.2 s. Of 18 CPU
+seconds, decoding blocks took 4.1, numbering 4.1, packing 1.7, the two scans 2.2, and the shards about 3: an audit
+is mostly a job's load. It cannot use the loaded rows, because they are training state. After decoding moved out of
+the lock, together with other changes of the solver, it took 10.8, 7.2 and 7.6 s. Killing or pausing one of three
+workers during an audit of 9 s made it 23 and 25 s, which is one retry timeout more.
+
+The audit reported no mismatch for 676 versions of random hard inputs, cold and warm, with statistics, solve and
+repair steps.
