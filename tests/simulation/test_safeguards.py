@@ -89,10 +89,10 @@ def accept_stale_duals(monkeypatch):
     """A worker whose update was not committed continues from the duals that it had staged."""
     original = RowStore.stage_duals
 
-    def stage_duals(store, keys, duals, state):
-        original(store, keys, duals, state)
-        for key, values in zip(keys, duals, strict=True):
-            store._duals[key] = dict.fromkeys(store._duals[key], values)
+    def stage_duals(store, state, duals):
+        original(store, state, duals)
+        for parts in store._duals.values():
+            parts[:] = [duals if part.keys == duals.keys else part for part in parts]
 
     monkeypatch.setattr(RowStore, "stage_duals", stage_duals)
 

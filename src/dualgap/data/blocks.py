@@ -11,7 +11,7 @@ Encoding uses no kernel, so that a parser can start without importing Numba.
 """
 
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from typing import Any
 
@@ -67,41 +67,50 @@ def encode_blocks(rows: Rows, boundaries: list[int]) -> list[bytes]:
 
 
 def decode_block(buffer: bytes | memoryview) -> Rows:
-    """Return rows that are safe for kernels without bounds checks, or raise InvalidInputError.
+    return decode_blocks([buffer])
 
-    All work that grows with the block is in two calls, which release the GIL.
+
+def decode_blocks(buffers: Sequence[bytes | memoryview]) -> Rows:
+    """Return all rows, safe for kernels without bounds checks, or raise InvalidInputError.
+
+    Threads that decode small blocks wait for the GIL, so it is released only once per block.
     """
+    counts, frames, byte_counts = zip(*map(_parse_block, buffers), strict=True)
+    planes = np.empty(sum(byte_counts), np.uint8)
+    try:
+        reader = zstandard.ZstdDecompressor().stream_reader(
+            b"".join(frames), read_across_frames=True
+        )
+        if reader.readinto(planes) != len(planes) or reader.read(1):
+            raise InvalidInputError("block is corrupt: its size contradicts its header")
+    except zstandard.ZstdError as error:
+        raise InvalidInputError(f"block is corrupt: {error}") from error
+    row_count, binary_count, valued_count, margin_count = map(sum, zip(*counts, strict=True))
+    offsets = np.empty(row_count + 1, np.int64), np.empty(row_count + 1, np.int64)
+    indices = np.empty(binary_count, np.int32), np.empty(valued_count, np.int32)
+    numbers = np.empty(valued_count), np.empty(row_count), np.empty(row_count)
+    base_margins = np.zeros(row_count if margin_count else 0)
+    if not _decode_planes(planes, np.array(counts), offsets, indices, (*numbers, base_margins)):
+        raise InvalidInputError("block is corrupt: an offset, index or number is out of range")
+    parts = offsets[0], indices[0], offsets[1], indices[1]
+    return Rows(*parts, *numbers, base_margins if margin_count else None)
+
+
+def _parse_block(buffer: bytes | memoryview) -> tuple[tuple[int, ...], memoryview, int]:
+    """Return the counts of rows, binary and valued entries and base margins, the frame, and the
+    size of its content."""
     if len(buffer) < HEADER.size or buffer[: len(SIGNATURE)] != SIGNATURE:
         raise InvalidInputError("block is corrupt: it has no header")
-    _, version, row_count, binary_count, valued_count = HEADER.unpack_from(buffer)
+    _, version, *counts = HEADER.unpack_from(buffer)
     if version not in (PLAIN_VERSION, BASE_MARGIN_VERSION):
         raise FormatVersionError(
             f"block has format version {version}; this release reads up to {BASE_MARGIN_VERSION}"
         )
-    frame = memoryview(buffer)[HEADER.size :]
-    byte_count = _count_plane_bytes(version, row_count, binary_count, valued_count)
-    try:
-        if zstandard.frame_content_size(frame) != byte_count:
-            raise InvalidInputError("block is corrupt: its size contradicts its header")
-        planes = np.frombuffer(zstandard.decompress(frame), np.uint8)
-    except zstandard.ZstdError as error:
-        raise InvalidInputError(f"block is corrupt: {error}") from error
-    offsets = np.empty(row_count + 1, np.int64), np.empty(row_count + 1, np.int64)
-    indices = np.empty(binary_count, np.int32), np.empty(valued_count, np.int32)
-    values, labels, weights = np.empty(valued_count), np.empty(row_count), np.empty(row_count)
-    base_margins = np.empty(row_count if version == BASE_MARGIN_VERSION else 0)
-    if not _decode_planes(planes, offsets, indices, (values, labels, weights, base_margins)):
-        raise InvalidInputError("block is corrupt: an offset, index or number is out of range")
-    return Rows(
-        offsets[0],
-        indices[0],
-        offsets[1],
-        indices[1],
-        values,
-        labels,
-        weights,
-        base_margins if version == BASE_MARGIN_VERSION else None,
+    margin_count, frame = (
+        counts[0] * (version == BASE_MARGIN_VERSION),
+        memoryview(buffer)[HEADER.size :],
     )
+    return (*counts, margin_count), frame, _count_plane_bytes(version, *counts)
 
 
 def split_into_blocks(batches: Iterable[Rows], rows_per_block: int) -> Iterator[Rows]:
@@ -162,6 +171,7 @@ def _view_planes(numbers: NDArray[Any], boundaries: list[int]) -> list[NDArray[n
 @compile_lazy_kernel
 def _decode_planes(
     planes: NDArray[np.uint8],
+    block_counts: NDArray[np.int64],
     part_offsets: tuple[NDArray[np.int64], ...],
     part_indices: tuple[NDArray[np.int32], ...],
     number_arrays: tuple[NDArray[np.float64], ...],
@@ -174,36 +184,40 @@ def _decode_planes(
             word = np.uint32(word | group[byte, element] << 8 * byte)
         return word
 
-    for part in range(2):
-        offsets, indices = part_offsets[part], part_indices[part].view(np.uint32)
-        row_count = len(offsets) - 1
-        lengths, planes = planes[: 4 * row_count].reshape(4, row_count), planes[4 * row_count :]
-        offsets[0] = 0
-        for row in range(row_count):
-            offsets[row + 1] = offsets[row] + read_word(lengths, row)
-        count = len(indices)
-        if offsets[-1] != count:
-            return False
-        gaps, planes = planes[: 4 * count].reshape(4, count), planes[4 * count :]
-        for entry in range(count):  # A loop of its own is vectorized.
-            indices[entry] = read_word(gaps, entry)
-        for row in range(row_count):
-            index = -1
-            for position in range(np.uint64(offsets[row]), np.uint64(offsets[row + 1])):
-                index += indices[position] + 1
-                indices[position] = index
-            if index >= MAX_FEATURE_COUNT:
+    is_valid, first_row = True, 0
+    part_offsets[0][0] = part_offsets[1][0] = 0
+    for counts in block_counts:
+        row_count = counts[0]
+        for part in range(2):
+            offsets, count = part_offsets[part][first_row:], counts[1 + part]
+            indices = part_indices[part].view(np.uint32)
+            lengths, planes = planes[: 4 * row_count].reshape(4, row_count), planes[4 * row_count :]
+            for row in range(row_count):
+                offsets[row + 1] = offsets[row] + read_word(lengths, row)
+            if offsets[row_count] - offsets[0] != count:
                 return False
-    is_valid = True
-    for numbers in number_arrays:
-        count, words = len(numbers), numbers.view(np.uint64)
-        halves, planes = planes[: 8 * count].reshape(2, 4, count), planes[8 * count :]
-        low, high = halves[0], halves[1]
-        for element in range(count):
-            upper = np.uint64(read_word(high, element))
-            words[element] = upper << np.uint64(32) | np.uint64(read_word(low, element))
-        for element in range(count):
-            is_valid &= abs(numbers[element]) < np.inf
+            gaps, planes = planes[: 4 * count].reshape(4, count), planes[4 * count :]
+            block_indices = indices[offsets[0] :]
+            for entry in range(count):  # A loop of its own is vectorized.
+                block_indices[entry] = read_word(gaps, entry)
+            for row in range(row_count):
+                index = -1
+                for position in range(np.uint64(offsets[row]), np.uint64(offsets[row + 1])):
+                    index += indices[position] + 1
+                    indices[position] = index
+                if index >= MAX_FEATURE_COUNT:
+                    return False
+        starts = part_offsets[1][first_row], first_row, first_row, first_row
+        for field, count in enumerate((counts[2], row_count, row_count, counts[3])):
+            numbers = number_arrays[field][starts[field] :]
+            halves, planes = planes[: 8 * count].reshape(2, 4, count), planes[8 * count :]
+            low, high, words = halves[0], halves[1], numbers.view(np.uint64)
+            for element in range(count):
+                upper = np.uint64(read_word(high, element))
+                words[element] = upper << np.uint64(32) | np.uint64(read_word(low, element))
+            for element in range(count):
+                is_valid &= abs(numbers[element]) < np.inf
+        first_row += row_count
     for weight in number_arrays[2]:
         is_valid &= weight > 0
     return is_valid

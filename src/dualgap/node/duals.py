@@ -4,8 +4,10 @@ A blob holds encoded chunks and then their index. Chunks are separate ranges, so
 one block reads about that block's duals and not all those of its previous owner.
 """
 
+from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -13,7 +15,6 @@ from numpy.typing import NDArray
 
 from dualgap.concurrency import run_blocking
 from dualgap.protocol.manifest import Block, DualGroup
-from dualgap.solver.kernels.arrays import join_views
 from dualgap.solver.kernels.codecs import decode_integers, encode_integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.scans import UNSET_DUAL
@@ -40,26 +41,30 @@ class DualIndex(msgspec.Struct, frozen=True):
     chunks: tuple[DualChunk, ...]
 
 
+class DualArray(NamedTuple):
+    """The concatenated duals of the blocks with keys. starts ends with the number of rows."""
+
+    keys: list[int]
+    starts: list[int]
+    values: Duals
+
+
 def encode_duals(
-    keys: Sequence[int],
-    duals: Sequence[Duals],
-    parent: tuple[Digest, Sequence[Duals]] | None,
-    threads: Threads,
+    duals: DualArray, parent: tuple[Digest, Duals] | None, threads: Threads
 ) -> tuple[bytes, BlobRange]:
-    """Return a blob of each block's duals, less those of parent, and the range of its index."""
+    """Return a blob of the duals, less those of parent, and the range of its index."""
 
     def encode_chunk(part: slice) -> tuple[bytes, Digest]:
-        values = np.concatenate(join_views(duals[part]))
-        if parent is not None:
-            values -= np.concatenate(join_views(parent[1][part]))
+        rows = slice(duals.starts[part.start], duals.starts[part.stop])
+        values = duals.values[rows] if parent is None else duals.values[rows] - parent[1][rows]
         return (payload := encode_integers(values)), compute_digest(payload)
 
-    row_counts, starts, row_count = tuple(map(len, duals)), [0], 0
-    for index, count in enumerate(row_counts, start=1):
-        if (row_count := row_count + count) >= MIN_CHUNK_ROWS or index == len(keys):
-            starts.append(index)
-            row_count = 0
-    parts = [slice(*pair) for pair in pairwise(starts)]
+    keys, row_counts, bounds = duals.keys, tuple(np.diff(duals.starts).tolist()), [0]
+    while bounds[-1] < len(keys):
+        bounds.append(
+            min(len(keys), bisect_left(duals.starts, duals.starts[bounds[-1]] + MIN_CHUNK_ROWS))
+        )
+    parts = [slice(*pair) for pair in pairwise(bounds)]
     payloads, digests = zip(*threads.map_items(encode_chunk, parts), strict=True)
     offsets = list(accumulate(map(len, payloads), initial=0))
     chunks = tuple(

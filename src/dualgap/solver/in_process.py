@@ -178,7 +178,7 @@ class InProcessJob:
             parameters,
             [ModelPayloads(*shard.parts[:2]) for shard in self.head.shards],
             [BlockSelection(key, is_retired=key in self._retired) for key in keys],
-            [self.head.duals[key] for key in keys],
+            np.concatenate([np.zeros(0, np.int64), *(self.head.duals[key] for key in keys)]),
         )
 
     def _commit_results(
@@ -191,7 +191,9 @@ class InProcessJob:
         reports = [result.report for result in results.values()]
         for worker, result in results.items():
             keys = [item.key for item in steps[worker].selection]
-            duals.update(zip(keys, result.duals, strict=False))
+            assert result.duals is not None
+            parts = np.split(result.duals, np.cumsum([len(duals[key]) for key in keys]))
+            duals.update((key, part) for key, part in zip(keys, parts, strict=False) if len(part))
             self._pending.difference_update(keys[: result.completed_count])
         totals = [shard.create_update_sum() for shard in base.shards]
         for result in results.values():

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Callable, Iterable, Sequence
 
@@ -40,8 +41,8 @@ class BlockCache:
         self._write_lock = asyncio.Lock()
         self._writes = TaskSet()
         self._unwritten_size = 0
-        # Guarded by _write_lock. Listing the files for each write would take quadratic time.
-        self._file_sizes: dict[str, int] = {}
+        # Listing the files for each write would take quadratic time. Changes hold _write_lock.
+        self._get_file_sizes = functools.cache(disk.list_files)
         self._request_count = 0
         self._last_request_indices: dict[str, int] = {}
 
@@ -107,13 +108,15 @@ class BlockCache:
         contents: dict[str, Buffer] = {}
         for name, item in ranges.items():
             with contextlib.suppress(OSError):
+                if name not in self._get_file_sizes():
+                    continue
                 content = self._disk.read_file(name, 0, item.length)
                 if compute_digest(content) == item.digest:
                     contents[name] = content
         return contents
 
     def _write_files(self, contents: dict[str, Buffer]) -> None:
-        sizes = self._file_sizes = self._file_sizes or self._disk.list_files()
+        sizes = self._get_file_sizes()
         used_size = sum(sizes.values())
         usable_size = used_size + self._disk.get_free_byte_count() - MIN_FREE_SIZE
         size_limit = min(self.capacity, MAX_DISK_SHARE * usable_size)
@@ -130,7 +133,7 @@ class BlockCache:
     def _delete_files(self, names: Iterable[str]) -> None:
         for name in names:
             self._disk.delete_file(name)
-            self._file_sizes.pop(name, None)
+            self._get_file_sizes().pop(name, None)
 
 
 def _get_segment(file_name: str) -> Digest:

@@ -2,16 +2,17 @@
 
 import dataclasses
 from collections.abc import Sequence
+from itertools import chain
 
 import xxhash
 
 from dualgap.concurrency import gather_results, run_blocking
 from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
-from dualgap.node.duals import encode_duals
+from dualgap.node.duals import DualArray, encode_duals
 from dualgap.node.phase_timer import PhaseTimer
 from dualgap.protocol.attempt import list_states
-from dualgap.protocol.manifest import Block, DualGroup, select_block
+from dualgap.protocol.manifest import Block, DualGroup
 from dualgap.protocol.messages import LoadBlocks, Ready, ResendUpdate, RunAttempt, TransferFailure
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.worker_solver import StepInput, StepResult
@@ -19,7 +20,7 @@ from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.worker.attempt_control import AttemptControl, ShardUnavailableError
-from dualgap.worker.row_store import RowStore
+from dualgap.worker.row_store import RowStore, Selection
 from dualgap.worker.shard_exchange import ShardExchange
 
 # Bounds the time to reload a block's duals, and the disk space that a version retains.
@@ -40,7 +41,7 @@ class WorkerJob:
         self._context, self._blobs, self._store, self._exchange = context, blobs, store, exchange
         self._problem = problem
         self._blocks: dict[int, Block] = {}
-        self._assigned_ids: set[int] = set()
+        self._selection = Selection([], {})
         self._finished: tuple[RunAttempt, Sequence[bytes]] | None = None
         # The result of a recent step, by the next round and the state of its staged duals.
         self._results: dict[tuple[int, Digest | None], StepResult] = {}
@@ -50,16 +51,9 @@ class WorkerJob:
         """Return the stored size of the blocks that were not in memory."""
         self._blocks.update((block.block_id, block) for block in request.blocks)
         loads = self._store.load_rows(request.blocks, self._problem.class_labels)
-        # A load that an earlier leader or a lost reply repeats must not replace newer duals.
-        groups = [
-            DualGroup(
-                group.worker_id,
-                group.chain,
-                tuple(key for key in group.block_ids if key not in self._assigned_ids),
-            )
-            for group in request.groups
-        ]
-        byte_count, _ = await gather_results([loads, self._store.get_duals(groups, self._blocks)])
+        byte_count, _ = await gather_results(
+            [loads, self._store.load_duals(request.groups, self._blocks)]
+        )
         assert isinstance(byte_count, int)
         return byte_count
 
@@ -79,29 +73,28 @@ class WorkerJob:
 
     async def _run_attempt(self, control: AttemptControl, timer: PhaseTimer) -> Ready:
         request, store = control.request, self._store
-        assigned_ids = {block_id for group in request.groups for block_id in group.block_ids}
-        if not self._blocks.keys() >= assigned_ids:
+        assigned_ids = list(chain.from_iterable(group.block_ids for group in request.groups))
+        if not self._blocks.keys() >= set(assigned_ids):
             raise UnavailableError("the attempt assigns blocks that this worker has not loaded")
-        store.release_duals([self._blocks[key].key for key in self._assigned_ids - assigned_ids])
-        self._assigned_ids = assigned_ids
         block_ids = sorted(request.selected_block_ids or assigned_ids)
-        blocks = [self._blocks[block_id] for block_id in block_ids]
-        await store.load_rows(blocks, self._problem.class_labels)
-        duals = await store.get_duals(request.groups, self._blocks)
+        if block_ids != self._selection.block_ids:
+            self._selection = Selection(block_ids, self._blocks)
+        selected = self._selection
+        await store.load_rows(selected.blocks, self._problem.class_labels)
+        duals = await store.get_duals(request.groups, self._blocks, selected)
         timer.end_phase("load")
         payloads, model_byte_count = list[ModelPayloads](), 0
         if self._problem.is_warm or request.phase != "statistics":
             payloads, model_byte_count = await self._exchange.pull_model(control)
         timer.end_phase("pull")
-        selection, starts = list(map(select_block, blocks)), [duals[key] for key in block_ids]
-        step = StepInput(self._problem, request.parameters, payloads, selection, starts)
+        step = StepInput(self._problem, request.parameters, payloads, selected.items, duals)
         async with store.lock:
-            if not all(block.key in store.blocks for block in blocks):
+            if not store.blocks.keys() >= set(selected.keys):
                 raise UnavailableError("another job has replaced the rows of this attempt")
             result = await run_blocking(self._compute_result, control, step, timer)
         group, dual_byte_count = None, 0
         if not request.is_evaluation:
-            staging = self._stage_duals(request, step, block_ids, result, timer)
+            staging = self._stage_duals(request, step, selected, result, timer)
             staged, _ = await gather_results(
                 [staging, self._exchange.push_updates(control, result.updates)]
             )
@@ -159,21 +152,19 @@ class WorkerJob:
         self,
         request: RunAttempt,
         step: StepInput,
-        block_ids: Sequence[int],
+        selected: Selection,
         result: StepResult,
         timer: PhaseTimer,
     ) -> tuple[DualGroup | None, int]:
         """Store the new duals. Return the group that would commit them, and their stored size."""
-        indices = [
-            index for index in range(len(result.duals)) if not step.selection[index].is_retired
-        ]
-        if not indices:
+        # Retired blocks have the last ids.
+        count = selected.current_count
+        count = count if request.phase == "pass" else min(count, result.completed_count)
+        if not count or result.duals is None:
             timer.end_phase("encode")
             return None, 0
-        keys, duals = (
-            [step.selection[index].key for index in indices],
-            [result.duals[index] for index in indices],
-        )
+        starts = selected.starts[: count + 1]
+        duals = DualArray(selected.keys[:count], starts, result.duals[: starts[-1]])
         group, parent = request.groups[0], None
         if (
             request.phase == "pass"
@@ -182,16 +173,12 @@ class WorkerJob:
             and len(group.chain) < MAX_CHAIN_LENGTH
         ):
             parent = group.state, step.duals
-        content, location = await run_blocking(
-            encode_duals, keys, duals, parent, self._store.threads
-        )
-        chain = (*group.chain, location) if parent else (location,)
-        staged = DualGroup(
-            self._context.node_id, chain, tuple(block_ids[index] for index in indices)
-        )
-        self._store.stage_duals(keys, duals, staged.state)
+        content, location = await run_blocking(encode_duals, duals, parent, self._store.threads)
+        links = (*group.chain, location) if parent else (location,)
+        staged = DualGroup(self._context.node_id, links, tuple(selected.block_ids[:count]))
+        self._store.stage_duals(staged.state, duals)
         if request.phase == "pass":
-            self._results[request.round + 1, staged.state] = dataclasses.replace(result, duals=())
+            self._results[request.round + 1, staged.state] = dataclasses.replace(result, duals=None)
         timer.end_phase("encode")
         await self._blobs.put_blob(content, request.stamp, request.timeout)
         return staged, len(content)

@@ -1,15 +1,19 @@
 """A worker's rows and duals in memory, by Block.key. All of it is a cache of stored state."""
 
 import asyncio
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from itertools import accumulate, pairwise
+
+import numpy as np
 
 from dualgap.concurrency import map_concurrently, run_blocking
-from dualgap.data.blocks import decode_block
+from dualgap.data.blocks import decode_blocks
 from dualgap.node.context import NodeContext
-from dualgap.node.duals import Duals, read_duals
+from dualgap.node.duals import DualArray, Duals, read_duals
 from dualgap.protocol.manifest import Block, DualGroup, select_block
 from dualgap.protocol.memory import estimate_row_bytes, require_memory
 from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.matrix import BlockGroup
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
@@ -20,12 +24,26 @@ READ_TIMEOUT = 60.0
 # keep the servers and the threads busy, and to repay the millisecond that each batch costs.
 READ_BATCH_BYTES_PER_THREAD = 4 * 2**20
 CONCURRENT_READ_BATCHES = 3
+# Blocks are decoded and packed in groups of this stored size, which repays the calls.
+GROUP_BYTES = 2**20
 # The disk cache holds this many times the blocks of the worker's largest job.
 CACHED_JOB_COUNT = 3
 # Features keep their numbers when their rows leave, until the rows have been replaced this often.
 MAX_TURNOVER = 2
 # Rows that no job needs yet may fill this share of the memory.
 MAX_PRELOADED_MEMORY_SHARE = 0.6
+
+
+class Selection:
+    """The blocks of an attempt. It rarely changes, and each list takes a Python step per block."""
+
+    def __init__(self, block_ids: list[int], blocks: Mapping[int, Block]) -> None:
+        self.block_ids = block_ids
+        self.blocks = [blocks[block_id] for block_id in block_ids]
+        self.keys = [block.key for block in self.blocks]
+        self.items = list(map(select_block, self.blocks))
+        self.starts = [0, *accumulate(block.reference.row_count for block in self.blocks)]
+        self.current_count = sum(not block.is_retired for block in self.blocks)
 
 
 class RowStore:
@@ -40,7 +58,7 @@ class RowStore:
         self._blobs = blobs
         self._block_cache = block_cache
         self._load_lock = asyncio.Lock()
-        self._duals: dict[int, dict[Digest | None, Duals]] = {}
+        self._duals: dict[Digest | None, list[DualArray]] = {}
 
     async def release_blocks(
         self, is_released: Callable[[int], bool], dense_features: tuple[int, ...] | None = None
@@ -54,9 +72,8 @@ class RowStore:
             removed_count = sum(block.nonzero_count for block in matrix.blocks.values()) - count
             is_worn = matrix.removed_nonzero_count + removed_count >= MAX_TURNOVER * count
             removed_keys, self.blocks = self.blocks.keys() - kept, kept
-            self._duals = {
-                key: states for key, states in self._duals.items() if not is_released(key)
-            }
+            for parts in self._duals.values():
+                parts[:] = [part for part in parts if not all(map(is_released, part.keys))]
             if is_worn or dense_features != matrix.dense_features:
                 self.solver, self.blocks = WorkerSolver(dense_features, self.threads), {}
             else:
@@ -83,57 +100,60 @@ class RowStore:
             require_memory(
                 required, available, "the assigned rows", f"worker {self._context.node_id} has"
             )
-            batches: dict[int, list[Block]] = {}
-            byte_count = 0
-            for block in missing:
-                batches.setdefault(
-                    byte_count // (READ_BATCH_BYTES_PER_THREAD * self.threads.count), []
-                ).append(block)
-                byte_count += block.reference.location.length
+            batches = _split_blocks(missing, READ_BATCH_BYTES_PER_THREAD * self.threads.count)
+            byte_count = sum(block.reference.location.length for block in missing)
             stored_count = sum(block.reference.location.length for block in self.blocks.values())
             self._block_cache.reserve_capacity(CACHED_JOB_COUNT * (stored_count + byte_count))
             # Batches are added in order, so that equal loads number the features equally.
             turns = [asyncio.Event() for _ in range(len(batches) + 1)]
             turns[0].set()
-            items = zip(batches.values(), turns, turns[1:], strict=False)
+            items = zip(batches, turns, turns[1:], strict=False)
             await map_concurrently(
                 lambda item: self._load_batch(*item, labels), items, CONCURRENT_READ_BATCHES
             )
             return byte_count
 
-    async def get_duals(
+    async def load_duals(
         self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]
     ) -> dict[int, Duals]:
         """Return the duals in the states that groups name. Both mappings are by block id."""
-        duals, missing = {}, []
+        duals, missing = dict[int, Duals](), []
         for group in groups:
-            state, missing_ids = group.state, []
-            for block_id in group.block_ids:
-                values = self._duals.get(blocks[block_id].key, {}).get(state)
-                if values is None:
-                    missing_ids.append(block_id)
-                else:
-                    duals[block_id] = values
-            if missing_ids:
-                missing.append(DualGroup(group.worker_id, group.chain, tuple(missing_ids)))
+            held = {
+                key: part.values[start:stop]
+                for part in self._duals.get(group.state, ())
+                for key, (start, stop) in zip(part.keys, pairwise(part.starts), strict=True)
+            }
+            keys = {block_id: blocks[block_id].key for block_id in group.block_ids}
+            duals.update((block_id, held[key]) for block_id, key in keys.items() if key in held)
+            if missing_ids := tuple(block_id for block_id in keys if block_id not in duals):
+                missing.append(DualGroup(group.worker_id, group.chain, missing_ids))
         if missing:
             duals.update(await read_duals(self._blobs, missing, blocks, READ_TIMEOUT))
-        for group in groups:
-            state = group.state
-            # Any other state is older, or belongs to an attempt that was not committed.
-            self._duals.update((blocks[key].key, {state: duals[key]}) for key in group.block_ids)
+        for group in missing:
+            for block_id in group.block_ids:
+                values = duals[block_id]
+                self.stage_duals(
+                    group.state, DualArray([blocks[block_id].key], [0, len(values)], values)
+                )
         return duals
 
-    def stage_duals(
-        self, keys: Sequence[int], duals: Sequence[Duals], state: Digest | None
-    ) -> None:
-        for key, values in zip(keys, duals, strict=True):
-            self._duals.setdefault(key, {})[state] = values
+    async def get_duals(
+        self, groups: Sequence[DualGroup], blocks: Mapping[int, Block], selected: Selection
+    ) -> Duals:
+        """Return an attempt's starting duals, which must not be changed."""
+        # Any other state is older, or belongs to an attempt that was not committed.
+        self._duals = {group.state: self._duals.get(group.state, []) for group in groups}
+        match list(self._duals.values()):
+            case [[part]] if part.keys == selected.keys:
+                return part.values
+        duals = await self.load_duals(groups, blocks)
+        return await run_blocking(
+            np.concatenate, [duals[block_id] for block_id in selected.block_ids]
+        )
 
-    def release_duals(self, keys: Collection[int]) -> None:
-        """Each is a view that keeps the duals of all blocks of its round in memory."""
-        for key in keys:
-            self._duals.pop(key, None)
+    def stage_duals(self, state: Digest | None, duals: DualArray) -> None:
+        self._duals.setdefault(state, []).append(duals)
 
     def _estimate_bytes(self, added: Sequence[Block]) -> int:
         references = [block.reference for block in (*self.blocks.values(), *added)]
@@ -150,14 +170,30 @@ class RowStore:
         next_turn: asyncio.Event,
         labels: tuple[float, float] | None,
     ) -> None:
-        def add_blocks() -> None:
-            self.solver.add_blocks(dict(zip(map(select_block, blocks), rows, strict=True)), labels)
+        def decode_group(members: list[Block]) -> BlockGroup:
+            rows = decode_blocks([contents[block.key] for block in members])
+            return BlockGroup(rows, {block.key: block.reference.row_count for block in members})
+
+        def add_groups() -> None:
+            self.solver.add_groups(groups, list(map(select_block, blocks)), labels)
             self.blocks = self.blocks | {block.key: block for block in blocks}
 
         locations = [block.reference.location for block in blocks]
-        contents = await self._block_cache.get_ranges(locations, READ_TIMEOUT)
-        rows = await run_blocking(self.threads.map_items, decode_block, contents)
+        buffers = await self._block_cache.get_ranges(locations, READ_TIMEOUT)
+        contents = {block.key: buffer for block, buffer in zip(blocks, buffers, strict=True)}
+        groups = await run_blocking(
+            self.threads.map_items, decode_group, _split_blocks(blocks, GROUP_BYTES)
+        )
         await turn.wait()
         async with self.lock:
-            await run_blocking(add_blocks)
+            await run_blocking(add_groups)
         next_turn.set()
+
+
+def _split_blocks(blocks: Sequence[Block], byte_count: int) -> list[list[Block]]:
+    """Return consecutive parts whose stored size is about byte_count."""
+    parts, offset = dict[int, list[Block]](), 0
+    for block in blocks:
+        parts.setdefault(offset // byte_count, []).append(block)
+        offset += block.reference.location.length
+    return list(parts.values())

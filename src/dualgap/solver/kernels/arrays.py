@@ -1,7 +1,6 @@
 """Array types that the solver's modules share."""
 
 import math
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -33,20 +32,3 @@ def extend_array(array: NDArray[Any], length: int) -> NDArray[Any]:
     extended = allocate_aligned((max(length, len(array) * 3 // 2), *array.shape[1:]), array.dtype)
     extended[: len(array)] = array
     return extended
-
-
-def join_views(parts: Sequence[Integers]) -> list[Integers]:
-    """Replace consecutive views of one array by a single view.
-
-    NumPy releases the GIL for each array that it copies, and threads then queue to get it back.
-    """
-    ranges: list[tuple[Integers, int, int]] = []
-    for part in parts:
-        base, start = part, 0
-        if isinstance(part.base, np.ndarray) and part.base.strides == part.strides == (8,):
-            base, start = part.base, (part.ctypes.data - part.base.ctypes.data) // 8
-        if ranges and ranges[-1][0] is base and ranges[-1][2] == start:
-            ranges[-1] = base, ranges[-1][1], start + len(part)
-        else:
-            ranges.append((base, start, start + len(part)))
-    return [base[start:stop] for base, start, stop in ranges]

@@ -10,6 +10,7 @@ A row is packed as: its entry counts (uint64), its label, its dense values and i
 """
 
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -35,7 +36,7 @@ class PackedBlock(NamedTuple):
     margins. offsets locates each row in words."""
 
     arrays: tuple[object, ...]
-    addresses: tuple[int, ...]
+    addresses: list[int]
     row_count: int
     nonzero_count: int
 
@@ -63,6 +64,17 @@ class BlockSelection(NamedTuple):
     is_retired: bool = False
 
 
+class BlockGroup(NamedTuple):
+    """The rows of several blocks in order, and the row count of each by its key.
+
+    Small blocks would spend their time in Python, so they are packed together. They share their
+    memory until the last of them is removed.
+    """
+
+    rows: Rows
+    row_counts: Mapping[int, int]
+
+
 class LocalMatrix:
     """No method may run at the same time as another."""
 
@@ -73,11 +85,16 @@ class LocalMatrix:
         self.numbering, self.slots = FeatureNumbering(), FeatureNumbering()
         self.frequent_count = 0
         self.removed_nonzero_count = 0
+        self._last_table: tuple[list[BlockSelection], RowTable] | None = None
         self._number_first(np.array(dense_features, np.uint32))
 
     def add_blocks(self, blocks: Mapping[int, Rows]) -> None:
+        self.add_groups([BlockGroup(rows, {key: rows.row_count}) for key, rows in blocks.items()])
+
+    def add_groups(self, groups: Sequence[BlockGroup]) -> None:
+        all_rows = [group.rows for group in groups]
         if self.numbering.count == len(self.dense_features) and not self.blocks:
-            self._number_first(_find_frequent_features(list(blocks.values()), self.dense_features))
+            self._number_first(_find_frequent_features(all_rows, self.dense_features))
         tables = self.numbering, self.numbering, self.slots
 
         def find_numbers(rows: Rows) -> list[tuple[Indices, Indices, Integers]]:
@@ -88,36 +105,43 @@ class LocalMatrix:
             pairs = zip(tables, (binary, valued, valued), strict=True)
             return [(features, *table.find_numbers(features)) for table, features in pairs]
 
-        def pack_block(item: tuple[Rows, list[tuple[Indices, Indices, Integers]]]) -> PackedBlock:
-            return self._pack_block(item[0], *(numbers for _, numbers, _ in item[1]))
+        def pack_group(index: int) -> dict[int, PackedBlock]:
+            return self._pack_group(groups[index], *(numbers for _, numbers, _ in lookups[index]))
 
-        lookups = self.threads.map_items(find_numbers, blocks.values())
+        lookups = self.threads.map_items(find_numbers, all_rows)
         for lookup in lookups:
             for table, result in zip(tables, lookup, strict=True):
                 table.add_missing(*result)
-        packed = self.threads.map_items(pack_block, zip(blocks.values(), lookups, strict=True))
-        self.blocks.update(zip(blocks, packed, strict=True))
+        for blocks in self.threads.map_items(pack_group, range(len(groups))):
+            self.blocks.update(blocks)
 
     def remove_blocks(self, keys: Iterable[int]) -> None:
         self.removed_nonzero_count += sum(self.blocks.pop(key).nonzero_count for key in keys)
+        self._last_table = None
 
     def create_table(self, selection: Sequence[BlockSelection]) -> RowTable:
         """The result is valid until one of its blocks is removed."""
-        blocks = [self.blocks[item.key] for item in selection]
-        return RowTable(
-            np.array([block.addresses for block in blocks], np.int64).reshape(-1, 4),
-            np.cumsum([0, *(block.row_count for block in blocks)]),
-            np.array([item.weight_scales for item in selection], np.float64).reshape(-1, 2),
-        )
+        if self._last_table is None or self._last_table[0] != selection:
+            blocks = [self.blocks[item.key] for item in selection]
+            self._last_table = (
+                list(selection),
+                RowTable(
+                    np.array([block.addresses for block in blocks], np.int64).reshape(-1, 4),
+                    np.cumsum([0, *(block.row_count for block in blocks)]),
+                    np.array([item.weight_scales for item in selection], np.float64).reshape(-1, 2),
+                ),
+            )
+        return self._last_table[1]
 
     def _number_first(self, features: Indices) -> None:
         for table in (self.numbering, self.slots):
             table.number_features(features)
         self.frequent_count = self.numbering.count
 
-    def _pack_block(
-        self, rows: Rows, binary: Indices, valued: Indices, slots: Indices
-    ) -> PackedBlock:
+    def _pack_group(
+        self, group: BlockGroup, binary: Indices, valued: Indices, slots: Indices
+    ) -> dict[int, PackedBlock]:
+        rows = group.rows
         offsets = np.zeros(rows.row_count + 1, np.int64)
         entries = (
             np.require(rows.binary_offsets, requirements="W"),
@@ -134,8 +158,17 @@ class LocalMatrix:
         weights = rows.weights.copy() if (rows.weights != 1).any() else None
         base_margins = None if rows.base_margins is None else rows.base_margins.copy()
         arrays = offsets.astype(np.uint32), words, weights, base_margins
-        addresses = tuple(0 if array is None else array.ctypes.data for array in arrays)
-        return PackedBlock(arrays, addresses, rows.row_count, rows.nonzero_count)
+        starts = np.cumsum([0, *group.row_counts.values()])
+        # Offsets are relative to the words of the whole group.
+        addresses = np.zeros((len(starts), len(arrays)), np.int64)
+        for column, array in enumerate(arrays):
+            if array is not None:
+                addresses[:, column] = array.ctypes.data + starts * array.itemsize * (
+                    array is not words
+                )
+        nonzero_counts = np.diff(rows.binary_offsets[starts] + rows.valued_offsets[starts]).tolist()
+        fields = addresses.tolist(), group.row_counts.values(), nonzero_counts
+        return dict(zip(group.row_counts, map(partial(PackedBlock, arrays), *fields), strict=True))
 
 
 def _find_frequent_features(blocks: Sequence[Rows], dense_features: tuple[int, ...]) -> Indices:

@@ -1,20 +1,19 @@
 """A worker's part of each step. Its state is a cache of rows, and carries over from job to job."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.data.rows import Rows
 from dualgap.solver.dense.block import create_dense_sums, decode_matrix, decode_vector
-from dualgap.solver.kernels.arrays import Floats, Integers, extend_array, join_views
+from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import RowSettings, create_row_settings
 from dualgap.solver.local.block_scanner import NO_WEIGHTS, BlockScanner
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
-from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
+from dualgap.solver.local.matrix import BlockGroup, BlockSelection, LocalMatrix
 from dualgap.solver.local.model import LocalModel, ModelPayloads
 from dualgap.solver.local.pass_runner import (
     MIN_CALL_ROWS,
@@ -33,25 +32,25 @@ _COPY_ROW_COUNT = 2**20
 
 
 class StepInput(NamedTuple):
-    """duals has the committed ones of each block of selection."""
+    """duals has the committed ones of all rows of selection."""
 
     problem: Problem
     parameters: StepParameters
     payloads: Sequence[ModelPayloads]
     selection: Sequence[BlockSelection]
-    duals: Sequence[Integers]
+    duals: Integers
 
 
 @dataclass(frozen=True)
 class StepResult:
     """report.row_sums covers exactly the first completed_count blocks, unless that is 0.
 
-    duals has the new duals of the first blocks, and updates a payload for each shard.
+    duals has the new duals of the first blocks, or none. updates has a payload for each shard.
     """
 
     report: WorkerReport
     completed_count: int
-    duals: Sequence[Integers] = ()
+    duals: Integers | None = None
     updates: Sequence[bytes] = ()
 
 
@@ -66,14 +65,18 @@ class WorkerSolver:
         self._weight_sum = 0.0
         self._summed: set[BlockSelection] = set()
         self._summed_labels = 0.0, 1.0
+        self._last_selection: list[BlockSelection] = []
         self._unfinished_pass: tuple[Sequence[BlockSelection], Integers] | None = None
 
-    def add_blocks(
-        self, blocks: Mapping[BlockSelection, Rows], labels: tuple[float, float] | None
+    def add_groups(
+        self,
+        groups: Sequence[BlockGroup],
+        selection: Sequence[BlockSelection],
+        labels: tuple[float, float] | None,
     ) -> None:
-        """labels are the job's class labels, if they are known."""
-        self.matrix.add_blocks({item.key: rows for item, rows in blocks.items()})
-        added = (item for item in blocks if not item.is_retired)
+        """selection has the blocks of groups. labels are the job's class labels, if known."""
+        self.matrix.add_groups(groups)
+        added = (item for item in selection if not item.is_retired)
         self.select_blocks([*self._summed, *added], labels or self._summed_labels)
 
     def remove_blocks(self, keys: Collection[int]) -> None:
@@ -83,9 +86,12 @@ class WorkerSolver:
         self.matrix.remove_blocks(keys)
 
     def select_blocks(
-        self, selection: Collection[BlockSelection], labels: tuple[float, float]
+        self, selection: Sequence[BlockSelection], labels: tuple[float, float]
     ) -> None:
         """Prepare for passes over selection. Only blocks that differ from the last one are read."""
+        if (selection, labels) == (self._last_selection, self._summed_labels):
+            return
+        self._last_selection = list(selection)
         if labels != self._summed_labels and any(
             len({*item.weight_scales}) > 1 for item in self._summed
         ):
@@ -112,7 +118,7 @@ class WorkerSolver:
 
     def compute_statistics(self, step: StepInput, clock: Clock) -> StepResult:
         problem, scanner = step.problem, self._create_scanner(step, step.problem.is_warm)
-        duals = self._concatenate_duals(step.duals, scanner.table.first_rows)
+        duals = self._copy_duals(step.duals)
         sums = self._get_model(problem).clear_sums()
         factor, quantum = problem.inherited_dual_factor, step.parameters.passes.quantum
         count, statistics = scanner.add_statistics(problem, factor, quantum, duals, sums, clock)
@@ -126,11 +132,11 @@ class WorkerSolver:
             dense_matrix=statistics.factor.tobytes(),
         )
         updates = self._get_model(problem).encode_statistics(sums)
-        return StepResult(report, count, np.split(duals, first_rows[1:])[:count], updates)
+        return StepResult(report, count, duals[: first_rows[count]], updates)
 
     def evaluate_blocks(self, step: StepInput, clock: Clock) -> StepResult:
         scanner = self._create_scanner(step, True)
-        duals = self._concatenate_duals(step.duals, scanner.table.first_rows)
+        duals = step.duals
         count, row_sums = scanner.evaluate_rows(step.parameters.repair, duals, clock)
         row_count = int(scanner.table.first_rows[count])
         return StepResult(WorkerReport(len(duals), row_count, tuple(row_sums.tolist())), count)
@@ -152,7 +158,7 @@ class WorkerSolver:
         """Run a SOLVE or a REPAIR step. It changes neither step nor last, so it can be repeated."""
         problem, parameters, passes = step.problem, step.parameters, step.parameters.passes
         table, generator = self.matrix.create_table(step.selection), np.random.default_rng(seed)
-        duals = self._concatenate_duals(step.duals, table.first_rows)
+        duals = self._copy_duals(step.duals)
         run_length, thread_count = choose_run_length(len(duals)), self._count_threads(len(duals))
         settings = PassSettings(
             create_row_settings(problem, self.matrix.frequent_count, thread_count > 1),
@@ -181,9 +187,7 @@ class WorkerSolver:
             if clock() < 1 and run_count == len(runs):
                 runner.visit_rows(generator.permutation(runs), run_length, clock)
         if passes.revisit_share and clock() < 1:
-            runner.revisit_rows(
-                duals != np.concatenate(step.duals), passes.revisit_share, generator, clock
-            )
+            runner.revisit_rows(duals != step.duals, passes.revisit_share, generator, clock)
         totals, gram = runner.merge_threads(), b""
         if parameters.measures_gram:
             transform = decode_matrix(parameters.dense.transform)
@@ -200,7 +204,7 @@ class WorkerSolver:
         )
         updates = self._model.encode_updates(shared.valued_sums)
         completed_count = len(step.selection) * (row_count == len(duals))
-        return StepResult(report, completed_count, np.split(duals, table.first_rows[1:-1]), updates)
+        return StepResult(report, completed_count, duals, updates)
 
     def _count_threads(self, row_count: int) -> int:
         useful_count = row_count // (_MIN_CALLS_PER_THREAD * MIN_CALL_ROWS)
@@ -243,17 +247,10 @@ class WorkerSolver:
             transform, slopes = np.eye(len(slopes)), decode_vector(dense.direction)
         return DenseModel(decode_vector(dense.weights), transform, slopes, factor * gain, scales)
 
-    def _concatenate_duals(self, parts: Sequence[Integers], first_rows: Integers) -> Integers:
-        def copy_parts(index: int) -> None:
-            start, stop = starts[index : index + 2]
-            np.concatenate(
-                join_views(parts[start:stop]), out=duals[first_rows[start] : first_rows[stop]]
-            )
-
-        duals = np.empty(first_rows[-1], np.int64)
-        starts = [
-            *np.flatnonzero(np.diff(first_rows[:-1] // _COPY_ROW_COUNT, prepend=-1)).tolist(),
-            len(parts),
-        ]
-        self.matrix.threads.map_items(copy_parts, range(len(starts) - 1))
+    def _copy_duals(self, source: Integers) -> Integers:
+        duals, size = np.empty_like(source), _COPY_ROW_COUNT
+        self.matrix.threads.map_items(
+            lambda start: np.copyto(duals[start : start + size], source[start : start + size]),
+            range(0, len(duals), size),
+        )
         return duals
