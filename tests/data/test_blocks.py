@@ -6,7 +6,7 @@ import pytest
 import zstandard
 
 from dualgap.data import blocks
-from dualgap.data.blocks import HEADER, decode_block, encode_block, split_into_blocks
+from dualgap.data.blocks import HEADER, decode_block, decode_blocks, encode_block, split_into_blocks
 from dualgap.data.generator import GeneratorSettings, generate_partition
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.matrices import create_rows
@@ -26,6 +26,14 @@ def create_random_rows(row_count):
 def test_block_round_trip_is_exact(row_count):
     rows = create_random_rows(row_count)
     assert_rows_equal(decode_block(memoryview(encode_block(rows))), rows)
+
+
+def test_several_blocks_decode_to_their_concatenation():
+    parts = [create_random_rows(row_count) for row_count in (40, 0, 1, 300)]
+    assert_rows_equal(decode_blocks(list(map(encode_block, parts))), concatenate_rows(parts))
+    parts[2] = dataclasses.replace(parts[2], base_margins=np.ones(1))
+    base_margins = decode_blocks(list(map(encode_block, parts))).base_margins
+    assert np.array_equal(base_margins, np.arange(341) == 40)
 
 
 def test_base_margins_follow_their_rows():

@@ -7,9 +7,11 @@ import numpy as np
 import pytest
 
 from dualgap.data.objective import LOSSES
-from dualgap.data.rows import slice_rows
+from dualgap.data.rows import concatenate_rows, slice_rows
 from dualgap.errors import FormatVersionError
 from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local import block_scanner
+from dualgap.solver.local.matrix import BlockGroup
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.shard.state import DUALS_PART, FORMAT_VERSION, decode_shard_state
@@ -33,7 +35,8 @@ def test_sums_are_exact_on_unusual_rows(loss, trait):
 
 
 @pytest.mark.parametrize("loss", LOSSES)
-def test_sums_are_exact_after_threaded_passes(loss):
+def test_sums_are_exact_after_threaded_passes(loss, monkeypatch):
+    monkeypatch.setattr(block_scanner, "_MAX_PRIVATE_COUNT", 50)
     data = create_data(loss, ["weights"], row_count=60_000, column_count=1000)
     job = Job(data, loss, worker_count=1, thread_count=4, gap=1e-12)
     # Few features are frequent in a small first load, so the threads contend for shared records.
@@ -54,6 +57,23 @@ def test_sums_are_exact_with_moved_blocks_and_absent_and_slow_workers(loss):
     reports = job.run_round(absent=[1], slow=[0]).reports
     assert 0 < reports[0].processed_row_count < reports[0].row_count
     Reference(job).check_sums(job.head)
+
+
+def test_sums_are_exact_for_blocks_that_were_packed_together():
+    data = create_data("logistic", ["weights", "base_margins", "sampling"], column_count=300)
+    job = Job(data, "logistic", worker_count=1)
+    expected = job.solvers[0].matrix.blocks
+    job.solvers[0] = WorkerSolver(job.problem.dense_features, Threads())
+    row_counts = {key: rows.row_count for key, rows in data.blocks.items()}
+    matrix = job.solvers[0].matrix
+    matrix.add_groups([BlockGroup(concatenate_rows(list(data.blocks.values())), row_counts)])
+    assert [block[2:] for block in matrix.blocks.values()] == [
+        block[2:] for block in expected.values()
+    ]
+    check_rounds(job, 3)
+    record = job.run_round()
+    value = Reference(job).compute_value(*job.get_sparse_model(record.base))
+    assert record.bounds.primal == pytest.approx(float(value))
 
 
 @pytest.mark.parametrize("shard_count", [2, 3])

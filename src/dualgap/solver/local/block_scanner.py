@@ -29,6 +29,9 @@ from dualgap.solver.problem import Problem
 _MIN_GROUP_ROWS, _RUN_LENGTH = 4096, 256
 # A scan that lags its clock by this much will not finish in time, so others take over at once.
 _MAX_LAG = 0.2
+# Each thread has private sums for this many numbers. Atomic additions to a feature that several
+# threads use cost 20 times as much, and the frequent features come from the first rows only.
+_MAX_PRIVATE_COUNT = 2**16
 NO_WEIGHTS = np.zeros((0, 1))
 
 
@@ -57,6 +60,7 @@ class BlockScanner:
     ) -> None:
         self.table = table = matrix.create_table(selection)
         self._matrix, self._selection = matrix, selection
+        self._private_count = max(matrix.frequent_count, _MAX_PRIVATE_COUNT)
         group_size = max(
             _MIN_GROUP_ROWS, choose_call_size(int(table.first_rows[-1]), matrix.threads.count)
         )
@@ -97,14 +101,18 @@ class BlockScanner:
 
     def add_square_sums(self, square_sums: Floats) -> float:
         """Add S_kj by number, or subtract that of retired blocks. Return the change of weight."""
-        frequent, weights = np.zeros((self._thread_count, self._matrix.frequent_count)), []
+        square_sums = square_sums[: self._matrix.numbering.count]
+        frequent, weights = (
+            np.zeros((self._thread_count, len(square_sums[: self._private_count]))),
+            [],
+        )
         self._scan_blocks(
             lambda thread, scan, sign: weights.append(
                 add_square_sums(scan, sign, frequent[thread], square_sums)
             ),
             never_expire,
         )
-        square_sums[: self._matrix.frequent_count] += frequent.sum(axis=0)
+        square_sums[: self._private_count] += frequent.sum(axis=0)
         return sum(weights)
 
     def add_statistics(
@@ -117,14 +125,14 @@ class BlockScanner:
         clock: Clock,
     ) -> tuple[int, Statistics]:
         """Change duals as scans.add_statistics does, and add the sparse columns to sums."""
-        scales, count, size = problem.scales, self._matrix.frequent_count, problem.dense_count
+        scales, count, size = problem.scales, self._private_count, problem.dense_count
         dense_scales = np.array(scales.dense).reshape(-1, 2)
         shift = problem.starting_margin_shift
         settings = StatisticsSettings(
             1.0, dual_factor, float(quantum), shift, scales.sparse, scales.squares, dense_scales
         )
         frequent = [
-            SparseSums(*(np.zeros((count, item.shape[1]), np.int64) for item in sums))
+            SparseSums(*(np.zeros(item[:count].shape, np.int64) for item in sums))
             for _ in range(self._thread_count)
         ]
         parts = [

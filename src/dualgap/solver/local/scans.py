@@ -159,14 +159,19 @@ def add_square_sums(scan: Scan, sign: float, frequent: Floats, shared: Floats) -
         size = min(BATCH_SIZE, row_count - start)
         _load_margins(scan, rows, start, size, no_duals, batch, dense)
         for index in range(size):
-            prefetch_rows(settings, rows, start + index, shared, True)
+            if len(shared) > len(frequent):
+                prefetch_rows(settings, rows, start + index, shared, True)
             entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
             weight = sign * batch[WEIGHT + index]
             weight_sum += weight
             for entry in range(entries.frequent_count):
                 frequent[entries.frequent[entry]] += weight
             for entry in range(entries.infrequent_count):
-                add_element(shared, entries.infrequent[entry], weight, settings.is_shared)
+                number = entries.infrequent[entry]
+                if number < len(frequent):
+                    frequent[number] += weight
+                else:
+                    add_element(shared, number, weight, settings.is_shared)
             for entry in range(entries.valued_count):
                 number, square = entries.valued[entry], weight * entries.values[entry] ** 2
                 if number < len(frequent):
@@ -240,7 +245,8 @@ def _add_sparse_sums(
     shared: SparseSums,
 ) -> None:
     for index in range(size):
-        prefetch_rows(settings, rows, start + index, shared.binary, True)
+        if len(shared.binary) > len(frequent.binary):
+            prefetch_rows(settings, rows, start + index, shared.binary, True)
         entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
         for channel in range(BINARY_LIMB_COUNT):
             integer = np.int64(batch[_COEFFICIENTS + channel * BATCH_SIZE + index])
@@ -248,8 +254,12 @@ def _add_sparse_sums(
                 for entry in range(entries.frequent_count):
                     frequent.binary[entries.frequent[entry], 1 + channel] += integer
                 for entry in range(entries.infrequent_count):
-                    row = (1 + BINARY_LIMB_COUNT) * np.int64(entries.infrequent[entry])
-                    add_element(shared.binary, row + 1 + channel, integer, settings.is_shared)
+                    number = entries.infrequent[entry]
+                    if number < len(frequent.binary):
+                        frequent.binary[number, 1 + channel] += integer
+                    else:
+                        limb = (1 + BINARY_LIMB_COUNT) * np.int64(number) + 1 + channel
+                        add_element(shared.binary, limb, integer, settings.is_shared)
         for entry in range(entries.valued_count):
             slot, value = np.int64(entries.slots[entry]), entries.values[entry]
             is_private = slot < len(frequent.valued)
