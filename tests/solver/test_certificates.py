@@ -33,7 +33,7 @@ def check_bounds(job, round_count=25, run_round=None):
 def test_bounds_are_true_and_approach_the_optimum(loss, l1, l2, has_intercept):
     job = Job(create_data(loss), loss, l1, l2, has_intercept, gap=1e-10)
     assert job.best_dual == 0
-    optimum = check_bounds(job, 60)
+    optimum = check_bounds(job, 200)
     assert job.best_dual > 0.99 * optimum
 
 

@@ -4,6 +4,7 @@ import dataclasses
 from collections.abc import Sequence
 from itertools import chain
 
+import numpy as np
 import xxhash
 
 from dualgap.concurrency import gather_results, run_blocking
@@ -87,11 +88,16 @@ class WorkerJob:
         if self._problem.is_warm or request.phase != "statistics":
             payloads, model_byte_count = await self._exchange.pull_model(control)
         timer.end_phase("pull")
-        step = StepInput(self._problem, request.parameters, payloads, selected.items, duals)
+
+        def run_step() -> tuple[StepInput, StepResult]:
+            values = duals[0] if len(duals) == 1 else np.concatenate(duals)
+            step = StepInput(self._problem, request.parameters, payloads, selected.items, values)
+            return step, self._compute_result(control, step, timer)
+
         async with store.lock:
             if not store.blocks.keys() >= set(selected.keys):
                 raise UnavailableError("another job has replaced the rows of this attempt")
-            result = await run_blocking(self._compute_result, control, step, timer)
+            step, result = await run_blocking(run_step)
         group, dual_byte_count = None, 0
         if not request.is_evaluation:
             staging = self._stage_duals(request, step, selected, result, timer)

@@ -4,8 +4,6 @@ import asyncio
 from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate, pairwise
 
-import numpy as np
-
 from dualgap.concurrency import map_concurrently, run_blocking
 from dualgap.data.blocks import decode_blocks
 from dualgap.node.context import NodeContext
@@ -140,17 +138,15 @@ class RowStore:
 
     async def get_duals(
         self, groups: Sequence[DualGroup], blocks: Mapping[int, Block], selected: Selection
-    ) -> Duals:
-        """Return an attempt's starting duals, which must not be changed."""
+    ) -> list[Duals]:
+        """Return consecutive parts of an attempt's starting duals, which must not be changed."""
         # Any other state is older, or belongs to an attempt that was not committed.
         self._duals = {group.state: self._duals.get(group.state, []) for group in groups}
         match list(self._duals.values()):
             case [[part]] if part.keys == selected.keys:
-                return part.values
+                return [part.values]
         duals = await self.load_duals(groups, blocks)
-        return await run_blocking(
-            np.concatenate, [duals[block_id] for block_id in selected.block_ids]
-        )
+        return [duals[block_id] for block_id in selected.block_ids]
 
     def stage_duals(self, state: Digest | None, duals: DualArray) -> None:
         self._duals.setdefault(state, []).append(duals)
