@@ -178,10 +178,13 @@ class RoundChecker:
         for group in manifest.groups:
             links = [self._decode_link(link) for link in group.chain]
             for block_id in group.block_ids:
-                parts = [link.get(blocks[block_id].key) for link in links]
-                is_complete = parts and all(part is not None for part in parts)
+                total = None
+                for link in links:
+                    part, is_snapshot = link.get(blocks[block_id].key, (None, True))
+                    total = part if is_snapshot else None if total is None else total + part
+                is_complete = total is not None
                 require_property(is_complete, "model", f"block {block_id} lacks committed duals")
-                duals[block_id] = sum(parts[1:], parts[0])
+                duals[block_id] = total
         return np.concatenate([duals[block.block_id] for block in blocks])
 
     def _decode_link(self, link):
@@ -192,6 +195,7 @@ class RoundChecker:
             for chunk in msgspec.msgpack.decode(index, type=DualIndex).chunks:
                 integers = decode_integers(content[chunk.offset : chunk.offset + chunk.length])
                 parts = np.split(integers, np.cumsum(chunk.row_counts[:-1]))
-                values.update(zip(chunk.block_keys, parts, strict=True))
+                for key, part in zip(chunk.block_keys, parts, strict=True):
+                    values[key] = part, chunk.is_snapshot
             self._dual_links[link] = values
         return self._dual_links[link]

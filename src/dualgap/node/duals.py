@@ -1,7 +1,8 @@
 """The stored form of duals: a snapshot followed by differences, one blob per worker and round.
 
 A blob holds encoded chunks and then their index. Chunks are separate ranges, so the new owner of
-one block reads about that block's duals and not all those of its previous owner.
+one block reads about that block's duals and not all those of its previous owner. It then continues
+its own chain, with a snapshot of that block alone.
 """
 
 from bisect import bisect_left
@@ -32,10 +33,12 @@ class DualChunk(msgspec.Struct, frozen=True, array_like=True):
     offset: int
     length: int
     digest: Digest
+    # Its values replace those of earlier links. Otherwise they are added, at first to zeros.
+    is_snapshot: bool = False
 
 
 class DualIndex(msgspec.Struct, frozen=True):
-    """parent is the state that the chunks are added to, or None in a snapshot."""
+    """parent is the state of the previous link, if there is one."""
 
     parent: Digest | None
     chunks: tuple[DualChunk, ...]
@@ -49,29 +52,44 @@ class DualArray(NamedTuple):
     values: Duals
 
 
-def encode_duals(
-    duals: DualArray, parent: tuple[Digest, Duals] | None, threads: Threads
-) -> tuple[bytes, BlobRange]:
+class DualParent(NamedTuple):
+    """values has the layout of a DualArray, and is_member marks the blocks that state covers."""
+
+    state: Digest | None
+    values: Duals
+    is_member: list[bool]
+
+
+def encode_duals(duals: DualArray, parent: DualParent, threads: Threads) -> tuple[bytes, BlobRange]:
     """Return a blob of the duals, less those of parent, and the range of its index."""
 
     def encode_chunk(part: slice) -> tuple[bytes, Digest]:
         rows = slice(duals.starts[part.start], duals.starts[part.stop])
-        values = duals.values[rows] if parent is None else duals.values[rows] - parent[1][rows]
+        values = duals.values[rows]
+        if parent.is_member[part.start]:
+            values = values - parent.values[rows]
         return (payload := encode_integers(values)), compute_digest(payload)
 
     keys, row_counts, bounds = duals.keys, tuple(np.diff(duals.starts).tolist()), [0]
-    while bounds[-1] < len(keys):
-        bounds.append(
-            min(len(keys), bisect_left(duals.starts, duals.starts[bounds[-1]] + MIN_CHUNK_ROWS))
-        )
+    for stop in [*(np.flatnonzero(np.diff(parent.is_member)) + 1).tolist(), len(keys)]:
+        while bounds[-1] < stop:
+            row = duals.starts[bounds[-1]] + MIN_CHUNK_ROWS
+            bounds.append(min(stop, bisect_left(duals.starts, row)))
     parts = [slice(*pair) for pair in pairwise(bounds)]
     payloads, digests = zip(*threads.map_items(encode_chunk, parts), strict=True)
     offsets = list(accumulate(map(len, payloads), initial=0))
     chunks = tuple(
-        DualChunk(tuple(keys[part]), row_counts[part], offset, len(payload), digest)
+        DualChunk(
+            tuple(keys[part]),
+            row_counts[part],
+            offset,
+            len(payload),
+            digest,
+            is_snapshot=not parent.is_member[part.start],
+        )
         for part, offset, payload, digest in zip(parts, offsets, payloads, digests, strict=False)
     )
-    index_content = msgspec.msgpack.encode(DualIndex(parent[0] if parent else None, chunks))
+    index_content = msgspec.msgpack.encode(DualIndex(parent.state, chunks))
     content = b"".join([*payloads, index_content])
     digest = compute_digest(index_content)
     return content, BlobRange(compute_digest(content), offsets[-1], len(index_content), digest)
@@ -107,7 +125,9 @@ async def read_duals(
         for (chunk, block_ids), payload in zip(selected, payloads, strict=True):
             parts = np.split(decode_integers(payload), np.cumsum(chunk.row_counts[:-1]))
             for key, values in zip(chunk.block_keys, parts, strict=True):
-                if key in block_ids:
+                if key in block_ids and chunk.is_snapshot:
+                    duals[block_ids[key]][:] = values
+                elif key in block_ids:
                     duals[block_ids[key]] += values
         return duals
 

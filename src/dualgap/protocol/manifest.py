@@ -64,8 +64,8 @@ def select_block(block: Block) -> BlockSelection:
 class DualGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Blocks whose duals worker_id wrote together.
 
-    chain locates the index of a snapshot, then that of each later difference. It is empty for
-    blocks that have no duals yet.
+    chain locates the indices of node/duals.py, oldest first. It is empty for blocks that have no
+    duals yet.
     """
 
     worker_id: str

@@ -7,7 +7,7 @@ from dualgap.errors import InvalidInputError
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.solver.problem import Problem
 
-SERVER_BYTES_PER_COLUMN = 200
+SERVER_BYTES_PER_COLUMN = 350
 WORKER_BYTES_PER_ROW, WORKER_BYTES_PER_NONZERO, WORKER_BYTES_PER_DENSE_VALUE = 56, 4, 8
 
 

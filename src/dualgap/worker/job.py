@@ -10,7 +10,7 @@ import xxhash
 from dualgap.concurrency import gather_results, run_blocking
 from dualgap.errors import DiskFullError, InternalError, UnavailableError
 from dualgap.node.context import NodeContext
-from dualgap.node.duals import DualArray, encode_duals
+from dualgap.node.duals import DualArray, DualParent, encode_duals
 from dualgap.node.phase_timer import PhaseTimer
 from dualgap.protocol.attempt import list_states
 from dualgap.protocol.manifest import Block, DualGroup
@@ -171,17 +171,14 @@ class WorkerJob:
             return None, 0
         starts = selected.starts[: count + 1]
         duals = DualArray(selected.keys[:count], starts, result.duals[: starts[-1]])
-        group, parent = request.groups[0], None
-        if (
-            request.phase == "pass"
-            and len(request.groups) == 1
-            and group.state
-            and len(group.chain) < MAX_CHAIN_LENGTH
-        ):
-            parent = group.state, step.duals
+        group = max(request.groups, key=lambda item: len(item.block_ids) * bool(item.chain))
+        if request.phase != "pass" or not 0 < len(group.chain) < MAX_CHAIN_LENGTH:
+            group = DualGroup(self._context.node_id, (), ())
+        block_ids = tuple(selected.block_ids[:count])
+        is_member = list(map(set(group.block_ids).__contains__, block_ids))
+        parent = DualParent(group.state, step.duals, is_member)
         content, location = await run_blocking(encode_duals, duals, parent, self._store.threads)
-        links = (*group.chain, location) if parent else (location,)
-        staged = DualGroup(self._context.node_id, links, tuple(selected.block_ids[:count]))
+        staged = DualGroup(self._context.node_id, (*group.chain, location), block_ids)
         self._store.stage_duals(staged.state, duals)
         if request.phase == "pass":
             self._results[request.round + 1, staged.state] = dataclasses.replace(result, duals=None)
