@@ -18,7 +18,7 @@ from benchmarks.measurements import get_cpu_seconds
 from dualgap.client.jobs import create_job_options
 from dualgap.data.generator import GeneratorSettings, generate_partition
 
-ROWS_PER_WORKER = 64
+ROWS_PER_WORKER = 512
 FEATURE_COUNT = 1000
 
 

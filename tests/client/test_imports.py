@@ -222,6 +222,14 @@ def test_replacement_keeps_the_partitions_of_an_absent_worker(worker_files, tmp_
     assert count_rows(client, "logs") == [50, 101, 70]
 
 
+def test_replacement_keeps_the_partitions_of_a_worker_without_files(worker_files, tmp_path):
+    _, client, _ = worker_files
+    expected = count_rows(client, "logs")
+    shutil.rmtree(tmp_path / "disk-1" / "logs")
+    assert not client.import_files("logs", "logs", on_workers=True, replace=True).deleted
+    assert count_rows(client, "logs") == expected
+
+
 def test_replacement_without_rows_is_refused(shared_client, tmp_path, unique_name):
     shared_client.import_files(unique_name, write_partitions(tmp_path, 1))
     (tmp_path / "empty.libsvm").touch()

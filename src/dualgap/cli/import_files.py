@@ -53,8 +53,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         fields = describe_dataset(arguments.dataset, client.get_dataset(arguments.dataset))
     if arguments.replace and (kept_count := len(result.others) - len(result.deleted)):
         print_message(
-            f"kept {kept_count} partitions whose workers are absent, because they could not be "
-            "imported again; `dualgap dataset delete --partition` deletes them"
+            f"kept {kept_count} partitions whose workers are absent or have no files, because they "
+            "could not be imported again; `dualgap dataset delete --partition` deletes them"
         )
     fields |= {
         "added_partition_count": len(result.added),

@@ -101,7 +101,8 @@ class Client:
 
         expected_partitions, the dataset's final size, only affects the size of blocks. With
         on_workers, files are paths in the workers' import directories. With replace, the same
-        commit deletes the dataset's other partitions, except those of absent workers.
+        commit deletes the dataset's other partitions, except those of workers that are absent or
+        have no files.
         """
         read_options = self._add_specification(read_options, [dataset])
         with self._open_files(files, read_options, on_workers) as (sources, is_replaceable):

@@ -38,10 +38,10 @@ async def open_worker_files(
     Files with equal name and content on several workers are copies, and count once.
     """
     known = [node for node in (await connection.get_status()).nodes if node.role == "worker"]
-    listed = {node.node_id: node for node in known if node.is_live or not node.is_draining}
-    holders = await _find_holders(
-        connection, list(listed.values()), tuple(map(format_location, paths))
-    )
+    listed = [node for node in known if node.is_live or not node.is_draining]
+    holders = await _find_holders(connection, listed, tuple(map(format_location, paths)))
+    # A worker without any file may have a new disk or a missing mount, so it counts as absent.
+    holder_ids = {worker.node_id for workers in holders.values() for worker in workers}
     semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_OPEN_FILES))
     file_counts = Counter[str]()
     for workers in sorted(holders.values(), key=len):
@@ -71,8 +71,8 @@ async def open_worker_files(
 
     def is_replaceable(partition: Partition) -> bool:
         if partition.workers is None:
-            return len(listed) == len(known)
-        return not partition.workers or any(node_id in listed for node_id in partition.workers)
+            return len(holder_ids) == len(known)
+        return not partition.workers or not holder_ids.isdisjoint(partition.workers)
 
     sources = await gather_results(open_file(*item) for item in holders.items())
     unique = {(item.description.name, item.description.content_digest): item for item in sources}
