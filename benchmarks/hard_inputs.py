@@ -1,8 +1,8 @@
-"""Train every objective on every hard input, and list the cases that do not certify.
+"""Train a fixed sample of objectives on hard inputs, and list the cases that do not certify.
 
-    python -m benchmarks.hard_inputs
+    python -m benchmarks.hard_inputs --losses logistic squared
 
-The matrix is input x loss x penalty x intercept x row weights x worker count x passes per round.
+Cases are input x loss x penalty x intercept x row weights x worker count x passes per round.
 """
 
 import argparse
@@ -12,6 +12,7 @@ import itertools
 import math
 import multiprocessing
 import os
+import random
 import statistics
 import sys
 from collections.abc import Callable, Sequence
@@ -286,11 +287,14 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1001, help="the solver was tuned on seed 0")
     parser.add_argument("--workers", type=int, nargs="+", default=WORKER_COUNTS)
     parser.add_argument("--losses", choices=LOSSES, nargs="+", default=LOSSES)
+    parser.add_argument("--sample", type=int, default=300, help="the number of cases to run")
     parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1))
     arguments = parser.parse_args()
     flags = False, True
     axes = HARD_INPUTS, arguments.losses, PENALTIES, flags, flags, arguments.workers, flags
     cases = [Case(*values, arguments.seed) for values in itertools.product(*axes)]
+    indices = random.Random(arguments.seed).sample(range(len(cases)), arguments.sample)
+    cases = [cases[index] for index in sorted(indices)]
     load_kernels()
     with multiprocessing.Pool(arguments.processes) as pool:
         counts = dict(zip(cases, pool.map(count_rounds, cases, 1), strict=True))

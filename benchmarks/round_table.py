@@ -1,18 +1,20 @@
-"""Print the table of docs/convergence.md and draw its plot, from the product's solver code.
+"""Print the tables of docs/convergence.md and draw its plot, from the product's solver code.
 
-    python -m benchmarks.round_table --plot docs/convergence.svg
+    python -m benchmarks.round_table [--plot docs/convergence.svg]
+    python -m benchmarks.round_table --datasets DIRECTORY --workers 4 64
 
-Every exchange counts as a round: the setup sweep and the round that evaluates the final model too.
+Every exchange counts as a round: the statistics and the evaluation of the final model too.
+Each subdirectory of DIRECTORY is a dataset, with one file per partition and labels 0 and 1.
 """
 
 import argparse
 import dataclasses
 import functools
 import itertools
-import multiprocessing
 import os
 import statistics
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from multiprocessing.pool import Pool
 from pathlib import Path
 
 import numpy as np
@@ -20,10 +22,12 @@ from scipy.optimize import minimize
 from scipy.special import expit
 
 from benchmarks.matrices import convert_to_csr
-from benchmarks.simulation import Simulation, generate_partitions, split_partitions
-from dualgap.data.generator import PARTITION_KEYS, GeneratorSettings, generate_partition
+from benchmarks.simulation import count_rounds, create_job, generate_partitions
+from dualgap.data.generator import PARTITION_KEYS, GeneratorSettings
 from dualgap.data.objective import Loss, Objective
+from dualgap.data.readers import ReadOptions, list_partition_files, read_rows
 from dualgap.data.rows import Rows, concatenate_rows
+from dualgap.solver.in_process import InProcessJob
 from dualgap.solver.warmup import load_kernels
 
 # The solver's constants were chosen on seeds below 6,000.
@@ -32,7 +36,6 @@ TARGET_GAP = 1e-4
 BLOCKS_PER_WORKER = 64
 MAX_ROUND_COUNT = 400
 PLOTTED_ROUND_COUNT = 200
-WINDOW_LENGTH, WINDOW_STEP = 96, 4
 
 
 @dataclasses.dataclass(frozen=True)
@@ -58,6 +61,13 @@ CASES = (
     Case("lasso, `l1*n` = 20", "squared", 20, 0, 80),
     Case("hinge, `l2*n` = 10", "hinge", 0, 10, 120),
 )
+DATASET_CASES = (
+    Case("logistic, `l2*n` = 10", "logistic", 0, 10, 15),
+    Case("logistic, `l2*n` = 1", "logistic", 0, 1, 25),
+    Case("logistic, `l1*n` = 1", "logistic", 1, 0, 80),
+    Case("lasso, `l1*n` = 1", "squared", 1, 0, 80),
+    Case("hinge, `l2*n` = 1", "hinge", 0, 1, 150),
+)
 
 
 def create_settings(case: Case, row_count: int, **options) -> GeneratorSettings:
@@ -72,46 +82,27 @@ def create_settings(case: Case, row_count: int, **options) -> GeneratorSettings:
     )
 
 
-def create_simulation(
-    case: Case, blocks: dict[int, Rows], worker_count: int, **options
-) -> Simulation:
-    row_count = sum(rows.row_count for rows in blocks.values())
+def create_case_job(
+    case: Case, partitions: Mapping[int, Rows], worker_count: int, **options
+) -> InProcessJob:
+    row_count = sum(rows.row_count for rows in partitions.values())
     objective = Objective(case.loss, case.l1 / row_count, case.l2 / row_count, True)
-    return Simulation(blocks, objective, worker_count, target_gap=TARGET_GAP, **options)
-
-
-def generate_blocks(settings: GeneratorSettings, worker_count: int) -> dict[int, Rows]:
-    return split_partitions(generate_partitions(settings), worker_count * BLOCKS_PER_WORKER)
-
-
-def count_rounds(simulation: Simulation) -> float:
-    """Return the number of rounds to a certificate, or infinity."""
-    for record in simulation.run_rounds(MAX_ROUND_COUNT):
-        if record.gap is not None and record.gap <= TARGET_GAP:
-            return record.index
-    return float("inf")
+    options.setdefault("block_row_count", max(1, row_count // (worker_count * BLOCKS_PER_WORKER)))
+    return create_job(partitions, objective, worker_count, target_gap=TARGET_GAP, **options)
 
 
 def count_case_rounds(row_count: int, worker_count: int, case: Case, key: str, seed: int) -> float:
-    settings = create_settings(case, row_count, partition_key=key, seed=seed)
-    return count_rounds(
-        create_simulation(case, generate_blocks(settings, worker_count), worker_count)
-    )
+    partitions = generate_partitions(create_settings(case, row_count, partition_key=key, seed=seed))
+    job = create_case_job(case, dict(enumerate(partitions)), worker_count)
+    return count_rounds(job, MAX_ROUND_COUNT)
 
 
-def generate_windows(
-    settings: GeneratorSettings, worker_count: int, blocks_per_worker: int = BLOCKS_PER_WORKER
-) -> list[dict[int, Rows]]:
-    """Return the blocks before and after the window moves. A block keeps its id."""
-    block_size = settings.row_count / (worker_count * blocks_per_worker)
-    block_ids = itertools.count()
-    partitions = []
-    for index in range(settings.partition_count + WINDOW_STEP):
-        rows = generate_partition(settings, index)
-        blocks = split_partitions([rows], max(1, round(rows.row_count / block_size)))
-        partitions.append([(next(block_ids), block) for block in blocks.values()])
-    windows = partitions[:-WINDOW_STEP], partitions[WINDOW_STEP:]
-    return [dict(itertools.chain(*window)) for window in windows]
+def count_dataset_rounds(run: tuple[Path, Case, int]) -> float:
+    directory, case, worker_count = run
+    paths = list_partition_files([directory])
+    partitions = [concatenate_rows(list(read_rows(path, ReadOptions()))) for path in paths]
+    job = create_case_job(case, dict(enumerate(partitions)), worker_count)
+    return count_rounds(job, MAX_ROUND_COUNT)
 
 
 def compute_lbfgs_bounds(rows: Rows, feature_count: int, l2: float) -> list[float]:
@@ -144,13 +135,13 @@ def compute_gap_curve(row_count: int, worker_count: int, method: str) -> np.ndar
     """Return the best gap from round 2 on, up to a certificate. Round 1 computes column sums."""
     case = CASES[0]
     settings = create_settings(case, row_count, seed=SEEDS[0])
-    blocks = generate_blocks(settings, worker_count)
+    partitions = generate_partitions(settings)
     if method == "L-BFGS":
-        rows = concatenate_rows(list(blocks.values()))
+        rows = concatenate_rows(partitions)
         gaps = compute_lbfgs_bounds(rows, settings.feature_count, case.l2)
     else:
-        simulation = create_simulation(case, blocks, worker_count, method=method)
-        gaps = [record.gap for record in simulation.run_rounds(PLOTTED_ROUND_COUNT)][1:]
+        job = create_case_job(case, dict(enumerate(partitions)), worker_count, method=method)
+        gaps = [record.gap for record in job.run_rounds(PLOTTED_ROUND_COUNT - 1)][1:]
     best_gaps = np.minimum.accumulate(gaps)
     return best_gaps[: np.count_nonzero(best_gaps > TARGET_GAP) + 1]
 
@@ -174,45 +165,59 @@ def format_counts(counts: Sequence[float]) -> str:
     return ", ".join(f"{count:g}" for count in counts)
 
 
+def print_generated_table(pool: Pool, row_count: int, worker_count: int) -> None:
+    print(f"| Problem | Target | Median | {' | '.join(f'By {key}' for key in PARTITION_KEYS)} |")
+    print("|---" * (3 + len(PARTITION_KEYS)) + "|")
+    for case in CASES:
+        function = functools.partial(count_case_rounds, row_count, worker_count, case)
+        counts = pool.starmap(function, itertools.product(PARTITION_KEYS, SEEDS), 1)
+        cells = " | ".join(map(format_counts, np.reshape(counts, (-1, len(SEEDS))).tolist()))
+        median = statistics.median(counts)
+        print(f"| {case.name} | {case.target_round_count} | {median:g} | {cells} |", flush=True)
+
+
+def print_dataset_table(pool: Pool, directory: Path, worker_counts: Sequence[int]) -> None:
+    datasets = sorted(directory.iterdir())
+    print(f"| Dataset | {' | '.join(case.name for case in DATASET_CASES)} |")
+    print("|---" * (1 + len(DATASET_CASES)) + "|")
+    print(f"| Target | {' | '.join(str(case.target_round_count) for case in DATASET_CASES)} |")
+    runs = itertools.product(datasets, DATASET_CASES, worker_counts)
+    counts = pool.imap(count_dataset_rounds, runs)
+    for dataset in datasets:
+        cells = (format_counts([next(counts) for _ in worker_counts]) for _ in DATASET_CASES)
+        print(f"| {dataset.name} | {' | '.join(cells)} |", flush=True)
+
+
+def compare_methods(pool: Pool, row_count: int, worker_count: int, path: Path) -> None:
+    labels = {
+        "anchored": "dualgap (anchored CoCoA+)",
+        "L-BFGS": "diagonally preconditioned L-BFGS",
+        "cocoa+": "textbook CoCoA+",
+    }
+    results = pool.map(functools.partial(compute_gap_curve, row_count, worker_count), labels)
+    curves = dict(zip(labels.values(), results, strict=True))
+    for label, gaps in curves.items():
+        print(f"{label}: gap {gaps[-1]:.1e} after {len(gaps) + 1} rounds")
+    draw_plot(path, f"Logistic loss, l2*n = 10, {row_count:,} rows, {worker_count} workers", curves)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=2_000_000)
-    parser.add_argument("--workers", type=int, default=400)
+    parser.add_argument("--workers", type=int, nargs="+", default=[400])
     parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1))
-    parser.add_argument("--plot", type=Path, help="the SVG file to write")
+    parser.add_argument("--datasets", type=Path, help="train on these instead of generated rows")
+    parser.add_argument("--plot", type=Path, help="write this SVG file instead of a table")
     arguments = parser.parse_args()
-    size = arguments.rows, arguments.workers
     load_kernels()
-    with multiprocessing.Pool(arguments.processes, maxtasksperchild=1) as pool:
-        print(
-            "| Problem | Target | Median | " + " | ".join(f"By {key}" for key in PARTITION_KEYS),
-            "|",
-        )
-        print("|---" * (3 + len(PARTITION_KEYS)) + "|")
-        for case in CASES:
-            function = functools.partial(count_case_rounds, *size, case)
-            counts = pool.starmap(function, itertools.product(PARTITION_KEYS, SEEDS), 1)
-            cells = map(format_counts, np.reshape(counts, (-1, len(SEEDS))).tolist())
-            median = statistics.median(counts)
-            print(
-                f"| {case.name} | {case.target_round_count} | {median:g} | {' | '.join(cells)} |",
-                flush=True,
-            )
-        print()
-        if arguments.plot:
-            labels = {
-                "anchored": "dualgap (anchored CoCoA+)",
-                "L-BFGS": "diagonally preconditioned L-BFGS",
-                "cocoa+": "textbook CoCoA+",
-            }
-            results = pool.map(functools.partial(compute_gap_curve, *size), labels)
-            curves = dict(zip(labels.values(), results, strict=True))
-            for label, gaps in curves.items():
-                print(f"{label}: gap {gaps[-1]:.1e} after {len(gaps) + 1} rounds")
-            title = (
-                f"Logistic loss, l2*n = 10, {arguments.rows:,} rows, {arguments.workers} workers"
-            )
-            draw_plot(arguments.plot, title, curves)
+    with Pool(arguments.processes, maxtasksperchild=1) as pool:
+        if arguments.datasets:
+            print_dataset_table(pool, arguments.datasets, arguments.workers)
+        elif arguments.plot:
+            compare_methods(pool, arguments.rows, arguments.workers[0], arguments.plot)
+        else:
+            for worker_count in arguments.workers:
+                print_generated_table(pool, arguments.rows, worker_count)
 
 
 if __name__ == "__main__":

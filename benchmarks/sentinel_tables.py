@@ -18,11 +18,11 @@ from benchmarks.hard_inputs import (
     create_objective,
     format_counts,
 )
+from benchmarks.simulation import create_job
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES
 from dualgap.data.rows import Rows
 from dualgap.solver.warmup import load_kernels
-from tests.solver.problems import create_simulation
 
 SENTINELS = -999, -9999, 99999, 999999999, 2**31 - 1, -(2**31), 9999999999, 0
 
@@ -69,8 +69,8 @@ def count_table_rounds(arguments: argparse.Namespace, seed: int) -> tuple[str, f
     rows = generate_table(generator, *map(generator.choice, (arguments.rows, arguments.columns)))
     loss, penalty = str(generator.choice(LOSSES)), generator.choice([*PENALTIES])
     objective = create_objective(rows, loss, penalty, bool(generator.random() < 0.75))
-    simulation = create_simulation(rows, objective, int(generator.choice([1, 4, 16])))
-    count = count_verified_rounds(simulation, rows, generator.random() < 0.5, arguments.max_rounds)
+    job = create_job([rows], objective, int(generator.choice([1, 4, 16])))
+    count = count_verified_rounds(job, rows, generator.random() < 0.5, arguments.max_rounds)
     if count == math.inf:
         print(f"seed {seed} is uncertified: {objective}", flush=True)
     return loss, count

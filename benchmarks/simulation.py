@@ -13,6 +13,8 @@ from dualgap.errors import NotCertifiedError
 from dualgap.solver.in_process import InProcessJob
 from dualgap.solver.problem import Method, create_problem
 
+GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
+
 
 def generate_partitions(settings: GeneratorSettings, extra_count: int = 0) -> list[Rows]:
     """The last extra_count partitions continue the timeline, and have new features."""
@@ -30,11 +32,12 @@ def create_job(
     target_gap: float = 1e-4,
     feature_count: int = 0,
     shard_count: int = 1,
+    block_row_count: int = 1,
     previous: InProcessJob | None = None,
     thread_count: int = 1,
     worker_thread_count: int = 1,
 ) -> InProcessJob:
-    """Each worker gets one range of rows of every partition.
+    """Each worker gets one range of rows of every partition, if those have block_row_count rows.
 
     With previous, the job is a warm start that keeps the duals of partitions with equal indices.
     """
@@ -48,12 +51,13 @@ def create_job(
     )
     blocks, assignment = {}, [[] for _ in range(worker_count)]
     for index, rows in partitions.items():
-        offsets = [rows.row_count * part // worker_count for part in range(worker_count + 1)]
+        count = min(worker_count, max(1, round(rows.row_count / block_row_count)))
+        offsets = [rows.row_count * part // count for part in range(count + 1)]
+        first_worker = int(index * GOLDEN_RATIO * worker_count)
         for part, (start, stop) in enumerate(itertools.pairwise(offsets)):
-            if start < stop:
-                key = index * worker_count + part
-                blocks[key] = slice_rows(rows, start, stop)
-                assignment[(part + 7 * index) % worker_count].append(key)
+            key = index * worker_count + part
+            blocks[key] = slice_rows(rows, start, stop)
+            assignment[(first_worker + part * worker_count // count) % worker_count].append(key)
     return InProcessJob(problem, blocks, assignment, previous, worker_thread_count, thread_count)
 
 

@@ -34,15 +34,13 @@ class ProximalParameters(NamedTuple):
     curvature: float = 1.0
     rho_scale: float = 0.0
     rho_exponent: float = 0.0
-    magnitude_exponent: float = 0.0
     hessian_share: float = 0.0
     dense_share: float = 0.0
     intercept_rho: float = 0.0
     sigma: float = 0.0
     gain_factor: float = 1.0
     local_momentum: float = 0.0
-    linear_friction: float = 0.0
-    root_friction: float = 0.0
+    friction: float = 0.0
     weight_resolution: float = 0.0
     drift_resolution: float = 0.0
 
@@ -51,14 +49,10 @@ class AnchorRule(NamedTuple):
     """The scalars of method/anchor.py. Every field must be a float."""
 
     momentum: float = 0.0
-    streak_length: float = 1.0
-    common_momentum: float = 0.0
-    common_ratio: float = 0.0
     dense_momentum: float = 0.0
     hold_share: float = 0.0
     damping: float = 0.0
     attraction: float = 0.0
-    rare_ratio: float = 0.0
     relaxation: float = 1.0
 
 

@@ -232,7 +232,8 @@ def _fit_constant_model(
     mean_label = min(1 - EPSILON, max(1e-100, mean_label))
     rate = min(mean_label, 1 - mean_label)
     if objective.loss == "hinge":
-        return 0.0, 2 * rate if objective.fit_intercept else 1.0, 0.3
+        margin = math.copysign(1.0, mean_label - 0.5) - mean_base_margin
+        return (margin, 2 * rate, 0.3) if objective.fit_intercept else (0.0, 1.0, 0.3)
     if not objective.fit_intercept:
         return 0.0, math.log(2), rate * (1 - rate)
     entropy = -rate * math.log(rate) - (1 - rate) * math.log1p(-rate)

@@ -28,6 +28,7 @@ from dualgap.solver.certificate.row_sums import (
 )
 from dualgap.solver.controller.rules import (
     Controller,
+    count_passes,
     plan_statistics,
     start_controller,
     update_controller,
@@ -68,6 +69,8 @@ _MIN_REPAIR_PROGRESS = 1e-3
 _REPAIR_INTERVAL_RATIO = 10
 # Starting weights whose loss on the new rows exceeds this multiple of a constant's are discarded.
 _MAX_STARTING_LOSS_RATIO = 1.5
+# Keeps the signals positive, relative to their typical size.
+_MIN_SIGNAL_SHARE = 1e-30
 
 
 class SolverState(msgspec.Struct, frozen=True):
@@ -320,11 +323,18 @@ def _create_signals(
     columns: ShardReduction,
     row_sums: Floats,
 ) -> Signals:
-    weight_sum = max(float(row_sums[WEIGHT_SUM]), 1e-300)
+    measures = PassMeasures(*map(math.fsum, zip(*(item.measures for item in reports), strict=True)))
+    row_count = sum(report.processed_row_count for report in reports)
+    floor = _MIN_SIGNAL_SHARE * problem.constant_loss
+    row_residual = float(row_sums[ROW_RESIDUAL]) / max(float(row_sums[WEIGHT_SUM]), 1e-300)
+    _, conjugate = choose_dual_scale(problem, summarize_model(problem, state)[1])
     return Signals(
-        estimate_residuals(problem, state, float(row_sums[ROW_RESIDUAL]) / weight_sum),
-        columns,
-        PassMeasures(*map(math.fsum, zip(*(report.measures for report in reports), strict=True))),
-        sum(report.processed_row_count for report in reports) / problem.row_count,
-        problem.l1 > 0 and choose_dual_scale(problem, summarize_model(problem, state)[1])[1] == 0,
+        estimate_residuals(problem, state, max(floor, row_residual)),
+        floor + columns.movement / problem.weight_sum,
+        floor + measures.row_movement / problem.weight_sum,
+        max(0.0, measures.rounding_residual) / problem.weight_sum,
+        _MIN_SIGNAL_SHARE + measures.row_curvature / (max(1, row_count) * count_passes(problem)),
+        row_count / problem.row_count,
+        columns.margin_norm,
+        columns.slack_cost / problem.weight_sum if problem.l1 and not conjugate else math.inf,
     )

@@ -1,8 +1,8 @@
 """Stall detection, which selects the mode: accelerated, damped or the fallback.
 
-Momentum and the adaptation of rho can sustain an oscillation, so each short stall reduces both and
-damps the anchor. A long stall starts the fallback, whose diminishing anchor steps provably drive
-the gap to 0 (docs/algorithm.md).
+Momentum, over-relaxation and the changes of rho can sustain an oscillation, so each short stall
+damps them. A long stall starts the fallback, whose diminishing anchor steps provably drive the gap
+to 0 (docs/algorithm.md).
 """
 
 import math
@@ -11,22 +11,25 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.errors import NotCertifiedError
-from dualgap.solver.controller.tuning import get_tuning
 from dualgap.solver.problem import Problem
 
-_MIN_PROGRESS = 0.9
+_MIN_PROGRESS, _ACCELERATION_DECAY = 0.9, 0.7
 # A short stall lasts a constant number of steps plus a share of the steps so far.
-_STALL_TIMEOUT_SHARE = 0.1
+_STALL_TIMEOUT, _STALL_TIMEOUT_SHARE = 8.0, 0.1
+# A job has diverged if F exceeds these multiples of its error and of its gap.
+_DIVERGENCE_RATIO, _DIVERGENCE_GAP_SHARE = 4.0, 0.1
 # These count the steps without progress of the gap, beyond the steps up to its last progress.
-FALLBACK_TIMEOUT, FAILURE_TIMEOUT = 500, 1500
-_LISTED_COLUMN_COUNT = 5
+FALLBACK_TIMEOUT, FAILURE_TIMEOUT = 400, 1000
+# Below this share of its target, an estimate of the gap is not what prevents the certificate.
+_MIN_GAP_SHARE = 0.01
+_MIN_SUSPECT_VALUE, _MAX_SUSPECT_COUNT = 1000, 5
 
 
 class Safeguard(msgspec.Struct, frozen=True):
     """gap and error are the values at their last progress, which is a fall to _MIN_PROGRESS.
 
     gap_step is the step of the gap's last progress, and progress_step that of either value or of
-    the last stall. acceleration is 1 until the first stall.
+    the last stall. acceleration is 1 until the first stall. has_diverged is about the last step.
     """
 
     acceleration: float = 1.0
@@ -35,6 +38,7 @@ class Safeguard(msgspec.Struct, frozen=True):
     gap_step: int = 0
     error: float = math.inf
     progress_step: int = 0
+    has_diverged: bool = False
 
     @property
     def step_share(self) -> float:
@@ -43,32 +47,42 @@ class Safeguard(msgspec.Struct, frozen=True):
         return timeout / max(timeout, self.step_count - self.gap_step)
 
 
-def is_diverging(problem: Problem, state: Safeguard, row_residual: float) -> bool:
-    limit = max(problem.target_gap, get_tuning(problem).divergence_ratio * state.error)
-    limit = max(limit, get_tuning(problem).divergence_share * min(state.gap, problem.constant_loss))
-    return row_residual > min(limit, max(state.error, problem.constant_loss))
-
-
 def observe_progress(
-    problem: Problem, state: Safeguard, gap: float, error: float, has_diverged: bool
+    problem: Problem, state: Safeguard, gap: float, error: float, row_residual: float
 ) -> Safeguard:
     """error estimates the distance from the solution, which can fall while the gap is flat."""
-    step, tuning = state.step_count + 1, get_tuning(problem)
-    state = replace(state, step_count=step)
+    step, gap = state.step_count + 1, max(gap, error, _MIN_GAP_SHARE * problem.target_gap)
+    max_residual = max(
+        min(_DIVERGENCE_RATIO * state.error, max(state.error, problem.constant_loss)),
+        _DIVERGENCE_GAP_SHARE * min(state.gap, problem.constant_loss),
+        problem.target_gap,
+    )
+    state = replace(state, step_count=step, has_diverged=row_residual > max_residual)
     if gap < _MIN_PROGRESS * state.gap:
         state = replace(state, gap=gap, gap_step=step, progress_step=step)
     if error < _MIN_PROGRESS * state.error:
         state = replace(state, error=error, progress_step=step)
-    if has_diverged or step - state.progress_step > tuning.timeout + _STALL_TIMEOUT_SHARE * step:
-        acceleration = tuning.decay * state.acceleration
+    timeout = _STALL_TIMEOUT + _STALL_TIMEOUT_SHARE * step
+    if state.has_diverged or step - state.progress_step > timeout:
+        acceleration = _ACCELERATION_DECAY * state.acceleration
         state = replace(state, acceleration=acceleration, error=error, progress_step=step)
     if step - state.gap_step > FAILURE_TIMEOUT + state.gap_step:
         raise NotCertifiedError(
-            f"the gap has stayed near {state.gap:.2g} for {step - state.gap_step} rounds, above "
-            f"the target of {problem.target_gap:g}; {_describe_remedy(problem)}"
+            f"the gap has made no progress toward {problem.target_gap:g} for "
+            f"{step - state.gap_step} rounds; {_describe_remedy(problem)}"
         )
     return state
 
 
 def _describe_remedy(problem: Problem) -> str:
-    return "raise --gap or the penalties"
+    if problem.target_gap < (error := problem.summation_error * problem.constant_loss):
+        return f"the objective's float64 rounding error is up to {error:.0e}, so raise the gap"
+    dense_scales = problem.scales.dense[problem.objective.fit_intercept :]
+    # A value_scale is about the inverse of the column's largest value.
+    pairs = sorted(zip(dense_scales, problem.dense_features, strict=True))[:_MAX_SUSPECT_COUNT]
+    if features := [index for scales, index in pairs if scales[0] * _MIN_SUSPECT_VALUE < 1]:
+        return (
+            f"the likely cause is large values, above all in features {features}: "
+            "rescale such columns, and replace sentinel values by empty cells"
+        )
+    return "raise the gap or the penalties"

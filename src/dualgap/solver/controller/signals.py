@@ -1,8 +1,6 @@
-"""What the controller measures in a step. Residuals and movements are in mean-loss units."""
+"""What the controller measures in a step, in mean-loss units."""
 
 from typing import NamedTuple
-
-from dualgap.solver.parameters import PassMeasures, ShardReduction
 
 
 class Residuals(NamedTuple):
@@ -14,14 +12,18 @@ class Residuals(NamedTuple):
 
 
 class Signals(NamedTuple):
-    """columns and measures are the totals of all shards and the dense block, and of all reports.
+    """movement and dual_movement are the squared step lengths in the metric rho, and positive.
 
-    processed_share is the share of all rows that took a step.
-    needs_feasible_duals tells whether the bound scales the duals until max|v_j| <= l1.
+    row_curvature is the mean curvature of a row's step relative to that of its loss, per pass.
+    processed_share is the share of all rows that took a step. slack_cost is infinite unless the
+    bound scales the duals. See PassMeasures and ShardReduction for it and the other fields.
     """
 
     residuals: Residuals
-    columns: ShardReduction
-    measures: PassMeasures
+    movement: float
+    dual_movement: float
+    rounding_residual: float
+    row_curvature: float
     processed_share: float
-    needs_feasible_duals: bool
+    margin_norm: float
+    slack_cost: float

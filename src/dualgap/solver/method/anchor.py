@@ -15,6 +15,7 @@ from dualgap.solver.parameters import AnchorRule, ProximalParameters
 # AVERAGE the running average of the solutions. STREAK counts the steps since the last restart.
 CENTER, SOLUTION, AVERAGE, STREAK = range(4)
 ANCHOR_ROW_COUNT = 4
+_STREAK_LENGTH = 10.0
 
 
 def create_anchor(weights: Floats) -> Floats:
@@ -77,29 +78,26 @@ def move_anchor(
 ) -> Floats:
     """Return the next anchor. solution is the result of solve_columns for proximal.
 
-    A momentum rises by streak_momentum over streak_length steps, and restarts when it overshoots.
+    A momentum rises over _STREAK_LENGTH steps, and restarts when it overshoots.
     A shrinking weight has the slack l1_j - |v_j|, of which its anchor keeps hold_share. That stops
     the drift between collinear features, in which those that grow have |v_j| > l1_j.
-    Slow problems rotate around their solution, so the average attracts the anchor by damping.
+    With hinge loss, the weights rotate around the solution, so their average attracts the anchor.
     """
     result = np.empty_like(anchor)
     for index in range(len(solution)):
-        column = compute_column(next_proximal, scales[0, index], scales[1, index])
         weight, center = solution[index], anchor[CENTER, index]
-        change, ratio = weight - anchor[SOLUTION, index], column.strength / column.hessian
-        streak = min(anchor[STREAK, index] + 1, rule.streak_length)
-        streak *= (weight - center) * change > 0
-        momentum = rule.momentum * streak / rule.streak_length
-        momentum += (rule.common_momentum - momentum) / (1.0 + (rule.common_ratio * ratio) ** 2)
-        next_center = weight + momentum * change + (rule.relaxation - 1.0) * (weight - center)
+        change = weight - anchor[SOLUTION, index]
+        streak = min(anchor[STREAK, index] + 1, _STREAK_LENGTH) * ((weight - center) * change > 0)
+        next_center = weight + rule.momentum * streak / _STREAK_LENGTH * change
+        next_center += (rule.relaxation - 1.0) * (weight - center)
         if rule.hold_share and (center - weight) * weight > 0:
-            last = compute_column(proximal, scales[0, index], scales[1, index])
-            slack = min(last.l1, last.rho * abs(center - weight))
-            held = weight + np.copysign(slack / column.rho, weight)
+            column = compute_column(proximal, scales[0, index], scales[1, index])
+            next_rho = compute_column(next_proximal, scales[0, index], scales[1, index]).rho
+            slack = min(column.l1, column.rho * abs(center - weight))
+            held = weight + np.copysign(slack / next_rho, weight)
             next_center += rule.hold_share * (held - next_center)
         lag = (1.0 - rule.damping) * (anchor[AVERAGE, index] - weight) * (rule.attraction > 0)
-        attraction = rule.attraction * ratio / (ratio + rule.rare_ratio)
-        result[CENTER, index] = next_center + attraction * rule.damping * lag
+        result[CENTER, index] = next_center + rule.attraction * rule.damping * lag
         result[SOLUTION, index], result[AVERAGE, index] = weight, weight + lag
         result[STREAK, index] = streak
     return result
@@ -110,5 +108,5 @@ def move_dense_anchor(rule: AnchorRule, anchor: Floats, solution: Floats) -> Flo
     center = solution + rule.dense_momentum * (solution - anchor[SOLUTION])
     center += (rule.relaxation - 1.0) * (solution - anchor[CENTER])
     lag = (1.0 - rule.damping) * (anchor[AVERAGE] - solution) * (rule.attraction > 0)
-    center += rule.attraction * (rule.rare_ratio < 0.08) * rule.damping * lag
+    center += rule.attraction * rule.damping * lag
     return np.stack([center, solution, solution + lag, anchor[STREAK]])

@@ -1,7 +1,7 @@
 """The proximal term of one sparse feature, and the grids on which its model is sent.
 
     H_j    = curvature * S_j,  S_j = sum_i weight_i * x_ij^2,  M_j = the mean of nonzero x_ij^2
-    rho_j  = rho_scale * H_j^rho_exponent * M_j^magnitude_exponent + hessian_share * H_j
+    rho_j  = rho_scale * (H_j / M_j)^rho_exponent * M_j^0.7 + hessian_share * H_j
     l1_j   = l1 - min(l1 / 2, l1_margin * sqrt(H_j))
     z_j    = soft(v_j + rho_j * c_j, l1_j) / (l2 + rho_j)
 
@@ -20,8 +20,8 @@ from dualgap.solver.parameters import ProximalParameters
 
 _EXPONENT_MASK, _ONE_BITS = 0x7FF << 52, 1023 << 52
 _MIN_SPACING, _MAX_GRID_INDEX = 1e-200, 2.0**61
-# Beyond this |log2(M_j)|, its exponent is 1 - rho_exponent, so that a column's unit has no effect.
-_MAGNITUDE_RANGE = 16.0 * 2.0**52
+# At 1, a column's unit would not affect its steps. At 0.5, rho_j would suit the penalty best.
+_MAGNITUDE_EXPONENT = 0.7
 
 
 class Column(NamedTuple):
@@ -40,11 +40,9 @@ class Column(NamedTuple):
 def compute_column(proximal: ProximalParameters, square_sum: float, mean_square: float) -> Column:
     hessian = proximal.curvature * np.float64(square_sum)
     # The bits of a float approximate its logarithm, which gives a reproducible power.
-    magnitude = float(cast_to_bits(np.float64(mean_square)) - _ONE_BITS)
-    clipped = min(_MAGNITUDE_RANGE, max(-_MAGNITUDE_RANGE, magnitude))
     logarithm = proximal.rho_exponent * (cast_to_bits(hessian) - _ONE_BITS)
-    logarithm += proximal.magnitude_exponent * clipped
-    logarithm += (1.0 - proximal.rho_exponent) * (magnitude - clipped)
+    magnitude = cast_to_bits(np.float64(mean_square)) - _ONE_BITS
+    logarithm += (_MAGNITUDE_EXPONENT - proximal.rho_exponent) * magnitude
     rho = proximal.rho_scale * cast_to_float(_ONE_BITS + np.int64(logarithm))
     rho += proximal.hessian_share * hessian
     strength = proximal.l2 + rho
@@ -63,8 +61,7 @@ def compute_column(proximal: ProximalParameters, square_sum: float, mean_square:
 @compile_kernel(forceinline=True)
 def compute_local_momentum(proximal: ProximalParameters, ratio: float) -> float:
     """A worker's share of v_j moves by only ratio = (l2 + rho_j) / H_j of its error in a step."""
-    friction = proximal.linear_friction * ratio + proximal.root_friction * math.sqrt(ratio)
-    return proximal.local_momentum / (1.0 + friction)
+    return proximal.local_momentum / (1.0 + proximal.friction * ratio)
 
 
 @compile_kernel(forceinline=True)

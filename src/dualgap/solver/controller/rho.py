@@ -1,0 +1,73 @@
+"""Chooses both terms of rho_j = rho_scale * H_j^rho_exponent + hessian_share * H_j.
+
+A large rho_j lets the duals follow the model, which reconciles the workers and reduces F. A small
+one moves the weights, which reduces R. rho_scale balances the two for typical features. Frequent
+ones need far more to be reconciled, so hessian_share has a peak in every third step, like the
+shifts of the Peaceman-Rachford method.
+"""
+
+import math
+
+from dualgap.solver.controller.safeguard import Safeguard
+from dualgap.solver.controller.signals import Signals
+from dualgap.solver.controller.tuning import convert_l1, get_tuning
+from dualgap.solver.parameters import ShardReduction
+from dualgap.solver.problem import Problem
+
+# The first step's hessian_share in a cold and in a warm start.
+COLD_SHARE, WARM_SHARE = 0.26, 0.04
+_PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
+# The cycle of hessian_share, relative to its peak.
+_CYCLE = 1.0, 0.087, 0.0
+_ERROR_EXPONENT, _RESIDUAL_EXPONENT, _MAX_PEAK = 0.75, 0.58, 2.5
+# The limits of the change of log(rho_scale). Its gain halves in _GAIN_HALF_LIFE steps, and falls
+# with each stall, so that a delayed response cannot sustain an oscillation.
+_MAX_DECREASE, _MAX_INCREASE, _GAIN_HALF_LIFE, _MIN_GAIN = 0.7, 0.15, 50.0, 0.3
+# Beyond this imbalance rho_scale is far off, and has an additional gain that does not fall.
+_MAX_IMBALANCE, _EXCESS_GAIN = 2.5, 0.15
+_DIVERGENCE_INCREASE = 0.6
+
+
+def choose_first_scale(
+    problem: Problem, columns: ShardReduction, thread_count: int, is_warm: bool
+) -> float:
+    """Return a mean of the scale at which the rows' steps have a curvature of 1, and of that at
+    which rho_j equals the penalty."""
+    tuning = get_tuning(problem)
+    power = 1 - tuning.rho_exponent
+    dense_sum = max(1, problem.dense_count) * (problem.curvature * problem.weight_sum) ** power
+    row_scale = thread_count * (columns.ratio_sum + dense_sum) / problem.row_count
+    ratio = _MIN_PENALTY_RATIO + (problem.l2 + convert_l1(problem)) ** power / row_scale
+    scale: float = row_scale * ratio**_PENALTY_EXPONENT
+    return scale * (tuning.warm_rho if is_warm else tuning.cold_rho)
+
+
+def choose_hessian_share(
+    problem: Problem, step_count: int, min_error: float, signals: Signals
+) -> float:
+    """The peak falls with the error, but rises if F is large while the weights hardly move."""
+    peak: float = get_tuning(problem).peak_share
+    peak *= (min_error / problem.constant_loss) ** _ERROR_EXPONENT
+    peak *= (1 + signals.residuals.row / signals.movement) ** _RESIDUAL_EXPONENT
+    return min(peak, _MAX_PEAK) * _CYCLE[(step_count - 1) % len(_CYCLE)]
+
+
+def compute_scale_change(
+    problem: Problem, safeguard: Safeguard, signals: Signals, hold_share: float
+) -> float:
+    """Return the change of log(rho_scale). safeguard includes the step of signals."""
+    if safeguard.step_count == 1 or safeguard.step_share < 1:
+        return 0.0
+    if safeguard.has_diverged:
+        return _DIVERGENCE_INCREASE
+    tuning = get_tuning(problem)
+    # Rounding suppresses dual steps. Without its term, a coarse quantum would drive rho to 0.
+    imbalance = math.log((signals.dual_movement + signals.rounding_residual) / signals.movement)
+    bounded = min(_MAX_IMBALANCE, max(-_MAX_IMBALANCE, imbalance))
+    change = tuning.bias + tuning.movement_weight * bounded
+    change += tuning.curvature_weight * math.log(signals.row_curvature)
+    gain = max(_MIN_GAIN, safeguard.acceleration) / (1 + safeguard.step_count / _GAIN_HALF_LIFE)
+    # Held slack stops the weights, which is no reason for a larger rho.
+    excess = min(_MAX_IMBALANCE * (1 - hold_share), max(-_MAX_IMBALANCE, imbalance - bounded))
+    change = gain * min(_MAX_INCREASE, max(-_MAX_DECREASE, change)) + _EXCESS_GAIN * excess
+    return signals.processed_share * change
