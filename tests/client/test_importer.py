@@ -6,7 +6,7 @@ import pytest
 from dualgap.data.matrices import create_rows
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import InvalidInputError
-from dualgap.node import importer, segments
+from dualgap.ingest import importer, segments
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
 from dualgap.storage.digests import compute_digest
 from tests.storage.fakes import use_virtual_time

@@ -17,7 +17,7 @@ from dualgap.cluster.ports import PortReservations
 from dualgap.cluster.settings import format_sqlite_endpoint
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
-from dualgap.node import importer, segments
+from dualgap.ingest import importer, segments
 from dualgap.protocol import api
 from dualgap.protocol.import_planning import SourceDescription, plan_partitions
 from tests.client.problems import create_problem, write_libsvm, write_partitions

@@ -85,7 +85,7 @@ def test_sorted_index_arrays_are_encoded_without_importing_numba(tmp_path, file_
     program = f"""
 import sys
 from pathlib import Path
-from dualgap.node.parser_service import encode_file, inspect_file
+from dualgap.ingest.parser_service import encode_file, inspect_file
 from dualgap.data.readers import ReadOptions, import_reader
 
 path = Path({str(path)!r})

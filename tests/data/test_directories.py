@@ -14,14 +14,14 @@ import pyarrow.feather
 import pyarrow.parquet as pq
 import pytest
 
-from dualgap.client.source_columns import unify_descriptions
 from dualgap.data.formats import delimited
 from dualgap.data.listing import list_partition_files
 from dualgap.data.locations import sort_naturally
 from dualgap.data.readers import describe_source, import_reader, read_rows
 from dualgap.data.specification import ReadOptions, require_same_specification
 from dualgap.errors import InvalidInputError
-from dualgap.node.source_files import describe_file
+from dualgap.ingest.source_columns import unify_descriptions
+from dualgap.ingest.source_files import describe_file
 from tests.data.comparison import hash_key, list_entries, read_file, write_file
 
 CSV = "label,site\n1,a\n"

@@ -10,15 +10,15 @@ from functools import partial
 from msgspec.structs import replace
 
 from dualgap.client.imports import Source
-from dualgap.client.source_columns import unify_descriptions
 from dualgap.cluster.fork_server import fork_server
 from dualgap.concurrency import gather_results, start_shared_task
 from dualgap.data.locations import AnyLocation, format_location
 from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
-from dualgap.node.importer import Segment, write_partition
-from dualgap.node.parser_messages import DescribeFiles, ListFiles, OpenFile
-from dualgap.node.parser_pool import ParserPool
+from dualgap.ingest.importer import Segment, write_partition
+from dualgap.ingest.parser_messages import DescribeFiles, ListFiles, OpenFile
+from dualgap.ingest.parser_pool import ParserPool
+from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
 from dualgap.storage.blob_client import BlobClient

@@ -8,8 +8,8 @@ from dualgap.data.parallel import count_cores
 from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows
 from dualgap.data.specification import FeatureSpecification
-from dualgap.node.importer import write_segments
-from dualgap.node.segments import encode_segments
+from dualgap.ingest.importer import write_segments
+from dualgap.ingest.segments import encode_segments
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
 from dualgap.protocol.records import Partition
 from dualgap.storage.blob_client import BlobClient

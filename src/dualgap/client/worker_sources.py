@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
 from dualgap.client.imports import PartitionFilter, Source
-from dualgap.client.source_columns import unify_descriptions
 from dualgap.concurrency import gather_results
 from dualgap.data.locations import AnyLocation, format_location, sort_naturally
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.node.worker_calls import create_operation_id, run_operation
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.import_planning import PartitionPlan, SourceFile
@@ -39,12 +39,12 @@ async def open_worker_files(
     """
     known = [node for node in (await connection.get_status()).nodes if node.role == "worker"]
     listed = [node for node in known if node.is_live or not node.is_draining]
-    holders = await _find_holders(connection, listed, tuple(map(format_location, paths)))
+    locations = await _locate_files(connection, listed, tuple(map(format_location, paths)))
     # A worker without any file may have a new disk or a missing mount, so it counts as absent.
-    holder_ids = {worker.node_id for workers in holders.values() for worker in workers}
+    listing_ids = {worker.node_id for workers in locations.values() for worker in workers}
     semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_OPEN_FILES))
     file_counts = Counter[str]()
-    for workers in sorted(holders.values(), key=len):
+    for workers in sorted(locations.values(), key=len):
         workers.sort(key=lambda worker: file_counts[worker.node_id])
         file_counts[workers[0].node_id] += 1
 
@@ -71,10 +71,10 @@ async def open_worker_files(
 
     def is_replaceable(partition: Partition) -> bool:
         if partition.workers is None:
-            return len(holder_ids) == len(known)
-        return not partition.workers or not holder_ids.isdisjoint(partition.workers)
+            return len(listing_ids) == len(known)
+        return not partition.workers or not listing_ids.isdisjoint(partition.workers)
 
-    sources = await gather_results(open_file(*item) for item in holders.items())
+    sources = await gather_results(open_file(*item) for item in locations.items())
     unique = {(item.description.name, item.description.content_digest): item for item in sources}
     sources = sort_naturally(
         map(unique.__getitem__, sorted(unique)), lambda item: item.description.name
@@ -85,7 +85,7 @@ async def open_worker_files(
     return [*map(Source, descriptions, (item.write_partition for item in sources))], is_replaceable
 
 
-async def _find_holders(
+async def _locate_files(
     connection: Connection, workers: list[NodeStatus], paths: tuple[str, ...]
 ) -> dict[SourceFile, list[NodeStatus]]:
     """Every worker must answer, because a missing one could hold files that no other has."""
@@ -102,8 +102,8 @@ async def _find_holders(
     for path in paths:
         if all(path in listing.missing_paths for listing in listings):
             raise InvalidInputError(f"no worker has files at {path!r} in its --import-directory")
-    holders = defaultdict(list)
+    locations = defaultdict(list)
     for worker, listing in zip(workers, listings, strict=True):
         for file in listing.files:
-            holders[file].append(worker)
-    return holders
+            locations[file].append(worker)
+    return locations

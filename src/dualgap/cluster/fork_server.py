@@ -1,4 +1,4 @@
-"""Starts the processes of node/parser_pool.py.
+"""Starts the processes of ingest/parser_pool.py.
 
 The pools of multiprocessing are not used because they run a caller's main module again, or else
 fork a process that has threads.

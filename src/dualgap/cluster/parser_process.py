@@ -23,7 +23,7 @@ from dualgap.cluster.process_setup import (
 def run_fork_server() -> None:
     with freeze_new_objects():
         from dualgap.data.readers import import_reader
-        from dualgap.node.parser_service import ParserService, load_kernels
+        from dualgap.ingest.parser_service import ParserService, load_kernels
 
         if len(sys.argv) == 1 or import_reader(sys.argv[1]):
             load_kernels()

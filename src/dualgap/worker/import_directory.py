@@ -17,11 +17,11 @@ from dualgap.data.locations import (
     parse_location,
 )
 from dualgap.errors import InvalidInputError, PermissionDeniedError
+from dualgap.ingest.importer import MAX_CONCURRENT_PUTS, write_partition
+from dualgap.ingest.parser_messages import DescribeFiles, OpenFile
+from dualgap.ingest.parser_pool import ParserPool
+from dualgap.ingest.source_files import inspect_file
 from dualgap.node.context import NodeContext
-from dualgap.node.importer import MAX_CONCURRENT_PUTS, write_partition
-from dualgap.node.parser_messages import DescribeFiles, OpenFile
-from dualgap.node.parser_pool import ParserPool
-from dualgap.node.source_files import inspect_file
 from dualgap.protocol.import_planning import SourceDescription
 from dualgap.protocol.records import Partition
 from dualgap.protocol.worker_operations import (

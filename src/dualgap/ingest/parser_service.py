@@ -10,11 +10,11 @@ import numpy as np
 from dualgap.data.locations import Location, format_location, parse_location
 from dualgap.data.normalization import normalize_rows
 from dualgap.data.readers import list_partition_files
-from dualgap.node import parser_messages as messages
-from dualgap.node.importer import Segment
-from dualgap.node.parser_messages import HEADER, SegmentBatch
-from dualgap.node.segments import MAX_SEGMENT_BYTES
-from dualgap.node.source_files import describe_file, encode_file, inspect_file
+from dualgap.ingest import parser_messages as messages
+from dualgap.ingest.importer import Segment
+from dualgap.ingest.parser_messages import HEADER, SegmentBatch
+from dualgap.ingest.segments import MAX_SEGMENT_BYTES
+from dualgap.ingest.source_files import describe_file, encode_file, inspect_file
 from dualgap.protocol.import_planning import SourceDescription, SourceFile
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.messages import serve_request

@@ -11,8 +11,8 @@ from contextlib import asynccontextmanager
 from typing import cast
 
 from dualgap.errors import DualgapError
-from dualgap.node.importer import Segment
-from dualgap.node.parser_messages import HEADER, ChangeDirectory, OpenFile, ReadSegments
+from dualgap.ingest.importer import Segment
+from dualgap.ingest.parser_messages import HEADER, ChangeDirectory, OpenFile, ReadSegments
 from dualgap.transport.calls import Reply, Request
 from dualgap.transport.frames import REQUEST, allocate_buffer
 from dualgap.transport.messages import decode_response, encode_request

@@ -10,8 +10,8 @@ from dualgap.data.locations import Location, RemotePath, format_location, parse_
 from dualgap.data.readers import describe_source, open_source, read_source
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError
-from dualgap.node.importer import Segments
-from dualgap.node.segments import encode_segments
+from dualgap.ingest.importer import Segments
+from dualgap.ingest.segments import encode_segments
 from dualgap.protocol.import_planning import SourceDescription, SourceFile
 from dualgap.storage.digests import compute_digest
 

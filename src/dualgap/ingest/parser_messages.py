@@ -5,7 +5,7 @@ import struct
 import msgspec
 
 from dualgap.data.specification import ReadOptions
-from dualgap.node.importer import Segment
+from dualgap.ingest.importer import Segment
 from dualgap.protocol.import_planning import SourceDescription, SourceFile
 from dualgap.transport.calls import Request
 

@@ -11,7 +11,7 @@ from dualgap.data.parallel import run_in_order
 from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows
 from dualgap.data.summary import RowSummary, merge_summaries, summarize_rows
-from dualgap.node.importer import Segment, Segments
+from dualgap.ingest.importer import Segment, Segments
 from dualgap.protocol.records import BlockReference
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import compute_digest

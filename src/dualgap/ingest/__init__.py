@@ -1,0 +1,1 @@
+"""Turns files and matrices into stored partitions, on a client or on a worker."""
