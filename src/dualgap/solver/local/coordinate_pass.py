@@ -2,7 +2,8 @@
 
 For row i, with each sparse feature's record as in RECORD_TYPE,
 
-    margin    = sum_j x_ij * soft(weight_j + offset_j + progress * slope_j, threshold_j)
+    margin    = sum_j x_ij * soft(start_j + offset_j + progress * slope_j, threshold_j)
+    start_j   = weight_j + sign(weight_j) * threshold_j
     curvature = sum_j x_ij^2 * gain_j,      gain_j = sigma_j / (l2 + rho_j)
 
 where offset_j grows by gain_j times this worker's own change of v_j, and progress rises from 0 to 1
@@ -324,7 +325,8 @@ def _sum_thresholded_row(
 def _add_thresholded(
     sums: tuple[float, float, float], record: np.record, value: float, progress: float
 ) -> tuple[float, float, float]:
-    point = record.weight + (record.offset + progress * record.slope)
+    start = record.weight + np.sign(record.weight) * np.float64(record.threshold)
+    point = start + (record.offset + progress * record.slope)
     return (
         sums[0] + value * record.weight,
         sums[1] + value * apply_soft_threshold(point, np.float64(record.threshold)),

@@ -256,10 +256,8 @@ def _set_records(
                 model.drift_indices[rank] * column.drift_spacing - column.momentum * gain * change
             )
             # A weight of 0 starts at the point within its threshold that is nearest to the end.
-            offset = (
-                np.copysign(threshold, weight) if weight else min(threshold, max(-threshold, slope))
-            )
-            slope -= 0.0 if weight else offset
+            offset = 0.0 if weight else min(threshold, max(-threshold, slope))
+            slope -= offset
         record = records[number]
         record.weight, record.change, record.threshold = weight, 0, threshold
         record.slope, record.offset = proximal.gain_factor * slope, offset
