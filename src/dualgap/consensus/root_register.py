@@ -111,6 +111,12 @@ class RootRegister:
             if base.pointer != new:
                 raise ConflictError(f"the root pointer is {base.pointer}, expected {expected}")
 
+    async def require_quorums(self) -> None:
+        """Raise UnavailableError, which names the nodes to start, unless the voters answer."""
+        record = await read_root_record(self._metadata)
+        if record.witnesses:
+            await self._raise_marks(record)
+
     async def require_all_witnesses(self) -> None:
         """Raise UnavailableError unless every witness votes. A restarted one then catches up."""
         await self._marks.require_all_votes(self._newest_marked)

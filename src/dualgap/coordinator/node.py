@@ -112,6 +112,8 @@ class Coordinator:
 
     async def _handle_as_leader(self, request: Request[Any]) -> Any:
         if self._leader is None:
+            await self._register.require_quorums()  # The last election's error may be outdated.
+        if self._leader is None:
             cause = self._term_start_error and f": {self._term_start_error}"
             raise UnavailableError(f"the cluster has no leader{cause}")
         return await self._leader.handle_request(request)

@@ -17,6 +17,7 @@ from tests.faults.checks.report import Report
 from tests.faults.history import History, get_model_path
 
 # Covers the rounding error of the reference computation only.
+MAX_DEFAULT_TARGET_GAP = 1e-4
 RELATIVE_TOLERANCE = 1e-13
 PROBLEM_DEFAULTS = {
     "datasets": (),
@@ -58,8 +59,8 @@ def check_gaps(
         job_options = options[version["job"]]
         if not version["gap"] >= max(0, version["primal"] - version["dual"]):
             report.add_violation("gap_below_bounds", str(version))
-        # The default target depends on the rows.
-        target_gap = job_options.get("gap") or version["target_gap"]
+        # The default target depends on the rows, and exceeds the maximum only for huge labels.
+        target_gap = job_options.get("gap") or min(version["target_gap"], MAX_DEFAULT_TARGET_GAP)
         if version["certified"] != (version["gap"] <= target_gap):
             report.add_violation("false_certificate", f"{version} with options={job_options}")
         problem = {name: job_options.get(name, value) for name, value in PROBLEM_DEFAULTS.items()}

@@ -111,10 +111,14 @@ def check_commitment(history: History, report: Report) -> None:
     for event in history.select_successes("read"):
         job_id = event.response["job"]
         if job_id in last_reads and event.end < last_reads[job_id].start:
-            if is_round_omitted(last_reads[job_id].response, event.response["round"]):
-                continue
             report.counts["reads_compared_with_commits"] += 1
-            if event.response["manifest"] not in manifests[job_id]:
+            job, version = last_reads[job_id].response, event.response
+            if is_round_omitted(job, version["round"]):
+                last = list_committed_versions(job)[-1]
+                is_listed = version["version"] - version["round"] == last["version"] - last["round"]
+            else:
+                is_listed = version["manifest"] in manifests[job_id]
+            if not is_listed:
                 report.add_violation(
                     "uncommitted_read",
                     f"{event} returned {event.response}, which {last_reads[job_id]} does not list",
