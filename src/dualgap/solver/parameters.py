@@ -160,7 +160,7 @@ class ShardStep(msgspec.Struct, frozen=True):
 
     proximal is that of the next step, or None while the statistics are incomplete. absent_share is
     the share of the row weight whose workers were not included. resets_weights makes the step that
-    completes the statistics start from the constant model. intercept_change is that of CALIBRATE.
+    completes the statistics start from the constant model. intercept_change calibrates the model.
     """
 
     kind: StepKind

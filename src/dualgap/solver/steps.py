@@ -243,6 +243,9 @@ def decide_step(
             problem, state.controller, signals, sum(report.thread_count for report in reports)
         )
         state = replace(state, residuals=(*state.residuals[-1:], signals.residuals))
+    elif sum(report.processed_row_count for report in reports) == problem.row_count:
+        # A REPAIR step keeps the weights, so its row sums give their best intercept.
+        step = replace(step, intercept_change=_compute_intercept_change(problem, row_sums.tolist()))
     if choice is not None:
         step = replace(step, proximal=choice.proximal, rule=choice.rule)
         state = replace(
@@ -279,22 +282,10 @@ def complete_step(
 def calibrate_intercept(
     problem: Problem, state: SolverState, row_sums: Sequence[float]
 ) -> Decision | None:
-    """Return the step to the best intercept, unless the model is calibrated.
-
-    row_sums covers all rows. The mean prediction is nearly a logistic function of the intercept,
-    with a known value and slope.
-    """
-    error, label = row_sums[GRADIENT_SUM] / problem.weight_sum, problem.mean_label
-    is_applicable = problem.objective.loss == "logistic" and problem.objective.fit_intercept
-    if (
-        not is_applicable
-        or abs(error) <= _MAX_CALIBRATION_ERROR * label
-        or not 0 < label + error < 1
-    ):
+    """Return the step to the best intercept, unless the model is calibrated."""
+    change, error = _compute_intercept_change(problem, row_sums), row_sums[GRADIENT_SUM]
+    if not change or abs(error) <= _MAX_CALIBRATION_ERROR * problem.mean_label * problem.weight_sum:
         return None
-    prediction = label + error
-    change = math.log(label * (1 - prediction) / (prediction * (1 - label)))
-    change *= prediction * (1 - prediction) * problem.weight_sum / row_sums[CURVATURE_SUM]
     step = ShardStep(
         StepKind.CALIBRATE,
         state.proximal,
@@ -303,6 +294,18 @@ def calibrate_intercept(
     )
     dense = DenseBlock(problem, state.dense, state.proximal).apply_step(state.dense, step)
     return Decision(replace(state, dense=dense), step)
+
+
+def _compute_intercept_change(problem: Problem, row_sums: Sequence[float]) -> float:
+    """row_sums covers all rows. The mean prediction is nearly a logistic function of the intercept,
+    with a known value and slope."""
+    label = problem.mean_label
+    prediction = label + row_sums[GRADIENT_SUM] / problem.weight_sum
+    is_applicable = problem.objective.loss == "logistic" and problem.objective.fit_intercept
+    if not (is_applicable and 0 < prediction < 1 and row_sums[CURVATURE_SUM]):
+        return 0.0
+    change = math.log(label * (1 - prediction) / (prediction * (1 - label)))
+    return change * prediction * (1 - prediction) * problem.weight_sum / row_sums[CURVATURE_SUM]
 
 
 def _sum_reductions(reductions: Sequence[ShardReduction]) -> ShardReduction:
