@@ -5,7 +5,9 @@ import logging
 
 import numpy as np
 
+from dualgap.concurrency import get_loop_time
 from dualgap.coordinator.term import Term
+from dualgap.data.summary import merge_summaries
 from dualgap.errors import DualgapError
 from dualgap.node.committed_state import read_partition_blocks
 from dualgap.protocol.heartbeats import NodeIdentity
@@ -19,6 +21,8 @@ from dualgap.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
 PRELOAD_TIMEOUT = 300.0
+# Partitions that arrive within this time of each other are assumed to form one dataset.
+IMPORT_GAP_SECONDS = 60.0
 
 
 class Preloader:
@@ -28,7 +32,7 @@ class Preloader:
         self._term = term
         self._history = history
         self._partition_count = 0
-        self._dense_features: tuple[int, ...] = ()
+        self._summary, self._last_time = merge_summaries([]), 0.0
         self._queues: dict[NodeIdentity, list[Block]] = {}
         self._tasks = TaskSet()
 
@@ -40,7 +44,12 @@ class Preloader:
             return
         shares = self._history.throughput.compute_shares(sorted(workers))
         self._partition_count += 1
-        self._dense_features = choose_dense_features(partition.summary)
+        # A column can be dense in one partition, such as its hour, and sparse in the dataset.
+        earlier = [self._summary] if get_loop_time() < self._last_time + IMPORT_GAP_SECONDS else []
+        self._summary, self._last_time = (
+            merge_summaries([*earlier, partition.summary]),
+            get_loop_time(),
+        )
         offset, weights = self._partition_count * GOLDEN_RATIO % 1, np.array([*shares.values()])
         ranks = np.argsort(interleave_indices(len(blocks)))
         indices, worker_ids = cut_stripes((ranks + offset) / len(blocks), weights), list(shares)
@@ -58,7 +67,7 @@ class Preloader:
         try:
             while blocks := self._queues[worker]:
                 self._queues[worker] = []
-                request = PreloadBlocks(tuple(blocks), self._dense_features)
+                request = PreloadBlocks(tuple(blocks), choose_dense_features(self._summary))
                 report = await network.call(worker.address, request, PRELOAD_TIMEOUT)
                 throughput.record_load(worker.node_id, report.byte_count, report.seconds)
                 # This limits the leader's calls per second like its heartbeats.

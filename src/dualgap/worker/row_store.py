@@ -81,7 +81,9 @@ class RowStore:
         self, blocks: Sequence[Block], dense_features: tuple[int, ...] | None
     ) -> int:
         """Like load_rows, for an import. A job with other dense features reads the rows again."""
-        if not (self.blocks or self._load_lock.locked()):
+        is_changed = dense_features not in (None, self.solver.matrix.dense_features)
+        # Rows that a job has used keep their layout, which a warm start will inherit.
+        if is_changed and not (any(self._duals.values()) or self._load_lock.locked()):
             await self.release_blocks(lambda _: False, dense_features)
         available = self._context.memory_byte_count
         if available and self._estimate_bytes(blocks) > MAX_PRELOADED_MEMORY_SHARE * available:
