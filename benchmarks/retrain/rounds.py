@@ -46,7 +46,11 @@ class RoundTable:
                 "last_gap": evaluated.gap if evaluated else None,
                 "worker_phases": worker_phases,
                 "leader_phases": {name: phases[name] for name in LEADER_PHASES if name in phases},
-                "traffic_gigabytes": {name: count / 1e9 for name, count in record.traffic.items()},
+                "traffic_gigabytes": {
+                    name: count / 1e9
+                    for name, count in record.traffic.items()
+                    if name.endswith("_bytes")
+                },
                 "slowest_workers": dict(record.slowest_workers),
             }
             self.rows.append(row)

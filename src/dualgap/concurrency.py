@@ -9,8 +9,6 @@ from typing import Any, ParamSpec, TypeVar
 Parameters = ParamSpec("Parameters")
 Item = TypeVar("Item")
 Result = TypeVar("Result")
-# About a millisecond of work. Below it, passing the GIL between threads costs more than the work.
-MIN_THREAD_ELEMENTS = 2**17
 # A computation that can be suspended. It yields the number of items processed since its last yield.
 Steps = Generator[int, None, Result]
 # At a few microseconds of Python code per item, a slice takes about 10 ms.
@@ -48,11 +46,6 @@ async def _run_in_executor(
                 await asyncio.wait([future])
         future.exception()  # Marks a failure as retrieved; the cancellation takes precedence.
         raise
-
-
-async def run_computation(element_count: int, function: Callable[[], Result]) -> Result:
-    """Call a function that processes element_count array elements; in a thread only if many."""
-    return function() if element_count < MIN_THREAD_ELEMENTS else await run_blocking(function)
 
 
 async def run_in_slices(steps: Steps[Result]) -> Result:

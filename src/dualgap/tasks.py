@@ -120,10 +120,6 @@ class TaskCache(Generic[Item, Result]):
         self._insert_future(key, future)
         return await asyncio.shield(future)
 
-    def find_result(self, key: Item) -> Result | None:
-        future = self._futures.get(key)
-        return future.result() if future and future.done() and not has_task_failed(future) else None
-
     def put_result(self, key: Item, result: Result) -> None:
         future = asyncio.get_running_loop().create_future()
         future.set_result(result)
