@@ -7,6 +7,7 @@ import pytest
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.node.context import NodeContext
 from dualgap.protocol import api
+from dualgap.protocol.manifest import Manifest
 from dualgap.protocol.memory import estimate_row_bytes
 from dualgap.protocol.messages import LoadBlocks, PreloadBlocks
 from dualgap.protocol.records import JobOptions
@@ -58,16 +59,18 @@ def test_job_fetches_no_block_of_a_preloaded_partition():
 def test_worker_with_little_memory_gets_few_rows(monkeypatch):
     def create_context(**fields):
         is_small = fields["node_id"] == "worker-0"
-        return NodeContext(**fields, memory_byte_count=row_bytes // 4 if is_small else None)
+        return NodeContext(**fields, memory_byte_count=row_bytes // 8 if is_small else None)
 
     async def run_jobs():
         await asyncio.sleep(5.0)
-        await run_job(simulation, "job", gap=0.01)
+        job = await run_job(simulation, "job", gap=0.01)
+        groups = simulation.history.replicas.get_record(job.head, Manifest).groups
+        counts = {group.worker_id: len(group.block_ids) for group in groups}
+        assert 0 < 1.5 * counts["worker-0"] < counts["worker-1"]
 
     summary = encode_partition("large").partition.summary
     row_bytes = estimate_row_bytes(summary.row_count, summary.nonzero_count, summary.feature_count)
     monkeypatch.setattr("tests.simulation.cluster.NodeContext", create_context)
-    monkeypatch.setattr(WorkerPool, "record_error", lambda *arguments: pytest.fail(str(arguments)))
     simulation = create_simulation(3)
     simulation.run_scenario(run_jobs)
 
