@@ -193,5 +193,10 @@ class AttemptRunner:
             seconds[worker_id] = extrapolate_seconds(ready, mean_cost / costs[worker_id])
             # These phases also pay for moved blocks, which must not cause further moves.
             seconds[worker_id] -= ready.phase_seconds["load"] + ready.phase_seconds["decode"]
+            if (
+                ready.phase_seconds["load"] > ready.phase_seconds["pass"]
+                and ready.completed_fraction < 1
+            ):
+                del seconds[worker_id]  # Reading the duals of new blocks has used up its time.
         self._term.worker_history.throughput.record_attempt(seconds)
         self._pool.rebalance_blocks()

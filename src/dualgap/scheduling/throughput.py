@@ -56,7 +56,7 @@ class Throughput:
 
     def record_attempt(self, seconds: Mapping[str, float]) -> None:
         """seconds has each worker's time for an attempt on an equal share; inf without a report."""
-        median = statistics.median_low(seconds.values())
+        median = statistics.median_low(seconds.values() or [math.inf])
         if median == math.inf:
             return
         for worker_id, worker_seconds in seconds.items():
