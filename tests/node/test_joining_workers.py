@@ -104,8 +104,8 @@ def test_job_starts_without_an_uncached_worker_which_then_gets_its_share():
     simulation.run_scenario(run_jobs)
 
 
-@pytest.mark.parametrize(("slowdown", "expected_count"), [(1.5, 8), (10, 7)])
-def test_load_misses_the_deadline_only_if_the_others_were_twice_as_fast(slowdown, expected_count):
+@pytest.mark.parametrize(("slowdown", "expected_count"), [(1.1, 8), (10, 7)])
+def test_others_load_the_blocks_of_a_late_worker(slowdown, expected_count):
     """Every load takes longer than the first deadline."""
     simulation = create_simulation(8)
 

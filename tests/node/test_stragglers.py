@@ -8,7 +8,7 @@ from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.messages import ResendUpdate, RunAttempt
 from dualgap.protocol.records import JobOptions
-from dualgap.worker.row_store import RowStore
+from dualgap.worker.job import WorkerJob
 from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
@@ -76,10 +76,10 @@ def experiment(monkeypatch):
 
 
 def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
-    async def load_rows_late(store, *arguments):
+    async def start_late(job, *arguments):
         """A simulated thread runs at once, so the time limit must arrive before it starts."""
-        await asyncio.sleep(1.0 * (asyncio.get_running_loop().name == "worker-0"))
-        return await load_rows(store, *arguments)
+        await asyncio.sleep(0.5 * (asyncio.get_running_loop().name == "worker-0"))
+        return await run_attempt(job, *arguments)
 
     async def run_jobs():
         await experiment.run_job("first")
@@ -89,9 +89,9 @@ def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch)
         rounds = await experiment.run_job("second", gap=0.05)
         assert max(record.included_workers for record in rounds) == WORKER_COUNT - 1
 
-    load_rows = RowStore.load_rows
-    monkeypatch.setattr(RowStore, "load_rows", load_rows_late)
-    experiment.slow_down_worker(lambda _: True, factor=50)
+    run_attempt = WorkerJob._run_attempt
+    monkeypatch.setattr(WorkerJob, "_run_attempt", start_late)
+    experiment.slow_down_worker(lambda _: True, factor=20)
     experiment.simulation.run_scenario(run_jobs)
     assert not experiment.evicted_ids
 
@@ -163,7 +163,7 @@ def test_shard_of_a_paused_server_moves_within_the_attempt(experiment, message):
     assert not experiment.evicted_ids
 
 
-def test_worker_that_misses_one_attempt_is_not_evicted(experiment):
+def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(experiment):
     def drop_announcement(source, target, name):
         is_dropped = (target, name) == ("worker-0", "RunAttempt")
         return LOST if is_dropped and experiment.states[-1].jobs[-1].round_count == 3 else 0
@@ -171,7 +171,8 @@ def test_worker_that_misses_one_attempt_is_not_evicted(experiment):
     async def run_job():
         rounds = await experiment.run_job("job", gap=1e-6)
         counts = [record.included_workers for record in rounds]
-        assert counts[2:5] == [WORKER_COUNT, WORKER_COUNT - 1, WORKER_COUNT]
+        assert counts[2:5] == [WORKER_COUNT, WORKER_COUNT - 1, WORKER_COUNT - 1]
+        assert WORKER_COUNT in counts[5:]
 
     experiment.cluster.bus.rules.append(drop_announcement)
     experiment.simulation.run_scenario(run_job)

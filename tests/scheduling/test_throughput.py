@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from dualgap.scheduling.throughput import MIN_IDLE_ATTEMPTS, SAMPLE_COUNT, Throughput
+from dualgap.scheduling.throughput import SAMPLE_COUNT, Throughput
 from dualgap.scheduling.timing import compute_time_limit
 
 NORMAL = dict.fromkeys("abcde", 3.0)
@@ -25,15 +25,13 @@ def test_two_attempts_equalize_workers_of_different_speeds(worker_count, slow_co
     shares = np.array([*record_attempts(seconds, seconds).compute_shares(seconds).values()])
     assert not shares[:slow_count].any()
     times = (slowdowns * (1 + 2.3 * shares / shares.mean()))[slow_count:]
-    assert times.max() < 1.12 * np.median(times)
+    assert times.max() < 1.2 * np.median(times)
 
 
 def test_share_falls_only_after_consecutive_slow_attempts():
     slow = [NORMAL | {"a": 15.0}] * (SAMPLE_COUNT - 1)
     assert record_attempts(NORMAL, *slow, NORMAL, *slow).compute_shares("abcde")["a"] == 1
-    assert (
-        record_attempts(NORMAL, *slow, NORMAL | {"a": math.inf}).compute_shares("abcde")["a"] == 0
-    )
+    assert record_attempts(NORMAL, *slow, NORMAL | {"a": 1e3}).compute_shares("abcde")["a"] == 0
 
 
 @pytest.mark.parametrize(
@@ -51,13 +49,13 @@ def test_few_shares_change_when_all_times_vary_by_chance():
     assert sum(share != 1 for share in throughput.compute_shares(seconds).values()) <= 10
 
 
-@pytest.mark.parametrize(("slow_count", "expected_trials"), [(1, [1]), (4, [1, 2, 4, 8])])
+@pytest.mark.parametrize(("slow_count", "expected_trials"), [(1, [1]), (4, [1, 3, 7, 15])])
 def test_worker_without_a_share_gets_ever_fewer_trials(slow_count, expected_trials):
     """The worker is slow in its first slow_count attempts."""
     throughput, idle_count, trials = record_attempts(NORMAL | {"a": 15.0}), 0, []
     while (share := throughput.compute_shares("abcde")["a"]) < 1:
         if share:
-            trials.append(idle_count / MIN_IDLE_ATTEMPTS)
+            trials.append(idle_count / 4)
             throughput.record_attempt(NORMAL | {"a": 15.0} if len(trials) < slow_count else NORMAL)
         else:
             idle_count += 1
@@ -66,7 +64,7 @@ def test_worker_without_a_share_gets_ever_fewer_trials(slow_count, expected_tria
 
 
 def test_only_worker_gets_a_share_however_slow():
-    assert record_attempts(NORMAL | {"a": math.inf}).compute_shares("a") == {"a": 1}
+    assert record_attempts(NORMAL | {"a": 1e3}).compute_shares("a") == {"a": 1}
 
 
 def test_loads_set_the_share_until_the_first_attempt():

@@ -89,9 +89,11 @@ class AttemptRunner:
             await self._wait_for_reports(attempt, len(owned_blocks), tasks)
         self._record_failures(attempt, start_time)
         if groups and not attempt.included:
+            pool.rebalance_blocks()
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
         if selected is None or len(selected) >= sum(map(len, owned_blocks.values())):
             self._record_times(attempt, costs)
+        pool.rebalance_blocks()
         return attempt
 
     async def _wait_for_owners(self, phase: Phase, selected: set[int] | None) -> None:
@@ -132,7 +134,7 @@ class AttemptRunner:
             pool.changes.notify_waiters()
 
     async def _wait_for_reports(self, attempt: Attempt, owner_count: int, tasks: TaskSet) -> None:
-        """Wait for half a deadline, which extends while most workers are still working."""
+        """Wait until the pending workers are far later than a quorum, and than the time limit."""
         pool, request, call = self._pool, attempt.request, self._term.context.network.call
         workers, start_time, quorum_seconds = dict(pool.workers), self._term.membership.time, 0.0
         addresses = tuple(address for address, _ in request.shards)
@@ -147,9 +149,10 @@ class AttemptRunner:
             seconds = self._term.membership.time - start_time
             if owner_count - len(attempt.pending_workers) < count_quorum(owner_count):
                 quorum_seconds = seconds
-            min_wait = max(2 * quorum_seconds, WAIT_TIME_LIMITS * limit if limit < math.inf else 0)
-            attempt.deadline_seconds = max(self._timing.get_deadline_seconds(), 2 * min_wait)
-            if not attempt.pending_workers or seconds > attempt.deadline_seconds / 2:
+            timeout = max(2 * quorum_seconds, WAIT_TIME_LIMITS * limit if limit < math.inf else 0)
+            attempt.deadline_seconds = max(self._timing.get_deadline_seconds(), 2 * timeout)
+            timeout = max(timeout, self._timing.get_min_wait_seconds())
+            if not attempt.pending_workers or seconds > timeout:
                 return
             self._shards.replace_lost_servers()
             addresses = tuple(address for address, _ in self._shards.get_locations())
@@ -178,17 +181,17 @@ class AttemptRunner:
         self._answer_times = dict.fromkeys(attempt.groups, start_time)
         for worker_id in list(attempt.pending_workers):
             attempt.exclude_worker(worker_id)
+            self._term.worker_history.throughput.record_miss(worker_id)
             self._answer_times[worker_id] = previous_times.get(worker_id, start_time)
             if time - self._answer_times[worker_id] > attempt.deadline_seconds:
                 pool.record_missed_deadline(worker_id, attempt.deadline_seconds)
         self._stragglers = attempt.groups.keys() - attempt.list_complete_workers()
-        pool.update_workers()
 
     def _record_times(self, attempt: Attempt, costs: Mapping[str, float]) -> None:
         limit = self._compute_time_limit(attempt, attempt.included)
         self._timing.record_time_limit(attempt.request.phase, limit)
         mean_cost = statistics.fmean(costs[worker_id] for worker_id in attempt.groups)
-        seconds = {key: math.inf for key in attempt.groups if key in self._pool.workers}
+        seconds = {}
         for worker_id, ready in attempt.included.items():
             seconds[worker_id] = extrapolate_seconds(ready, mean_cost / costs[worker_id])
             # These phases also pay for moved blocks, which must not cause further moves.
@@ -199,4 +202,3 @@ class AttemptRunner:
             ):
                 del seconds[worker_id]  # Reading the duals of new blocks has used up its time.
         self._term.worker_history.throughput.record_attempt(seconds)
-        self._pool.rebalance_blocks()

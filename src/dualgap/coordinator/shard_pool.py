@@ -126,7 +126,7 @@ class ShardPool:
             if lost := next(filterfalse(self._is_live, (node, server)), None):
                 raise UnavailableError(f"node {lost.node_id} is absent or has restarted")
 
-        timeout = 2 * self._timing.get_transfer_timeout()
+        timeout = self._timing.get_transfer_timeout()
         try:
             call = self._term.context.network.call(node.address, request, timeout)
             return await await_with_check(call, require_live_nodes, self._term.get_tick_seconds())

@@ -18,7 +18,7 @@ from dualgap.protocol.manifest import DualGroup, GroupIndex, Manifest, Plan
 from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
 from dualgap.protocol.memory import estimate_row_bytes
 from dualgap.protocol.messages import LoadBlocks
-from dualgap.scheduling.assignment import BlockAssignment
+from dualgap.scheduling.assignment import BATCHES_PER_SHARE, MAX_BATCH_BYTES, BlockAssignment
 from dualgap.scheduling.throughput import SLOW_SHARE
 from dualgap.scheduling.timing import RELOAD_FRACTION, Timing, count_quorum
 
@@ -31,7 +31,7 @@ MAX_CONSECUTIVE_ERRORS = 2
 MAX_PERMANENT_ERRORS = 5
 MAX_MEMORY_FRACTION = 0.8
 # These end a load that no quorum of faster loads exposes as late.
-LOAD_TIMEOUT_DEADLINES, MIN_LOAD_BYTES_PER_SECOND = 30, 1e6
+LOAD_TIMEOUT_DEADLINES, MIN_LOAD_BYTES_PER_SECOND = 8, 1e6
 
 
 class WorkerPool:
@@ -69,6 +69,7 @@ class WorkerPool:
         self._load_lock = asyncio.Lock()
         # The last time at which fewer than a quorum of the workers had finished loading.
         self._loading_time = 0.0
+        self._late_loaders: set[str] = set()
         self._needs_plan = True
         self._missed_deadlines: dict[str, float] = {}
         self._consecutive_errors = Counter[str]()
@@ -159,7 +160,9 @@ class WorkerPool:
         self._missed_deadlines.clear()
         if self._needs_plan and self.workers and self._is_membership_settled():
             self._needs_plan, self.shares = False, self._compute_shares()
-            self.scheduler.update_targets(self.shares)
+            late_ids = self._late_loaders if self.scheduler.count_unowned_blocks() else ()
+            shares = {key: share for key, share in self.shares.items() if key not in late_ids}
+            self.scheduler.update_targets(shares if any(shares.values()) else self.shares)
             self._start_loaders()
 
     def _compute_shares(self) -> dict[str, float]:
@@ -180,21 +183,27 @@ class WorkerPool:
         del self.workers[worker_id], self._consecutive_errors[worker_id]
         self.shares.pop(worker_id, None)
         self._load_start_times.pop(worker_id, None)
+        self._late_loaders.discard(worker_id)
         if task := self._loaders.pop(worker_id, None):
             task.cancel()
         self._needs_plan = True
 
     def _check_loads(self) -> None:
-        """A load misses the deadline if the job waits for it, and a quorum was twice as fast."""
-        time, deadline_seconds = self._term.membership.time, self._timing.get_deadline_seconds()
+        """Give others the unowned blocks of a load that goes on long after a quorum is idle."""
+        time = self._term.membership.time
         if len(self.workers) - len(self._loaders) < count_quorum(len(self.workers)):
             self._loading_time = time
         elif self._loaders:
+            share_bytes = self._byte_count / len(self.workers)
+            batch_bytes = min(MAX_BATCH_BYTES, share_bytes / BATCHES_PER_SHARE)
+            seconds = self._throughput.estimate_load_seconds(2 * batch_bytes)
+            seconds += self._timing.get_min_wait_seconds() / 2
             for worker_id in self.scheduler.list_loaders(of_unowned_blocks=True):
-                start_time = self._load_start_times.get(worker_id, time)
-                seconds = max(deadline_seconds, 2 * (self._loading_time - start_time))
-                if time - start_time > seconds:
-                    self.record_missed_deadline(worker_id, seconds)
+                start_time = max(self._loading_time, self._load_start_times.get(worker_id, time))
+                if time - start_time > seconds and worker_id not in self._late_loaders:
+                    self._late_loaders.add(worker_id)
+                    self.scheduler.abandon_load(worker_id)
+                    self._needs_plan = True
 
     def _is_membership_settled(self) -> bool:
         """Delay an assignment while workers may return, so that a few do not load all rows."""
@@ -246,6 +255,7 @@ class WorkerPool:
             self.record_error(worker.node_id, error)
             return False
         del self._load_start_times[worker.node_id]
+        self._late_loaders.discard(worker.node_id)
         self.record_success(worker.node_id)
         self._throughput.record_load(worker.node_id, report.byte_count, report.seconds)
         return True

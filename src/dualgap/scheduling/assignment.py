@@ -21,7 +21,7 @@ NO_WORKER = 0
 # The fixed work of a row's coordinate step, in units of the work for one nonzero.
 ROW_COST = 10
 # Blocks move when a worker's cost differs from its quota by this fraction and one block.
-BALANCE_TOLERANCE = 0.05
+BALANCE_TOLERANCE = 0.1
 # Unowned blocks change their target when a worker lags by more than a batch.
 LOAD_TOLERANCE = 0.14
 # A worker loads its share in several batches, so that others can take the batches of a slow one.
@@ -97,10 +97,14 @@ class BlockAssignment:
         self._targets[ids[(self._owners[ids] == NO_WORKER) & self._is_active[ids]]] = index
         self._set_owners(ids[self._targets[ids] == index], index)
 
+    def abandon_load(self, worker_id: str) -> None:
+        """Let others load the worker's batch too. The first to finish owns an unowned block."""
+        self._loaders[self._loaders == self._get_index(worker_id)] = NO_WORKER
+
     def remove_worker(self, worker_id: str) -> None:
         index = self._get_index(worker_id)
         self._set_owners(np.flatnonzero(self._owners == index), NO_WORKER)
-        self._loaders[self._loaders == index] = NO_WORKER
+        self.abandon_load(worker_id)
         np.copyto(self._targets, self._owners, where=self._targets == index)
 
     def drop_blocks(self, block_ids: ArrayLike) -> None:

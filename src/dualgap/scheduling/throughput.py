@@ -12,12 +12,13 @@ SAMPLE_COUNT = 3
 # About a third of an attempt does not shrink with the rows, so shares differ more than times do.
 SHARE_EXPONENT = 1.5
 # A smaller change of an estimate would cost more in moved blocks than it gains.
-MIN_CHANGE_FACTOR = 1.15
+MIN_CHANGE_FACTOR = 1.3
 # A slower worker would delay a round even with few rows, and gets none. A faster one needs memory.
 MIN_SHARE, MAX_SHARE = 0.25, 1.5
 SLOW_SHARE = 0.5
-# A worker without a share gets TRIAL_SHARE after this many attempts, and then ever more rarely.
-MIN_IDLE_ATTEMPTS, MAX_BACKOFF_FACTOR, TRIAL_SHARE = 20, 16, 0.3
+# A worker without a share gets TRIAL_SHARE when its absence has cost about one attempt, which takes
+# as many attempts as there are workers. After a failed trial it waits up to this many times longer.
+MAX_BACKOFF_FACTOR, TRIAL_SHARE, MIN_SPEED = 16, 0.3, 1e-3
 # Loads compete with an import and with each other, so only a large difference is the worker's own.
 LOAD_NOISE_FACTOR = 3.0
 
@@ -29,7 +30,7 @@ class Throughput:
         self._speeds: dict[str, float] = {}
         self._samples: dict[str, deque[float]] = {}
         self._loads: dict[str, tuple[int, float]] = {}
-        self._idle_counts = Counter[str]()
+        self._idle_counts, self._trial_counts = Counter[str](), Counter[str]()
 
     def compute_shares(self, worker_ids: Collection[str]) -> dict[str, float]:
         """Return a share for each worker. At least half of them are positive."""
@@ -55,14 +56,14 @@ class Throughput:
             self._loads[worker_id] = total_count + byte_count, total_seconds + seconds
 
     def record_attempt(self, seconds: Mapping[str, float]) -> None:
-        """seconds has each worker's time for an attempt on an equal share; inf without a report."""
-        median = statistics.median_low(seconds.values() or [math.inf])
-        if median == math.inf:
+        """seconds has each worker's time for an attempt on an equal share."""
+        if not seconds:
             return
+        median = statistics.median_low(seconds.values())
         for worker_id, worker_seconds in seconds.items():
             ratio = (median + NOISE_SECONDS) / (worker_seconds + NOISE_SECONDS)
             samples = self._samples.setdefault(worker_id, deque(maxlen=SAMPLE_COUNT))
-            samples.append(max(ratio**SHARE_EXPONENT, 1e-3))
+            samples.append(max(ratio**SHARE_EXPONENT, MIN_SPEED))
         windows = [self._samples[worker_id] for worker_id in seconds]
         spreads = [max(samples) / min(samples) for samples in windows if len(samples) > 1]
         noise_factor = min(1 / MIN_SHARE, statistics.median(spreads or [math.inf]) ** 2)
@@ -73,13 +74,20 @@ class Throughput:
             self._set_speed(worker_id, min(max(samples), max(min(samples), prior)), factor)
         for worker_id, speed in self._speeds.items():
             if speed > TRIAL_SHARE:
-                del self._idle_counts[worker_id]
+                del self._idle_counts[worker_id], self._trial_counts[worker_id]
             elif worker_id not in seconds:
                 self._idle_counts[worker_id] += 1
-                count, remainder = divmod(self._idle_counts[worker_id], MIN_IDLE_ATTEMPTS)
-                if not remainder and (count.bit_count() == 1 or count % MAX_BACKOFF_FACTOR == 0):
+                count, trial_count = self._idle_counts[worker_id], self._trial_counts[worker_id]
+                if count >= len(seconds) * min(MAX_BACKOFF_FACTOR, 2**trial_count):
+                    self._trial_counts[worker_id] += 1
+                    del self._idle_counts[worker_id]
                     self._speeds[worker_id] = TRIAL_SHARE
                     self._samples[worker_id] = deque(maxlen=SAMPLE_COUNT)
+
+    def record_miss(self, worker_id: str) -> None:
+        """Take the share of a worker that sent no report, because its rows lose whole rounds."""
+        self._speeds[worker_id] = MIN_SPEED
+        self._samples[worker_id] = deque(maxlen=SAMPLE_COUNT)
 
     def forget_worker(self, worker_id: str) -> None:
         for estimates in (self._speeds, self._samples, self._loads, self._idle_counts):

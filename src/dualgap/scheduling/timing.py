@@ -60,6 +60,10 @@ class Timing:
         seconds = ROUNDS_PER_DEADLINE * self.get_round_seconds() + self.reload_seconds
         return max(MIN_DEADLINE_SECONDS, 2 * self.absence_seconds, self._backoff_factor * seconds)
 
+    def get_min_wait_seconds(self) -> float:
+        """Return the time for which a healthy worker may stall, or that a round takes."""
+        return max(MIN_DEADLINE_SECONDS / 2, self.absence_seconds, self.get_round_seconds())
+
     def get_transfer_timeout(self) -> float:
         return TRANSFER_TIMEOUT_DEADLINES * self.get_deadline_seconds()
 
@@ -71,7 +75,8 @@ class Timing:
             self._limits.setdefault(phase, deque(maxlen=SAMPLE_COUNT)).append(seconds)
 
     def record_round(self, seconds: float) -> None:
-        self._round_seconds.append(seconds)
+        """Clipping keeps a first round that a fault delayed from inflating every timeout."""
+        self._round_seconds.append(min(seconds, self.get_deadline_seconds()))
         self._backoff_factor = 1
 
     def record_aborted_round(self, seconds: float) -> None:
