@@ -91,7 +91,7 @@ def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch)
 
     run_attempt = WorkerJob._run_attempt
     monkeypatch.setattr(WorkerJob, "_run_attempt", start_late)
-    experiment.slow_down_worker(lambda _: True, factor=20)
+    experiment.slow_down_worker(lambda _: True, factor=50)
     experiment.simulation.run_scenario(run_jobs)
     assert not experiment.evicted_ids
 
@@ -161,6 +161,29 @@ def test_shard_of_a_paused_server_moves_within_the_attempt(experiment, message):
     experiment.cluster.bus.send_observers.append(pause_server)
     experiment.simulation.run_scenario(run_job)
     assert not experiment.evicted_ids
+
+
+def test_worker_that_waits_for_a_paused_server_keeps_its_share(experiment):
+    """The others have finished, and the leader has not yet declared the server absent."""
+    paused = []
+
+    def pause_server(source, target, name):
+        is_due = (source, name) == ("worker-0", "PushUpdate") and not paused
+        if is_due and experiment.states[-1].jobs[-1].round_count == 2:
+            paused.append(experiment.cluster.machines[target].loop)
+            experiment.cluster.scheduler.control_loop.call_later(
+                0.15, setattr, paused[0], "pause_count", 1
+            )
+            return 0.2
+        return 0
+
+    async def run_job():
+        rounds = await experiment.run_job("job")
+        paused[0].resume_process()
+        assert [record.included_workers for record in rounds[2:4]] == [WORKER_COUNT] * 2
+
+    experiment.cluster.bus.rules.append(pause_server)
+    experiment.simulation.run_scenario(run_job)
 
 
 def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(experiment):

@@ -147,7 +147,8 @@ class AttemptRunner:
             limit = self._compute_time_limit(attempt, attempt.list_complete_workers())
             limit = limit if limit < 0.9 * sent.time_limit_seconds else sent.time_limit_seconds
             seconds = self._term.membership.time - start_time
-            if owner_count - len(attempt.pending_workers) < count_quorum(owner_count):
+            has_quorum = owner_count - len(attempt.pending_workers) >= count_quorum(owner_count)
+            if not has_quorum or self._shards.has_silent_server():
                 quorum_seconds = seconds
             timeout = max(2 * quorum_seconds, WAIT_TIME_LIMITS * limit if limit < math.inf else 0)
             attempt.deadline_seconds = max(self._timing.get_deadline_seconds(), 2 * timeout)

@@ -68,6 +68,12 @@ class ShardPool:
         """Return the server address and the base state of each shard."""
         return tuple(zip((item.address for item in self._servers), self._references, strict=True))
 
+    def has_silent_server(self) -> bool:
+        """Tell whether a shard's server has missed a heartbeat, so that workers may wait for it."""
+        membership = self._term.membership
+        time = min(membership.members[item.node_id].last_heartbeat_time for item in self._servers)
+        return membership.time - time > 2 * membership.get_heartbeat_seconds()
+
     def replace_lost_servers(self) -> None:
         if not all(map(self._is_live, self._servers)):
             self._place_shards()

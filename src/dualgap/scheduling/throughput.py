@@ -16,8 +16,8 @@ MIN_CHANGE_FACTOR = 1.3
 # A slower worker would delay a round even with few rows, and gets none. A faster one needs memory.
 MIN_SHARE, MAX_SHARE = 0.25, 1.5
 SLOW_SHARE = 0.5
-# A worker without a share gets TRIAL_SHARE when its absence has cost about one attempt, which takes
-# as many attempts as there are workers. After a failed trial it waits up to this many times longer.
+# Workers without a share get TRIAL_SHARE once their idle time amounts to one attempt of all others.
+# After a failed trial, a worker waits twice as long, up to MAX_BACKOFF_FACTOR times.
 MAX_BACKOFF_FACTOR, TRIAL_SHARE, MIN_SPEED = 16, 0.3, 1e-3
 # Loads compete with an import and with each other, so only a large difference is the worker's own.
 LOAD_NOISE_FACTOR = 3.0
@@ -72,17 +72,17 @@ class Throughput:
             factor = 1.0 if self._speeds.get(worker_id) == TRIAL_SHARE else noise_factor
             prior = self._speeds.get(worker_id, 1.0) if len(samples) == SAMPLE_COUNT else 1.0
             self._set_speed(worker_id, min(max(samples), max(min(samples), prior)), factor)
-        for worker_id, speed in self._speeds.items():
-            if speed > TRIAL_SHARE:
-                del self._idle_counts[worker_id], self._trial_counts[worker_id]
-            elif worker_id not in seconds:
-                self._idle_counts[worker_id] += 1
-                count, trial_count = self._idle_counts[worker_id], self._trial_counts[worker_id]
-                if count >= len(seconds) * min(MAX_BACKOFF_FACTOR, 2**trial_count):
-                    self._trial_counts[worker_id] += 1
-                    del self._idle_counts[worker_id]
-                    self._speeds[worker_id] = TRIAL_SHARE
-                    self._samples[worker_id] = deque(maxlen=SAMPLE_COUNT)
+        for worker_id in seconds:
+            if self._speeds.get(worker_id, 1.0) > TRIAL_SHARE:
+                del self._trial_counts[worker_id]
+        slow_ids = [key for key, speed in self._speeds.items() if speed < TRIAL_SHARE]
+        for worker_id in (idle_ids := [key for key in slow_ids if key not in seconds]):
+            self._idle_counts[worker_id] += len(idle_ids)
+            factor = min(MAX_BACKOFF_FACTOR, 2 ** self._trial_counts[worker_id])
+            if self._idle_counts[worker_id] >= factor * len(seconds):
+                self._speeds[worker_id], self._idle_counts[worker_id] = TRIAL_SHARE, 0
+                self._samples[worker_id] = deque(maxlen=SAMPLE_COUNT)
+                self._trial_counts[worker_id] += 1
 
     def record_miss(self, worker_id: str) -> None:
         """Take the share of a worker that sent no report, because its rows lose whole rounds."""
