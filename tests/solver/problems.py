@@ -10,7 +10,6 @@ from benchmarks.matrices import convert_to_csr
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective
 from dualgap.data.rows import Rows
-from dualgap.solver.in_process import InProcessJob
 
 
 def generate_rows(
@@ -61,17 +60,3 @@ def compute_objective(rows: Rows, objective: Objective, weights, intercept: floa
     }[objective.loss]
     penalty = objective.l1 * np.abs(weights).sum() + objective.l2 / 2 * weights @ weights
     return float(np.average(losses, weights=rows.weights) + penalty)
-
-
-def train_and_check_bounds(
-    job: InProcessJob, rows: Rows, optimum: float, max_round_count: int, max_error=1e-9
-):
-    """Check the bounds of every round against optimum >= P*, and return the last round."""
-    for record in job.run_rounds(max_round_count):
-        if record.bounds is not None:
-            model = job.get_model(record.base)
-            primal = compute_objective(rows, job.problem.objective, *model)
-            assert primal <= record.bounds.primal <= primal * (1 + 1e-6) + max_error
-            assert record.bounds.dual <= optimum
-            assert primal - optimum <= record.gap
-    return record

@@ -40,7 +40,7 @@ class ProximalParameters(NamedTuple):
     sigma: float = 0.0
     gain_factor: float = 1.0
     local_momentum: float = 0.0
-    friction: float = 0.0
+    momentum_damping: float = 0.0
     weight_resolution: float = 0.0
     drift_resolution: float = 0.0
 
@@ -51,8 +51,8 @@ class AnchorRule(NamedTuple):
     momentum: float = 0.0
     dense_momentum: float = 0.0
     hold_share: float = 0.0
+    average_rate: float = 0.0
     damping: float = 0.0
-    attraction: float = 0.0
     relaxation: float = 1.0
 
 

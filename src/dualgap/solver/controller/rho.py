@@ -15,15 +15,15 @@ from dualgap.solver.parameters import ShardReduction
 from dualgap.solver.problem import Problem
 
 # The first step's hessian_share in a cold and in a warm start.
-COLD_SHARE, WARM_SHARE = 0.26, 0.04
+COLD_SHARE, WARM_SHARE = 0.2, 0.04
 _PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
 # The cycle of hessian_share, relative to its peak.
 _CYCLE = 1.0, 0.087, 0.0
-_ERROR_EXPONENT, _RESIDUAL_EXPONENT, _MAX_PEAK = 0.75, 0.58, 2.5
+_ERROR_EXPONENT, _RESIDUAL_EXPONENT, _MAX_PEAK = 0.68, 0.58, 2.5
 # The limits of the change of log(rho_scale). Its gain halves in _GAIN_HALF_LIFE steps, and falls
 # with each stall, so that a delayed response cannot sustain an oscillation.
 _MAX_DECREASE, _MAX_INCREASE, _GAIN_HALF_LIFE, _MIN_GAIN = 0.7, 0.15, 50.0, 0.3
-# Beyond this imbalance rho_scale is far off, and has an additional gain that does not fall.
+# Beyond this imbalance rho_scale is far off, and has an additional gain that no stall reduces.
 _MAX_IMBALANCE, _EXCESS_GAIN = 2.5, 0.15
 _DIVERGENCE_INCREASE = 0.6
 
@@ -58,16 +58,18 @@ def compute_scale_change(
     """Return the change of log(rho_scale). safeguard includes the step of signals."""
     if safeguard.step_count == 1 or safeguard.step_share < 1:
         return 0.0
+    gain = 1 / (1 + safeguard.step_count / _GAIN_HALF_LIFE)
     if safeguard.has_diverged:
-        return _DIVERGENCE_INCREASE
+        return gain * _DIVERGENCE_INCREASE
     tuning = get_tuning(problem)
     # Rounding suppresses dual steps. Without its term, a coarse quantum would drive rho to 0.
-    imbalance = math.log((signals.dual_movement + signals.rounding_residual) / signals.movement)
+    dual_movement = max(signals.dual_movement, min(signals.rounding_residual, signals.movement))
+    imbalance = math.log(dual_movement / signals.movement)
     bounded = min(_MAX_IMBALANCE, max(-_MAX_IMBALANCE, imbalance))
     change = tuning.bias + tuning.movement_weight * bounded
     change += tuning.curvature_weight * math.log(signals.row_curvature)
-    gain = max(_MIN_GAIN, safeguard.acceleration) / (1 + safeguard.step_count / _GAIN_HALF_LIFE)
+    change = min(_MAX_INCREASE, max(-_MAX_DECREASE, change))
+    change *= max(_MIN_GAIN, safeguard.acceleration)
     # Held slack stops the weights, which is no reason for a larger rho.
     excess = min(_MAX_IMBALANCE * (1 - hold_share), max(-_MAX_IMBALANCE, imbalance - bounded))
-    change = gain * min(_MAX_INCREASE, max(-_MAX_DECREASE, change)) + _EXCESS_GAIN * excess
-    return signals.processed_share * change
+    return gain * signals.processed_share * (change + _EXCESS_GAIN * excess)

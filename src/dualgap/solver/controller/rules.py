@@ -28,8 +28,8 @@ _DENSE_PEAK_SHARE, _MIN_DENSE_ACCELERATION = 0.12, 0.3
 _MOMENTUM_DELAY, _MOMENTUM_HESSIAN_SHARE = 1.5, 0.1
 # Slack is held once it costs about this share of the target gap, and F is this much larger at most.
 _SLACK_SHARE, _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 0.55, 6.0, 10.0
-# The running average of the weights moves by _DAMPING_SCALE / t.
-_DAMPING_SCALE, _MAX_DAMPING = 7.0, 0.2
+# The running average of the weights moves by _AVERAGE_SCALE / t.
+_AVERAGE_SCALE, _MAX_AVERAGE_RATE = 7.0, 0.2
 
 
 class Controller(msgspec.Struct, frozen=True):
@@ -135,7 +135,8 @@ def _choose_anchored_settings(
     # The fallback has none of the heuristics that these factors multiply.
     enabled = float(step_share == 1)
     acceleration = enabled * safeguard.acceleration
-    hessian_share = enabled * controller.hessian_share
+    # The cycle is unstable if the workers' rows differ much, so stalls end it first.
+    hessian_share = acceleration**3 * controller.hessian_share
     dense_scale = controller.rho_scale / max(_MIN_DENSE_ACCELERATION, acceleration) ** 2
     dense_scale *= (problem.curvature * problem.weight_sum) ** (tuning.rho_exponent - 1)
     margin = tuning.margin_share * step_share * problem.target_gap * problem.weight_sum
@@ -146,7 +147,7 @@ def _choose_anchored_settings(
         dense_share=tuning.dense_rho * dense_scale + _DENSE_PEAK_SHARE * hessian_share,
         gain_factor=1 + acceleration * ((tuning.gain_factor if step else tuning.first_gain) - 1),
         local_momentum=acceleration * tuning.local_momentum * step / (step + _MOMENTUM_DELAY),
-        friction=tuning.friction,
+        momentum_damping=tuning.momentum_damping,
     )
     # A large rho would turn the anchor's momentum into a large change of v.
     momentum_share = acceleration / (1 + (hessian_share / _MOMENTUM_HESSIAN_SHARE) ** 2)
@@ -154,8 +155,8 @@ def _choose_anchored_settings(
         momentum=momentum_share * tuning.momentum,
         dense_momentum=momentum_share * tuning.dense_momentum,
         hold_share=enabled * hold_share,
-        damping=min(_MAX_DAMPING, _DAMPING_SCALE / (step + 1)),
-        attraction=enabled * tuning.attraction,
+        average_rate=min(_MAX_AVERAGE_RATE, _AVERAGE_SCALE / (step + 1)),
+        damping=enabled * tuning.anchor_damping,
         relaxation=step_share,
     )
     pass_count = count_passes(problem)

@@ -25,12 +25,12 @@ class Tuning(NamedTuple):
     gain_factor: float
     curvature_factor: float
     local_momentum: float
-    friction: float
+    momentum_damping: float
     revisit_share: float
     # See AnchorRule.
     momentum: float
     dense_momentum: float
-    attraction: float
+    anchor_damping: float
     # The share of the target gap that the L1 margin costs.
     margin_share: float
 
@@ -38,22 +38,22 @@ class Tuning(NamedTuple):
 TUNINGS = {
     "l2": Tuning(
         rho_exponent=0.5,
-        cold_rho=2.2,
-        warm_rho=0.65,
-        dense_rho=0.4,
-        peak_share=2.4,
-        bias=-0.17,
-        movement_weight=0.18,
-        curvature_weight=0.0,
-        first_gain=1.3,
-        gain_factor=0.6,
+        cold_rho=1.8,
+        warm_rho=0.45,
+        dense_rho=0.6,
+        peak_share=2.2,
+        bias=-0.082,
+        movement_weight=0.16,
+        curvature_weight=0.021,
+        first_gain=1.1,
+        gain_factor=0.71,
         curvature_factor=0.51,
         local_momentum=0.9,
-        friction=0.6,
+        momentum_damping=0.6,
         revisit_share=0.0,
         momentum=0.58,
-        dense_momentum=0.75,
-        attraction=0.0,
+        dense_momentum=0.87,
+        anchor_damping=0.0,
         margin_share=0.2,
     ),
     "l1": Tuning(
@@ -69,11 +69,11 @@ TUNINGS = {
         gain_factor=0.61,
         curvature_factor=0.53,
         local_momentum=0.96,
-        friction=0.12,
+        momentum_damping=0.12,
         revisit_share=0.0,
         momentum=0.15,
         dense_momentum=0.31,
-        attraction=0.0,
+        anchor_damping=0.0,
         margin_share=0.045,
     ),
     "hinge": Tuning(
@@ -89,11 +89,11 @@ TUNINGS = {
         gain_factor=0.61,
         curvature_factor=0.86,
         local_momentum=1.0,
-        friction=2.8,
+        momentum_damping=2.8,
         revisit_share=1.0,
         momentum=0.21,
         dense_momentum=0.3,
-        attraction=0.54,
+        anchor_damping=0.65,
         margin_share=0.2,
     ),
 }

@@ -12,10 +12,10 @@ from dualgap.solver.method.penalty import apply_soft_threshold
 from dualgap.solver.parameters import AnchorRule, ProximalParameters
 
 # The rows of an anchor. CENTER is c of the next step, SOLUTION the last z before its rounding, and
-# AVERAGE the running average of the solutions. STREAK counts the steps since the last restart.
-CENTER, SOLUTION, AVERAGE, STREAK = range(4)
+# AVERAGE the running average of the solutions. AGE counts the steps since the last restart.
+CENTER, SOLUTION, AVERAGE, AGE = range(4)
 ANCHOR_ROW_COUNT = 4
-_STREAK_LENGTH = 10.0
+_RAMP_LENGTH = 10.0
 
 
 def create_anchor(weights: Floats) -> Floats:
@@ -78,17 +78,18 @@ def move_anchor(
 ) -> Floats:
     """Return the next anchor. solution is the result of solve_columns for proximal.
 
-    A momentum rises over _STREAK_LENGTH steps, and restarts when it overshoots.
+    A momentum rises over _RAMP_LENGTH steps, and restarts when it overshoots.
     A shrinking weight has the slack l1_j - |v_j|, of which its anchor keeps hold_share. That stops
     the drift between collinear features, in which those that grow have |v_j| > l1_j.
-    With hinge loss, the weights rotate around the solution, so their average attracts the anchor.
+    With hinge loss, the weights rotate around the solution, so the anchor is damped toward their
+    average.
     """
     result = np.empty_like(anchor)
     for index in range(len(solution)):
         weight, center = solution[index], anchor[CENTER, index]
         change = weight - anchor[SOLUTION, index]
-        streak = min(anchor[STREAK, index] + 1, _STREAK_LENGTH) * ((weight - center) * change > 0)
-        next_center = weight + rule.momentum * streak / _STREAK_LENGTH * change
+        age = min(anchor[AGE, index] + 1, _RAMP_LENGTH) * ((weight - center) * change > 0)
+        next_center = weight + rule.momentum * age / _RAMP_LENGTH * change
         next_center += (rule.relaxation - 1.0) * (weight - center)
         if rule.hold_share and (center - weight) * weight > 0:
             column = compute_column(proximal, scales[0, index], scales[1, index])
@@ -96,10 +97,10 @@ def move_anchor(
             slack = min(column.l1, column.rho * abs(center - weight))
             held = weight + np.copysign(slack / next_rho, weight)
             next_center += rule.hold_share * (held - next_center)
-        lag = (1.0 - rule.damping) * (anchor[AVERAGE, index] - weight) * (rule.attraction > 0)
-        result[CENTER, index] = next_center + rule.attraction * rule.damping * lag
+        lag = (1.0 - rule.average_rate) * (anchor[AVERAGE, index] - weight) * (rule.damping > 0)
+        result[CENTER, index] = next_center + rule.damping * rule.average_rate * lag
         result[SOLUTION, index], result[AVERAGE, index] = weight, weight + lag
-        result[STREAK, index] = streak
+        result[AGE, index] = age
     return result
 
 
@@ -107,6 +108,6 @@ def move_dense_anchor(rule: AnchorRule, anchor: Floats, solution: Floats) -> Flo
     """Like move_anchor. These columns move together, so their momentum has no restart."""
     center = solution + rule.dense_momentum * (solution - anchor[SOLUTION])
     center += (rule.relaxation - 1.0) * (solution - anchor[CENTER])
-    lag = (1.0 - rule.damping) * (anchor[AVERAGE] - solution) * (rule.attraction > 0)
-    center += rule.attraction * rule.damping * lag
-    return np.stack([center, solution, solution + lag, anchor[STREAK]])
+    lag = (1.0 - rule.average_rate) * (anchor[AVERAGE] - solution) * (rule.damping > 0)
+    center += rule.damping * rule.average_rate * lag
+    return np.stack([center, solution, solution + lag, anchor[AGE]])

@@ -61,7 +61,7 @@ def compute_column(proximal: ProximalParameters, square_sum: float, mean_square:
 @compile_kernel(forceinline=True)
 def compute_local_momentum(proximal: ProximalParameters, ratio: float) -> float:
     """A worker's share of v_j moves by only ratio = (l2 + rho_j) / H_j of its error in a step."""
-    return proximal.local_momentum / (1.0 + proximal.friction * ratio)
+    return proximal.local_momentum / (1.0 + proximal.momentum_damping * ratio)
 
 
 @compile_kernel(forceinline=True)

@@ -26,9 +26,9 @@ from dualgap.solver.kernels.limb_tables import (
 )
 from dualgap.solver.kernels.numbering import MISSING
 from dualgap.solver.method.anchor import (
+    AGE,
     ANCHOR_ROW_COUNT,
     CENTER,
-    STREAK,
     create_anchor,
     measure_columns,
     move_anchor,
@@ -142,7 +142,7 @@ class ShardState:
             model.weight_indices[part], model.drift_indices[part], weights[part] = quantize_model(
                 step.proximal, scales, solution, anchor[CENTER], shared, base_shared
             )
-            anchor[:STREAK] -= weights[part]
+            anchor[:AGE] -= weights[part]
             offsets[:, part] = anchor
         state = replace(base, sums=sums, weights=weights, anchor=offsets)
         state = replace(state, summary=summarize_columns(sums, step.repair, weights))
@@ -173,7 +173,7 @@ class ShardState:
         for start in range(0, len(shared), _CHUNK_SIZE):
             part = slice(start, start + _CHUNK_SIZE)
             anchor = self.anchor[:, part].astype(np.float64)
-            anchor[:STREAK] += self.weights[part]
+            anchor[:AGE] += self.weights[part]
             yield part, self.columns.scales[:, part].copy(), anchor, base_shared[part], shared[part]
 
     def _encode_weights(self) -> bytes:
