@@ -14,6 +14,8 @@ TYPED_TEXT = re.compile(
     r" ?(?:Z|UTC|(?P<zone>[-+]\d\d(?::?\d\d)?))?",
     re.ASCII,
 )
+# In lower case, every match of TYPED_TEXT contains one of these.
+TYPED_PARTS = (b"true", b"false", b".", b"-", b"+", b":")
 CROSS_SEPARATOR = "\x1f"
 
 

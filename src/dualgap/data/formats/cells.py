@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from dualgap.data.categories import TYPED_TEXT, format_category
+from dualgap.data.categories import TYPED_PARTS, TYPED_TEXT, format_category
 from dualgap.data.formats.text import quote_text
 from dualgap.data.specification import HashingVersion
 from dualgap.errors import InvalidInputError, InvalidRowError
@@ -82,11 +82,13 @@ def encode_categories(
         ) from None
     except InvalidRowError as error:
         raise InvalidRowError(str(error), int(np.argmax(positions == error.row_index))) from None
+    # Arrow compiles a pattern at every call, so each is used only if the text can match it.
+    content = (categories.buffers()[2] or pa.py_buffer(b"")).to_pybytes().lower()
     # pandas writes the integer 7 as 7.0 in exactly those files where its column has a missing cell.
     for separator in ".," if has_decimal_comma else ".":
-        if f"{separator}0".encode() in (categories.buffers()[2] or pa.py_buffer(b"")).to_pybytes():
+        if f"{separator}0".encode() in content:
             categories = pc.replace_substring_regex(categories, rf"^(-?\d+)[{separator}]0+$", r"\1")
-    if version > 1:
+    if version > 1 and (not content.isascii() or any(part in content for part in TYPED_PARTS)):
         is_typed = pc.match_substring_regex(categories, f"^(?:{TYPED_TEXT.pattern})$")
         is_typed = pc.or_(is_typed, pc.invert(pc.string_is_ascii(categories)))
         if is_typed.true_count:
