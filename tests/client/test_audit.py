@@ -10,7 +10,7 @@ from dualgap import Client, LocalCluster
 from dualgap.cli.main import main
 from dualgap.client.connection import Connection
 from dualgap.errors import CollectedError, InvalidInputError, NotCertifiedError
-from dualgap.node import audit_tasks
+from dualgap.node import block_groups
 from dualgap.protocol.api import GetVersion, OpenImport
 from dualgap.protocol.manifest import Manifest
 from dualgap.solver.parameters import StepKind
@@ -139,13 +139,13 @@ def test_audit_detects_another_served_model(shared_client, audited_version, monk
 
 
 def test_audit_detects_other_rows(shared_client, audited_version, monkeypatch):
-    decode_block = audit_tasks.decode_block
+    decode_blocks = block_groups.decode_blocks
 
     def decode_and_negate_labels(content):
-        rows = decode_block(content)
+        rows = decode_blocks(content)
         return dataclasses.replace(rows, labels=1 - rows.labels)
 
-    monkeypatch.setattr(audit_tasks, "decode_block", decode_and_negate_labels)
+    monkeypatch.setattr(block_groups, "decode_blocks", decode_and_negate_labels)
     assert "outside their feasible range" in shared_client.audit_version(MODEL).mismatches[0]
 
 

@@ -15,7 +15,7 @@ from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_tota
 from dualgap.solver.certificate.bounds import Bounds
 from dualgap.solver.kernels.codecs import decode_integers
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.local.matrix import BlockGroup, BlockSelection
 from dualgap.solver.shard.state import decode_shard_state
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.weights import WeightIndex, decode_weight_part
@@ -136,7 +136,11 @@ class RoundChecker:
         base = replicas.get_record(manifest.base, Manifest)
         auditor = RowAuditor(problem, manifest.solver, *model, Threads())
         rows = create_original_rows(tuple(partition.identity for partition in plan.partitions))
-        auditor.add_blocks({0: rows}, [BlockSelection(0)], [self._read_duals(manifest)])
+        auditor.add_groups(
+            [BlockGroup(rows, {0: rows.row_count})],
+            [BlockSelection(0)],
+            [self._read_duals(manifest)],
+        )
         row_audit, updates = auditor.finish_audit()
         shard_audits = []
         for index, update in enumerate(updates):

@@ -13,7 +13,7 @@ from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_totals
 from dualgap.solver.in_process import InProcessJob
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.local.matrix import BlockGroup, BlockSelection
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import get_dense_model, plan_step
@@ -163,7 +163,9 @@ class Job(InProcessJob):
         auditor = RowAuditor(problem, head.state, *self.get_model(), Threads(2))
         for key, rows in self.data.blocks.items():
             selection = [BlockSelection(key, self.data.weight_scales[key])]
-            auditor.add_blocks({key: rows}, selection, [head.duals[key]])
+            auditor.add_groups(
+                [BlockGroup(rows, {key: rows.row_count})], selection, [head.duals[key]]
+            )
         audit, updates = auditor.finish_audit()
         shards = []
         for shard, base_shard, update in zip(head.shards, base.shards, updates, strict=True):

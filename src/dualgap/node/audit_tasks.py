@@ -11,9 +11,9 @@ from functools import partial
 from itertools import chain
 
 from dualgap.concurrency import gather_results, map_concurrently, run_blocking
-from dualgap.data.blocks import decode_block
 from dualgap.legacy.objective import sum_losses
 from dualgap.node.block_batches import SCAN_BATCH_SIZE, batch_blocks, decode_batch
+from dualgap.node.block_groups import decode_groups
 from dualgap.node.committed_state import (
     RECORD_TIMEOUT,
     ManifestVersion,
@@ -22,10 +22,10 @@ from dualgap.node.committed_state import (
     read_plan_blocks,
     read_shard,
 )
-from dualgap.node.duals import read_duals
+from dualgap.node.duals import Duals, read_duals
 from dualgap.node.retries import retry_unavailable
 from dualgap.node.stored_models import read_model, read_weights
-from dualgap.protocol.manifest import Block, GroupIndex, Manifest, create_weight_index, select_block
+from dualgap.protocol.manifest import Block, Manifest, create_weight_index, select_block
 from dualgap.protocol.records import Dataset
 from dualgap.protocol.worker_operations import AuditShare, SumLosses
 from dualgap.solver.certificate.audit import RowAudit, RowAuditor, ShardAudit, audit_shard
@@ -71,31 +71,31 @@ class AuditTasks:
         """Also return an update for each shard."""
         manifest, plan = await read_manifest(self._blobs, request.manifest)
         index, threads = create_weight_index(plan, manifest), Threads(self._thread_count)
-        weights = await read_weights(self._blobs, index)
         blocks = list(chain.from_iterable(await read_plan_blocks(self._blobs, plan)))
+        owners = list_owners(manifest)[request.share_index :: request.share_count]
+        groups = [group for group in manifest.groups if group.worker_id in owners]
+        weights = await read_weights(self._blobs, index)
         auditor = RowAuditor(plan.problem, manifest.solver, weights, index.intercept, threads)
-        group_index, lock = GroupIndex(manifest.groups), asyncio.Lock()
-        decoding_threads = Threads(self._thread_count)
+        lock, decoding_threads = asyncio.Lock(), Threads(self._thread_count)
 
-        async def add_batch(batch: list[Block]) -> None:
-            groups = group_index.select_groups([block.block_id for block in batch])
-            read = partial(read_duals, self._blobs, groups, blocks, READ_TIMEOUT)
-            duals = await retry_unavailable(read, RETRY_TIMEOUT)
+        async def add_batch(duals: dict[int, Duals], batch: list[Block]) -> None:
             contents = await self._read_rows(batch)
-            rows = await run_blocking(decoding_threads.map_items, decode_block, contents)
+            rows = await run_blocking(decode_groups, batch, contents, decoding_threads)
             async with lock:
                 await run_blocking(
-                    auditor.add_blocks,
-                    {block.key: part for block, part in zip(batch, rows, strict=True)},
+                    auditor.add_groups,
+                    rows,
                     list(map(select_block, batch)),
                     [duals[block.block_id] for block in batch],
                 )
 
-        owners = list_owners(manifest)[request.share_index :: request.share_count]
-        groups = (group for group in manifest.groups if group.worker_id in owners)
-        share = (blocks[block_id] for group in groups for block_id in group.block_ids)
-        batches = batch_blocks(share, 2 * SCAN_BATCH_SIZE * self._thread_count)
-        await map_concurrently(add_batch, batches, CONCURRENT_BATCH_COUNT)
+        # A chunk of duals may span any blocks of its group, so each group's are read at once.
+        for group in groups:
+            read = partial(read_duals, self._blobs, [group], blocks, READ_TIMEOUT)
+            add_blocks = partial(add_batch, await retry_unavailable(read, RETRY_TIMEOUT))
+            members = (blocks[block_id] for block_id in group.block_ids)
+            batches = batch_blocks(members, 2 * SCAN_BATCH_SIZE * self._thread_count)
+            await map_concurrently(add_blocks, batches, CONCURRENT_BATCH_COUNT)
         return await run_blocking(auditor.finish_audit)
 
     async def audit_shard(

@@ -1,12 +1,11 @@
 """Recomputes a version's sums, model and bounds from stored rows, duals and weights."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from dualgap.data.rows import Rows
 from dualgap.solver.certificate.bounds import (
     Bounds,
     compute_bounds,
@@ -20,7 +19,7 @@ from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_CO
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings
 from dualgap.solver.local.block_scanner import BlockScanner, never_expire
-from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
+from dualgap.solver.local.matrix import BlockGroup, BlockSelection, LocalMatrix
 from dualgap.solver.local.model import LocalModel
 from dualgap.solver.local.scans import SparseSums
 from dualgap.solver.parameters import ColumnSummary, ShardStep, StepKind
@@ -70,15 +69,15 @@ class RowAuditor:
         self._dense_sums = np.zeros((VALUED_LIMB_COUNT, problem.dense_count), np.int64)
         self._row_count = self._infeasible_count = self._weight_count = 0
 
-    def add_blocks(
+    def add_groups(
         self,
-        rows: Mapping[int, Rows],
+        groups: Sequence[BlockGroup],
         selection: Sequence[BlockSelection],
         duals: Sequence[Integers],
     ) -> None:
-        """rows has the stored rows of each key of selection, without any weight scale."""
+        """groups has the stored rows of selection, without any weight scale."""
         matrix, stored = self._matrix, np.concatenate(duals)
-        matrix.add_blocks(rows)
+        matrix.add_groups(groups)
         count, start = matrix.numbering.count, self._weight_count
         self._sums = SparseSums(*map(extend_array, self._sums, (count, matrix.slots.count)))
         sparse_weights, self._weight_count = self._sums.binary.view(np.float64), count
@@ -94,7 +93,7 @@ class RowAuditor:
         self._dense_sums += sums.dense_sums
         self._infeasible_count += int(np.count_nonzero(feasible != stored))
         self._row_count += len(stored)
-        matrix.remove_blocks(rows)
+        matrix.remove_blocks(item.key for item in selection)
 
     def finish_audit(self) -> tuple[RowAudit, list[bytes]]:
         """Also return an update for the StatisticsSum of each shard."""
