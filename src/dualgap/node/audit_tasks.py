@@ -37,8 +37,8 @@ from dualgap.storage.digests import Buffer, Digest
 
 READ_TIMEOUT = 60.0
 RETRY_TIMEOUT = 15.0
-# One batch is fetched and decoded while another is added.
-CONCURRENT_BATCH_COUNT = 2
+# One batch is fetched and decoded, one is numbered, and one is scanned.
+CONCURRENT_BATCH_COUNT = 3
 
 
 def list_owners(manifest: Manifest) -> list[str]:
@@ -76,18 +76,15 @@ class AuditTasks:
         groups = [group for group in manifest.groups if group.worker_id in owners]
         weights = await read_weights(self._blobs, index)
         auditor = RowAuditor(plan.problem, manifest.solver, weights, index.intercept, threads)
-        lock, decoding_threads = asyncio.Lock(), Threads(self._thread_count)
+        decoding_threads = Threads(self._thread_count)
 
         async def add_batch(duals: dict[int, Duals], batch: list[Block]) -> None:
             contents = await self._read_rows(batch)
             rows = await run_blocking(decode_groups, batch, contents, decoding_threads)
-            async with lock:
-                await run_blocking(
-                    auditor.add_groups,
-                    rows,
-                    list(map(select_block, batch)),
-                    [duals[block.block_id] for block in batch],
-                )
+            block_duals = [duals[block.block_id] for block in batch]
+            await run_blocking(
+                auditor.add_groups, rows, list(map(select_block, batch)), block_duals
+            )
 
         # A chunk of duals may span any blocks of its group, so each group's are read at once.
         for group in groups:

@@ -1,5 +1,6 @@
 """Recomputes a version's sums, model and bounds from stored rows, duals and weights."""
 
+import threading
 from collections.abc import Sequence
 
 import msgspec
@@ -14,7 +15,7 @@ from dualgap.solver.certificate.bounds import (
 )
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.block import DenseBlock, choose_dense_repair
-from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
+from dualgap.solver.kernels.arrays import Floats, Indices, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings
@@ -24,10 +25,17 @@ from dualgap.solver.local.model import LocalModel
 from dualgap.solver.local.scans import SparseSums
 from dualgap.solver.parameters import ColumnSummary, ShardStep, StepKind
 from dualgap.solver.problem import Problem
-from dualgap.solver.shard.state import WEIGHTS_PART, ShardState, create_shard_sums
+from dualgap.solver.shard.state import (
+    WEIGHTS_PART,
+    ShardState,
+    create_shard_state,
+    create_shard_sums,
+)
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.solver.steps import SolverState, choose_dual_repair, summarize_model
 from dualgap.storage.weights import decode_weight_part
+
+_CHUNK_SIZE = 2**16
 
 
 class RowAudit(msgspec.Struct, frozen=True):
@@ -45,7 +53,10 @@ class ShardAudit(msgspec.Struct, frozen=True):
 
 
 class RowAuditor:
-    """Takes any blocks of a job, a few at a time. weights and intercept are the stored model."""
+    """Takes any blocks of a job, a few at a time. weights and intercept are the stored model.
+
+    Numbering new features is serial, so concurrent calls number one batch while they scan another.
+    """
 
     def __init__(
         self,
@@ -61,13 +72,16 @@ class RowAuditor:
             [intercept] * problem.objective.fit_intercept, weights[list(problem.dense_features)]
         )
         self._matrix = LocalMatrix(problem.dense_features, threads)
+        # Pages that no feature reaches take no memory, and growing the array would copy it.
+        capacity = min(problem.feature_count, problem.nonzero_count)
         self._sums = SparseSums(
-            np.zeros((0, 1 + BINARY_LIMB_COUNT), np.int64),
+            extend_array(np.zeros((0, 1 + BINARY_LIMB_COUNT), np.int64), capacity),
             np.zeros((0, VALUED_LIMB_COUNT), np.int64),
         )
         self._row_sums = np.zeros(SUM_COUNT)
         self._dense_sums = np.zeros((VALUED_LIMB_COUNT, problem.dense_count), np.int64)
         self._row_count = self._infeasible_count = self._weight_count = 0
+        self._numbering_lock, self._scan_lock = threading.Lock(), threading.Lock()
 
     def add_groups(
         self,
@@ -76,12 +90,30 @@ class RowAuditor:
         duals: Sequence[Integers],
     ) -> None:
         """groups has the stored rows of selection, without any weight scale."""
-        matrix, stored = self._matrix, np.concatenate(duals)
-        matrix.add_groups(groups)
-        count, start = matrix.numbering.count, self._weight_count
-        self._sums = SparseSums(*map(extend_array, self._sums, (count, matrix.slots.count)))
-        sparse_weights, self._weight_count = self._sums.binary.view(np.float64), count
-        sparse_weights[start:count, 0] = self._weights[matrix.numbering.get_features()[start:]]
+        with self._numbering_lock:
+            self._matrix.add_groups(groups)
+            features, slot_count = self._matrix.numbering.get_features(), self._matrix.slots.count
+        with self._scan_lock:
+            self._sums = SparseSums(*map(extend_array, self._sums, (len(features), slot_count)))
+            self._scan_blocks(selection, self._copy_weights(features), np.concatenate(duals))
+
+    def _copy_weights(self, features: Indices) -> Floats:
+        """Store the weight of each new number beside its sums."""
+        weights = self._sums.binary.view(np.float64)
+        starts = range(self._weight_count, len(features), _CHUNK_SIZE)
+
+        def copy_chunk(start: int) -> None:
+            chunk = features[start : start + _CHUNK_SIZE]
+            weights[start : start + len(chunk), 0] = self._weights.take(chunk)
+
+        self._matrix.threads.map_items(copy_chunk, starts)
+        self._weight_count = max(self._weight_count, len(features))
+        return weights
+
+    def _scan_blocks(
+        self, selection: Sequence[BlockSelection], sparse_weights: Floats, stored: Integers
+    ) -> None:
+        matrix = self._matrix
         settings = create_row_settings(self._problem, matrix.frequent_count, False)
         scanner = BlockScanner(matrix, selection, settings, self._dense_weights, sparse_weights)
         if len(stored) != scanner.table.first_rows[-1]:
@@ -110,7 +142,7 @@ def audit_shard(
     base_state: SolverState,
     step: ShardStep,
 ) -> ShardAudit:
-    """total covers every row. step derived shard from base, or from a state that is not stored."""
+    """total covers every row. step derived shard from base, or from the job's starting weights."""
     problem = shard.sums.problem
     sums = create_shard_sums(problem, total.binary.get_table(), total.valued.get_table())
     features, weights = decode_weight_part(shard.parts[WEIGHTS_PART])
@@ -126,6 +158,8 @@ def audit_shard(
             and np.array_equal(weights, shard.weights[shard.weights != 0])
         ),
     }
+    if base is None and not problem.is_warm:
+        base = create_shard_state(problem, shard.index, features[:0], weights[:0])
     if all(checks.values()):
         expected = base or shard
         if base and step.kind != StepKind.CALIBRATE:
