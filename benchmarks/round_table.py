@@ -165,13 +165,15 @@ def format_counts(counts: Sequence[float]) -> str:
     return ", ".join(f"{count:g}" for count in counts)
 
 
-def print_generated_table(pool: Pool, row_count: int, worker_count: int) -> None:
+def print_generated_table(
+    pool: Pool, row_count: int, worker_count: int, seeds: Sequence[int]
+) -> None:
     print(f"| Problem | Target | Median | {' | '.join(f'By {key}' for key in PARTITION_KEYS)} |")
     print("|---" * (3 + len(PARTITION_KEYS)) + "|")
     for case in CASES:
         function = functools.partial(count_case_rounds, row_count, worker_count, case)
-        counts = pool.starmap(function, itertools.product(PARTITION_KEYS, SEEDS), 1)
-        cells = " | ".join(map(format_counts, np.reshape(counts, (-1, len(SEEDS))).tolist()))
+        counts = pool.starmap(function, itertools.product(PARTITION_KEYS, seeds), 1)
+        cells = " | ".join(map(format_counts, np.reshape(counts, (-1, len(seeds))).tolist()))
         median = statistics.median(counts)
         print(f"| {case.name} | {case.target_round_count} | {median:g} | {cells} |", flush=True)
 
@@ -205,6 +207,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=2_000_000)
     parser.add_argument("--workers", type=int, nargs="+", default=[400])
+    parser.add_argument("--seeds", type=int, nargs="+", default=SEEDS)
     parser.add_argument("--processes", type=int, default=min(8, os.cpu_count() or 1))
     parser.add_argument("--datasets", type=Path, help="train on these instead of generated rows")
     parser.add_argument("--plot", type=Path, help="write this SVG file instead of a table")
@@ -217,7 +220,7 @@ def main() -> None:
             compare_methods(pool, arguments.rows, arguments.workers[0], arguments.plot)
         else:
             for worker_count in arguments.workers:
-                print_generated_table(pool, arguments.rows, worker_count)
+                print_generated_table(pool, arguments.rows, worker_count, arguments.seeds)
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ from dualgap.solver.problem import Problem
 
 _STARTING_DUAL_BITS = 8
 # The squared quantum, the gap that it leaves, and the grids of the model, relative to the error.
-_QUANTUM_SHARE, _ROUNDING_SHARE, _WEIGHT_RESOLUTION, _DRIFT_RESOLUTION = 0.03, 0.005, 0.1, 0.1
+_QUANTUM_SHARE, _ROUNDING_SHARE, _WEIGHT_RESOLUTION, _DRIFT_RESOLUTION = 0.03, 0.005, 0.6, 0.6
 # On the finest grid, a column can contribute 2,048 times a typical margin.
 _MIN_RESOLUTION = 2.0**-50
 # Below this share of the target gap, the error falls by a bounded factor per step, so that one
