@@ -56,5 +56,11 @@ is mostly a job's load. It cannot use the loaded rows, because they are training
 the lock, together with other changes of the solver, it took 10.8, 7.2 and 7.6 s. Killing or pausing one of three
 workers during an audit of 9 s made it 23 and 25 s, which is one retry timeout more.
 
+On ten workers with 40M rows and 8 threads each, that version had not finished after 115 s, and a worker used 2.3
+cores. Two cores had hidden the serial work. Every batch read the indexes of its whole dual chain again, and small
+blocks were decoded one by one. With those fixed, 8M rows and 30M features still had 7.0 serial CPU seconds of 32:
+4.1 for inserting new features, 2.1 for growing the sums, and 0.8 for copying weights. Allocating the sums once and
+copying on all threads left 3.6 of 27, which now overlap the scans of the previous batch.
+
 The audit reported no mismatch for 676 versions of random hard inputs, cold and warm, with statistics, solve and
 repair steps.
