@@ -85,3 +85,6 @@ Longest time without a read, and without a new version, with 100 readers on real
 | The same with three | 1.6, 2.0, 1.2 | 2.5, 2.1, 2.7 |
 
 With the leader, the lease's expiry follows etcd's election, because it counts only successful polls.
+
+A fourth run of the last four rows, after the solver was replaced and with simulator seeds on the same cores, gave 1.9
+and 5.1, 1.4 and 5.3, 1.3 and 3.2, and 1.8 and 2.7 s. So a third simultaneous fault, the leader's, can exceed 5 s.
