@@ -4,6 +4,7 @@ from dualgap import LocalCluster
 from dualgap.client.temporary_cluster import TemporaryClient
 from dualgap.errors import UnavailableError
 from tests.client.problems import create_problem
+from tests.coordinator.helpers import ENDLESS_OPTIONS
 
 
 @pytest.mark.parametrize("node_id", ["worker-0", "server-0", "coordinator-0"])
@@ -12,7 +13,10 @@ def test_waiting_for_a_job_ends_with_the_name_of_a_killed_node(node_id):
         client.import_matrix("rows", *create_problem())
         with pytest.raises(UnavailableError, match=f"{node_id} .* has exited"):
             client.train_model(
-                "model", "rows", gap=1e-30, on_progress=lambda _: cluster.kill_nodes([node_id])
+                "model",
+                "rows",
+                **ENDLESS_OPTIONS,
+                on_progress=lambda _: cluster.kill_nodes([node_id]),
             )
 
 

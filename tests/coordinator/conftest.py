@@ -46,7 +46,7 @@ def url(cluster, client, certified_version):
 def running_job(url, unique_name):
     """The name of a job, and of its model, that has committed several rounds."""
     body = {"id": unique_name, "model": unique_name, **ENDLESS_JOB_FIELDS}
-    body["l2"] = f"{next(PENALTY_FACTORS)}/n"
+    body["l2"] *= next(PENALTY_FACTORS)
     send_request("POST", f"{url}/v1/jobs", body).parse_json()
     wait_until(lambda: get_json(f"{url}/v1/jobs/{unique_name}")["rounds"] >= 5)
     yield unique_name

@@ -15,8 +15,9 @@ from tests.client.problems import create_problem
 DATASET = "rows"
 CERTIFIED_MODEL = "clicks"
 CERTIFIED_JOB = "daily:2025-01-01+a@b"
-# The rounding error bound of a certificate exceeds this gap, so the job runs until it is cancelled.
-ENDLESS_JOB_FIELDS = {"dataset": DATASET, "gap": 1e-30, "max_rounds": 10**9, "method": "cocoa+"}
+# With so weak a penalty, this method barely lowers the gap, so the job runs until it is cancelled.
+ENDLESS_OPTIONS = {"l2": 1e-9, "gap": 1e-30, "max_rounds": 10**9, "method": "cocoa+"}
+ENDLESS_JOB_FIELDS = {"dataset": DATASET, **ENDLESS_OPTIONS}
 
 
 @dataclass
