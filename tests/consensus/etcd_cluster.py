@@ -26,7 +26,8 @@ async def retry_operation(operation, *arguments):
 async def wait_until_exited(process):
     with contextlib.suppress(psutil.NoSuchProcess):
         async with asyncio.timeout(60):
-            while process.status() != psutil.STATUS_ZOMBIE:
+            # The other threads of a zombie may still hold its sockets.
+            while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
                 await asyncio.sleep(0.02)
 
 
