@@ -194,8 +194,9 @@ def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(experiment)
     async def run_job():
         rounds = await experiment.run_job("job", gap=1e-6)
         counts = [record.included_workers for record in rounds]
-        assert counts[2:5] == [WORKER_COUNT, WORKER_COUNT - 1, WORKER_COUNT - 1]
-        assert WORKER_COUNT in counts[5:]
+        assert counts[2:4] == [WORKER_COUNT, WORKER_COUNT - 1]
+        assert counts[5:9] == [WORKER_COUNT - 1] * 4, counts
+        assert WORKER_COUNT in counts[9:]
 
     experiment.cluster.bus.rules.append(drop_announcement)
     experiment.simulation.run_scenario(run_job)

@@ -119,6 +119,20 @@ def test_moved_window_loads_only_new_blocks_and_those_of_a_restarted_worker():
     assert len(after["worker-0000"]) == pytest.approx((400 + 760) / 10, abs=2)
 
 
+def test_lent_blocks_return_without_a_load():
+    shares = create_shares(4)
+    assignment = create_assignment(TABLE, shares)
+    before = assignment.owned_blocks
+    assignment.spread_blocks(before["worker-0003"], create_shares(3))
+    assignment.confirm_load("worker-0000", assignment.start_load("worker-0000"))
+    late_ids = assignment.start_load("worker-0001")
+    assert assignment.owned_blocks != before
+    assignment.return_blocks("worker-0003", before["worker-0003"])
+    assignment.confirm_load("worker-0001", late_ids)
+    assert assignment.owned_blocks == before
+    assert not load_targets(assignment, shares)
+
+
 def test_dropped_blocks_are_neither_owned_nor_loaded_again():
     shares = create_shares(4)
     assignment = create_assignment(TABLE, shares)

@@ -28,8 +28,8 @@ WAIT_TIME_LIMITS = 1.5
 class AttemptRunner:
     def __init__(self, term: Term, workers: WorkerPool, shards: ShardPool, timing: Timing) -> None:
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
-        # For each worker of the last attempt: the start of the last attempt that it answered.
-        self._answer_times: dict[str, float] = {}
+        # For each worker that missed the last attempt: the start of the first one that it missed.
+        self._miss_times: dict[str, float] = {}
         # The workers that did not complete the last attempt.
         self._stragglers: set[str] = set()
 
@@ -48,7 +48,7 @@ class AttemptRunner:
         """
         pool, timing, get_time = self._pool, self._timing, self._term.context.get_monotonic_time
         selected, wait_start_time = None if block_ids is None else set(block_ids), get_time()
-        await self._wait_for_owners(phase, selected)
+        workers, lent_blocks = dict(pool.workers), await self._wait_for_owners(phase, selected)
         self._shards.assign_servers(pool.manifest)
         owned_blocks, costs = pool.scheduler.owned_blocks, pool.scheduler.get_costs()
         groups, selected_ids = {}, {}
@@ -87,6 +87,9 @@ class AttemptRunner:
                     self._call_worker(attempt, pool.workers[key], selected_ids.get(key))
                 )
             await self._wait_for_reports(attempt, len(owned_blocks), tasks)
+        for key, lent_ids in lent_blocks.items():
+            if pool.shares.get(key) and pool.workers[key] is workers.get(key):
+                pool.scheduler.return_blocks(key, lent_ids)
         self._record_failures(attempt, start_time)
         if groups and not attempt.included:
             pool.rebalance_blocks()
@@ -96,8 +99,13 @@ class AttemptRunner:
         pool.rebalance_blocks()
         return attempt
 
-    async def _wait_for_owners(self, phase: Phase, selected: set[int] | None) -> None:
-        """A pass may omit some blocks. Other phases need all, and avoid the last stragglers."""
+    async def _wait_for_owners(
+        self, phase: Phase, selected: set[int] | None
+    ) -> dict[str, Sequence[int]]:
+        """A pass may omit some blocks. Other phases need all, and avoid the last stragglers.
+
+        Returns the blocks of each avoided worker.
+        """
         pool, count_unowned = self._pool, self._pool.scheduler.count_unowned_blocks
         await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds() / 2)
         avoided: dict[str, Sequence[int]] = {}
@@ -109,6 +117,7 @@ class AttemptRunner:
         await pool.avoid_workers(avoided)
         max_count = pool.table.current_count // 2 if phase == "pass" else 0
         await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
+        return avoided
 
     async def _call_worker(
         self, attempt: Attempt, worker: NodeIdentity, block_ids: tuple[int, ...] | None
@@ -171,7 +180,7 @@ class AttemptRunner:
 
     def _record_failures(self, attempt: Attempt, start_time: float) -> None:
         """Blame a server that many workers cannot reach, and workers that fail alone."""
-        pool, time, previous_times = self._pool, self._term.membership.time, self._answer_times
+        pool, time, previous_times = self._pool, self._term.membership.time, self._miss_times
         counts = Counter(failure.server_address for failure in attempt.failures.values())
         for address, count in counts.items():
             if address is not None and 3 * count > len(pool.workers):
@@ -179,12 +188,13 @@ class AttemptRunner:
         for worker_id, failure in attempt.failures.items():
             is_own_fault = bool(attempt.included) and not failure.is_storage_full
             pool.record_error(worker_id, failure.create_error(), is_own_fault)
-        self._answer_times = dict.fromkeys(attempt.groups, start_time)
-        for worker_id in list(attempt.pending_workers):
+        self._miss_times = {
+            key: previous_times.get(key, start_time) for key in attempt.pending_workers
+        }
+        for worker_id, miss_time in self._miss_times.items():
             attempt.exclude_worker(worker_id)
             self._term.worker_history.throughput.record_miss(worker_id)
-            self._answer_times[worker_id] = previous_times.get(worker_id, start_time)
-            if time - self._answer_times[worker_id] > attempt.deadline_seconds:
+            if time - miss_time > attempt.deadline_seconds:
                 pool.record_missed_deadline(worker_id, attempt.deadline_seconds)
         self._stragglers = attempt.groups.keys() - attempt.list_complete_workers()
 

@@ -107,6 +107,12 @@ class BlockAssignment:
         self.abandon_load(worker_id)
         np.copyto(self._targets, self._owners, where=self._targets == index)
 
+    def return_blocks(self, worker_id: str, block_ids: ArrayLike) -> None:
+        """Make a worker the owner of blocks again, which it has kept since it owned them."""
+        index, ids = self._get_index(worker_id), np.asarray(block_ids, int)
+        self._targets[ids] = index
+        self._set_owners(ids[self._owners[ids] != index], index)
+
     def drop_blocks(self, block_ids: ArrayLike) -> None:
         """Remove blocks from the job. Later attempts omit them."""
         ids = np.asarray(block_ids, int)
