@@ -9,7 +9,6 @@ from dualgap.protocol import api
 from dualgap.protocol.messages import ResendUpdate, RunAttempt
 from dualgap.protocol.records import JobOptions
 from dualgap.worker.job import WorkerJob
-from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -187,17 +186,17 @@ def test_worker_that_waits_for_a_paused_server_keeps_its_share(experiment):
 
 
 def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(experiment):
-    def drop_announcement(source, target, name):
-        is_dropped = (target, name) == ("worker-0", "RunAttempt")
-        return LOST if is_dropped and experiment.states[-1].jobs[-1].round_count == 3 else 0
+    def delay_announcement(source, target, name):
+        is_delayed = (target, name) == ("worker-0", "RunAttempt")
+        return 5.0 if is_delayed and experiment.states[-1].jobs[-1].round_count == 3 else 0
 
     async def run_job():
         rounds = await experiment.run_job("job", gap=1e-6)
         counts = [record.included_workers for record in rounds]
         assert counts[2:4] == [WORKER_COUNT, WORKER_COUNT - 1]
-        assert counts[5:9] == [WORKER_COUNT - 1] * 4, counts
+        assert counts[5:9] == [WORKER_COUNT - 1] * 4
         assert WORKER_COUNT in counts[9:]
 
-    experiment.cluster.bus.rules.append(drop_announcement)
+    experiment.cluster.bus.rules.append(delay_announcement)
     experiment.simulation.run_scenario(run_job)
     assert not experiment.evicted_ids
