@@ -5,13 +5,12 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate, pairwise
 
 from dualgap.concurrency import map_concurrently, run_blocking
-from dualgap.data.blocks import decode_blocks
+from dualgap.node.block_groups import decode_groups, split_blocks
 from dualgap.node.context import NodeContext
 from dualgap.node.duals import DualArray, Duals, read_duals
 from dualgap.protocol.manifest import Block, DualGroup, select_block
 from dualgap.protocol.memory import estimate_row_bytes, require_memory
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local.matrix import BlockGroup
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
@@ -22,8 +21,6 @@ READ_TIMEOUT = 60.0
 # keep the servers and the threads busy, and to repay the millisecond that each batch costs.
 READ_BATCH_BYTES_PER_THREAD = 4 * 2**20
 CONCURRENT_READ_BATCHES = 3
-# Blocks are decoded and packed in groups of this stored size, which repays the calls.
-GROUP_BYTES = 2**20
 # The disk cache holds this many times the blocks of the worker's largest job.
 CACHED_JOB_COUNT = 3
 # Features keep their numbers when their rows leave, until the rows have been replaced this often.
@@ -100,7 +97,7 @@ class RowStore:
             require_memory(
                 required, available, "the assigned rows", f"worker {self._context.node_id} has"
             )
-            batches = _split_blocks(missing, READ_BATCH_BYTES_PER_THREAD * self.threads.count)
+            batches = split_blocks(missing, READ_BATCH_BYTES_PER_THREAD * self.threads.count)
             byte_count = sum(block.reference.location.length for block in missing)
             stored_count = sum(block.reference.location.length for block in self.blocks.values())
             self._block_cache.reserve_capacity(CACHED_JOB_COUNT * (stored_count + byte_count))
@@ -168,30 +165,14 @@ class RowStore:
         next_turn: asyncio.Event,
         labels: tuple[float, float] | None,
     ) -> None:
-        def decode_group(members: list[Block]) -> BlockGroup:
-            rows = decode_blocks([contents[block.key] for block in members])
-            return BlockGroup(rows, {block.key: block.reference.row_count for block in members})
-
         def add_groups() -> None:
             self.solver.add_groups(groups, list(map(select_block, blocks)), labels)
             self.blocks = self.blocks | {block.key: block for block in blocks}
 
         locations = [block.reference.location for block in blocks]
         buffers = await self._block_cache.get_ranges(locations, READ_TIMEOUT)
-        contents = {block.key: buffer for block, buffer in zip(blocks, buffers, strict=True)}
-        groups = await run_blocking(
-            self.threads.map_items, decode_group, _split_blocks(blocks, GROUP_BYTES)
-        )
+        groups = await run_blocking(decode_groups, blocks, buffers, self.threads)
         await turn.wait()
         async with self.lock:
             await run_blocking(add_groups)
         next_turn.set()
-
-
-def _split_blocks(blocks: Sequence[Block], byte_count: int) -> list[list[Block]]:
-    """Return consecutive parts whose stored size is about byte_count."""
-    parts, offset = dict[int, list[Block]](), 0
-    for block in blocks:
-        parts.setdefault(offset // byte_count, []).append(block)
-        offset += block.reference.location.length
-    return list(parts.values())
