@@ -2,7 +2,7 @@
 
 from dualgap.protocol.attempt import list_states
 from dualgap.protocol.manifest import DualGroup
-from dualgap.protocol.messages import Ready
+from dualgap.protocol.messages import WorkerResult
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.parameters import WorkerReport
 from dualgap.storage.blob_client import BlobRange
@@ -19,7 +19,7 @@ def create_group(state, block_ids):
 def create_report(groups=(), attempt_id=ATTEMPT_ID, base=BASE, block_values=None):
     """block_values maps a block id to the value of each of its objective sums."""
     block_values = block_values or {}
-    return Ready(
+    return WorkerResult(
         attempt_id=attempt_id,
         base=base,
         starting_states=list_states(groups),

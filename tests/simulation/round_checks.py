@@ -9,7 +9,7 @@ import numpy as np
 
 from dualgap.node.duals import DualIndex
 from dualgap.protocol.manifest import Manifest, Plan, create_weight_index, enumerate_blocks
-from dualgap.protocol.messages import Ready, RunAttempt
+from dualgap.protocol.messages import RunAttempt, WorkerResult
 from dualgap.protocol.records import BlockList
 from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_totals
 from dualgap.solver.certificate.bounds import Bounds
@@ -51,7 +51,7 @@ class RoundChecker:
     def record_reply(self, address, request, reply):
         if (
             isinstance(request, RunAttempt)
-            and isinstance(reply, Ready)
+            and isinstance(reply, WorkerResult)
             and not request.is_evaluation
         ):
             worker_id = address[address.index("worker") :]  # A duplicate's address has a prefix.
@@ -113,12 +113,12 @@ class RoundChecker:
     def _is_result_of_reports(self, base, manifest, reports):
         remaining_states, expected_states = map_block_states(base), map_block_states(base)
         for worker_id in manifest.included_workers:
-            if (ready := reports.get(worker_id)) is None:
+            if (result := reports.get(worker_id)) is None:
                 return False
-            for state, block_ids in ready.starting_states:
+            for state, block_ids in result.starting_states:
                 if any(remaining_states.pop(block_id, "used") != state for block_id in block_ids):
                     return False
-            if group := ready.staged_group:
+            if group := result.staged_group:
                 expected_states.update(dict.fromkeys(group.block_ids, group.state))
         block_ids = range(len(self._get_blocks(manifest)))  # The first model drops retired blocks.
         return map_block_states(manifest) == {key: expected_states[key] for key in block_ids}

@@ -15,7 +15,13 @@ from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import CallTimeoutError, DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import NodeIdentity
-from dualgap.protocol.messages import Phase, Ready, ReviseAttempt, RunAttempt, TransferFailure
+from dualgap.protocol.messages import (
+    Phase,
+    ReviseAttempt,
+    RunAttempt,
+    TransferFailure,
+    WorkerResult,
+)
 from dualgap.scheduling.timing import Timing, compute_time_limit, count_quorum, extrapolate_seconds
 from dualgap.solver.parameters import StepParameters
 from dualgap.storage.digests import Digest
@@ -125,7 +131,7 @@ class AttemptRunner:
         pool, worker_id, network = self._pool, worker.node_id, self._term.context.network
         request = replace(attempt.request, incarnation=worker.incarnation)
         request = replace(request, groups=attempt.groups[worker_id], selected_block_ids=block_ids)
-        reply: Ready | TransferFailure | None = None
+        reply: WorkerResult | TransferFailure | None = None
         try:
             while reply is None:  # A request may be lost. Only the deadline ends the wait.
                 with contextlib.suppress(CallTimeoutError):
@@ -203,13 +209,13 @@ class AttemptRunner:
         self._timing.record_time_limit(attempt.request.phase, limit)
         mean_cost = statistics.fmean(costs[worker_id] for worker_id in attempt.groups)
         seconds = {}
-        for worker_id, ready in attempt.included.items():
-            seconds[worker_id] = extrapolate_seconds(ready, mean_cost / costs[worker_id])
+        for worker_id, result in attempt.included.items():
+            seconds[worker_id] = extrapolate_seconds(result, mean_cost / costs[worker_id])
             # These phases also pay for moved blocks, which must not cause further moves.
-            seconds[worker_id] -= ready.phase_seconds["load"] + ready.phase_seconds["decode"]
+            seconds[worker_id] -= result.phase_seconds["load"] + result.phase_seconds["decode"]
             if (
-                ready.phase_seconds["load"] > ready.phase_seconds["pass"]
-                and ready.completed_fraction < 1
+                result.phase_seconds["load"] > result.phase_seconds["pass"]
+                and result.completed_fraction < 1
             ):
                 del seconds[worker_id]  # Reading the duals of new blocks has used up its time.
         self._term.worker_history.throughput.record_attempt(seconds)

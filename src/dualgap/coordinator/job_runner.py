@@ -162,8 +162,8 @@ class JobRunner:
     ) -> Attempt:
         attempt = await self._attempts.run_phase(phase, self.job.head, stamp, parameters, block_ids)
         if phase != "statistics":
-            for ready in attempt.included.values():
-                self._evaluation.add_report(ready)
+            for result in attempt.included.values():
+                self._evaluation.add_report(result)
         return attempt
 
     def _is_certified(self, bounds: Bounds | None) -> bool:
@@ -186,14 +186,14 @@ class JobRunner:
         )
         included = tuple(sorted(attempt.included))
         results = [attempt.included[worker_id] for worker_id in included]
-        reports, pending_ids = [ready.report for ready in results], set[int]()
+        reports, pending_ids = [result.report for result in results], set[int]()
         if parameters.is_statistics:
             pending_ids = set(
                 range(len(self._table))
                 if base.pending_block_ids is None
                 else base.pending_block_ids
             )
-            pending_ids.difference_update(*(ready.evaluated_block_ids for ready in results))
+            pending_ids.difference_update(*(result.evaluated_block_ids for result in results))
         absent_share = compute_absent_share(self._problem, parameters, reports)
         reductions = await self._shards.call_shards(
             attempt,
@@ -213,7 +213,7 @@ class JobRunner:
         timer.split_phase("step", "fsync", max(shard.write_seconds for shard in stored))
         self._shards.record_sent_bytes([shard.sent_byte_count for shard in stored])
         groups = replace_groups(
-            base.groups, [ready.staged_group for ready in results if ready.staged_group]
+            base.groups, [result.staged_group for result in results if result.staged_group]
         )
         if parameters.is_statistics and not pending_ids:
             groups = self._table.remove_retired_blocks(groups)

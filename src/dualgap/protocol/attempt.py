@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 
 from dualgap.protocol.manifest import DualGroup
-from dualgap.protocol.messages import Ready, RunAttempt, TransferFailure
+from dualgap.protocol.messages import RunAttempt, TransferFailure, WorkerResult
 from dualgap.storage.digests import Digest
 
 
@@ -23,26 +23,28 @@ class Attempt:
         self.groups = groups
         self.deadline_seconds = self.wait_seconds = 0.0
         self.pending_workers = dict.fromkeys(groups)
-        self.included: dict[str, Ready] = {}
+        self.included: dict[str, WorkerResult] = {}
         self.failures: dict[str, TransferFailure] = {}
 
-    def accept_report(self, worker_id: str, ready: Ready) -> bool:
+    def accept_report(self, worker_id: str, result: WorkerResult) -> bool:
         """Include the report unless it is late, a duplicate, or computed from another state."""
-        if not (self.is_report_current(worker_id, ready) and self.has_base_duals(worker_id, ready)):
+        if not (
+            self.is_report_current(worker_id, result) and self.has_base_duals(worker_id, result)
+        ):
             return False
         del self.pending_workers[worker_id]
-        self.included[worker_id] = ready
+        self.included[worker_id] = result
         return True
 
-    def is_report_current(self, worker_id: str, ready: Ready) -> bool:
+    def is_report_current(self, worker_id: str, result: WorkerResult) -> bool:
         expected = self.request.attempt_id, self.request.base
-        return worker_id in self.pending_workers and (ready.attempt_id, ready.base) == expected
+        return worker_id in self.pending_workers and (result.attempt_id, result.base) == expected
 
-    def has_base_duals(self, worker_id: str, ready: Ready) -> bool:
-        return ready.starting_states == list_states(self.groups[worker_id])
+    def has_base_duals(self, worker_id: str, result: WorkerResult) -> bool:
+        return result.starting_states == list_states(self.groups[worker_id])
 
     def exclude_worker(self, worker_id: str) -> None:
         self.pending_workers.pop(worker_id, None)
 
     def list_complete_workers(self) -> list[str]:
-        return [key for key, ready in self.included.items() if ready.completed_fraction == 1]
+        return [key for key, result in self.included.items() if result.completed_fraction == 1]

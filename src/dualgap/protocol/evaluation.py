@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from dualgap.errors import NotCertifiedError
-from dualgap.protocol.messages import Ready
+from dualgap.protocol.messages import WorkerResult
 from dualgap.solver.certificate.bounds import Bounds, compute_bounds
 from dualgap.solver.certificate.row_sums import SUM_COUNT, WEIGHT_SUM
 from dualgap.solver.problem import Problem
@@ -30,14 +30,14 @@ class Evaluation:
         self._sampled_sums = np.zeros(SUM_COUNT)
         self._is_evaluated = np.zeros(block_count, bool)
 
-    def add_report(self, ready: Ready) -> None:
+    def add_report(self, result: WorkerResult) -> None:
         """A report's sums cover all its blocks, so one that repeats a block is only a sample."""
-        if ready.base != self.manifest:
+        if result.base != self.manifest:
             return
-        self._sampled_sums += ready.report.row_sums
-        block_ids = np.array(ready.evaluated_block_ids, np.int64)
+        self._sampled_sums += result.report.row_sums
+        block_ids = np.array(result.evaluated_block_ids, np.int64)
         if len(block_ids) and not self._is_evaluated[block_ids].any():
-            self.row_sums += ready.report.row_sums
+            self.row_sums += result.report.row_sums
             self._is_evaluated[block_ids] = True
 
     def get_missing_blocks(self) -> set[int]:

@@ -58,7 +58,7 @@ class ShardReference(msgspec.Struct, frozen=True, array_like=True):
     is_initial: bool = False
 
 
-class Ready(msgspec.Struct, frozen=True, tag=True):
+class WorkerResult(msgspec.Struct, frozen=True, tag=True):
     """A worker has staged its update on every shard, and its new duals are durable.
 
     starting_states has (state, block ids) for the duals that it started from. staged_group is
@@ -91,7 +91,7 @@ class TransferFailure(msgspec.Struct, frozen=True, tag=True):
         return (InternalError if self.is_internal_error else UnavailableError)(self.message)
 
 
-class RunAttempt(Request[Ready | TransferFailure], frozen=True):
+class RunAttempt(Request[WorkerResult | TransferFailure], frozen=True):
     """Leader to worker: run one step on the blocks of groups, starting from their duals.
 
     groups has all blocks that it owns, and selected_block_ids restricts a statistics pass or an

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Iterable
 
 from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
-from dualgap.protocol.messages import Phase, Ready
+from dualgap.protocol.messages import Phase, WorkerResult
 from dualgap.scheduling.throughput import NOISE_SECONDS, SAMPLE_COUNT
 
 MIN_DEADLINE_SECONDS = 1.0
@@ -23,10 +23,10 @@ def count_quorum(worker_count: int) -> int:
     return worker_count - (worker_count + 1) // 3
 
 
-def extrapolate_seconds(ready: Ready, row_factor: float = 1.0) -> float:
+def extrapolate_seconds(result: WorkerResult, row_factor: float = 1.0) -> float:
     """Return the time that the worker needs for a complete attempt on row_factor times its rows."""
-    factor = row_factor / max(ready.completed_fraction, 1e-6)
-    return sum(ready.phase_seconds.values()) + (factor - 1) * ready.phase_seconds["pass"]
+    factor = row_factor / max(result.completed_fraction, 1e-6)
+    return sum(result.phase_seconds.values()) + (factor - 1) * result.phase_seconds["pass"]
 
 
 def compute_time_limit(phase: Phase, seconds: Iterable[float], worker_count: int) -> float:

@@ -14,7 +14,13 @@ from dualgap.node.duals import DualArray, DualParent, encode_duals
 from dualgap.node.phase_timer import PhaseTimer
 from dualgap.protocol.attempt import list_states
 from dualgap.protocol.manifest import Block, DualGroup
-from dualgap.protocol.messages import LoadBlocks, Ready, ResendUpdate, RunAttempt, TransferFailure
+from dualgap.protocol.messages import (
+    LoadBlocks,
+    ResendUpdate,
+    RunAttempt,
+    TransferFailure,
+    WorkerResult,
+)
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.worker_solver import StepInput, StepResult
 from dualgap.solver.problem import Problem
@@ -63,7 +69,7 @@ class WorkerJob:
             raise UnavailableError(f"the update of attempt {request.attempt_id} is gone")
         await self._exchange.push_update(*self._finished, request.shard_index, request.address)
 
-    async def run_attempt(self, control: AttemptControl) -> Ready | TransferFailure:
+    async def run_attempt(self, control: AttemptControl) -> WorkerResult | TransferFailure:
         try:
             return await self._run_attempt(control, PhaseTimer(self._context.get_monotonic_time))
         except ShardUnavailableError as error:
@@ -72,7 +78,7 @@ class WorkerJob:
         except UnavailableError as error:
             return TransferFailure(str(error), None, isinstance(error, DiskFullError))
 
-    async def _run_attempt(self, control: AttemptControl, timer: PhaseTimer) -> Ready:
+    async def _run_attempt(self, control: AttemptControl, timer: PhaseTimer) -> WorkerResult:
         request, store = control.request, self._store
         assigned_ids = list(chain.from_iterable(group.block_ids for group in request.groups))
         if not self._blocks.keys() >= set(assigned_ids):
@@ -109,7 +115,7 @@ class WorkerJob:
             timer.end_phase("push")
             self._finished = request, result.updates
             self._sending_seconds = timer.phase_seconds["encode"] + timer.phase_seconds["push"]
-        return Ready(
+        return WorkerResult(
             attempt_id=request.attempt_id,
             base=request.base,
             starting_states=list_states(request.groups),

@@ -14,11 +14,11 @@ from dualgap.protocol.messages import (
     LoadBlocks,
     LoadReport,
     PreloadBlocks,
-    Ready,
     ResendUpdate,
     ReviseAttempt,
     RunAttempt,
     TransferFailure,
+    WorkerResult,
 )
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest
@@ -53,7 +53,7 @@ class Worker:
         self._use_time = 0.0
         self._load_id: AttemptId = (0, 0)
         self._attempt_id: AttemptId = (0, 0)
-        self._attempt: asyncio.Task[Ready | TransferFailure] | None = None
+        self._attempt: asyncio.Task[WorkerResult | TransferFailure] | None = None
         self._control: AttemptControl | None = None
         context.router.add_handler(LoadBlocks, self._load_blocks)
         context.router.add_handler(PreloadBlocks, self._preload_blocks)
@@ -147,7 +147,7 @@ class Worker:
             self._attempt.cancel()
             self._control.is_superseded = True
 
-    async def _run_attempt(self, request: RunAttempt) -> Ready | TransferFailure:
+    async def _run_attempt(self, request: RunAttempt) -> WorkerResult | TransferFailure:
         """Run each attempt at most once, so that all its staged slices belong to one update."""
         self._link.record_work()
         job, self._use_time = self._job, get_loop_time()
