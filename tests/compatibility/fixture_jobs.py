@@ -21,6 +21,7 @@ JOBS = {
     "uncertified": ("rows", {"gap": 1e-9, "max_rounds": 4}),
     "sampled": ("sampled", {}),
     "hashed": ("hashed", {}),
+    "base-margins": ("base-margins", {}),
     "offsets": ("uncentered", SHARDED),
     "offsets-no-intercept": ("uncentered", NO_INTERCEPT),
     "offsets-lasso": ("uncentered", {"loss": "squared", "l1": "1/n", **NO_INTERCEPT}),

@@ -105,6 +105,15 @@ def test_model_file_gives_the_same_predictions(fixture_directory):
     assert model.metadata.certificate.gap == read_versions(fixture_directory, "finished")[-1]["gap"]
 
 
+@pytest.mark.parametrize(
+    "path", sorted(RELEASE_DIRECTORY.parent.glob("*/hashed.npz")), ids=lambda path: path.parent.name
+)
+def test_model_file_of_a_table_gives_the_same_predictions(path):
+    (predictions,) = predict_files(path.with_suffix(".csv"), load_model(path))
+    expected = np.loadtxt(path.with_name("hashed-predictions.txt"))
+    np.testing.assert_allclose(predictions, expected, rtol=ROUNDING_TOLERANCE)
+
+
 def test_versions_keep_their_weights_and_gaps(client, fixture_directory):
     records = list_finished_records(fixture_directory)
     for record in records:

@@ -17,8 +17,9 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from sklearn.datasets import load_svmlight_file
 
-from dualgap import Client, LocalCluster
+from dualgap import Client, LocalCluster, ReadOptions, load_model, predict_files
 from dualgap.client.jobs import create_job_options
 from dualgap.cluster.layout import (
     LAYOUT_FILE,
@@ -39,13 +40,19 @@ COLLECTION_SECONDS = 30
 def run_model_jobs(client: Client) -> None:
     client.import_files("sampled", "rows.libsvm", negative_sampling_rate=0.5)
     for path in write_tables():
-        client.import_files(path.stem, path)
+        client.import_files(
+            path.stem, path, ReadOptions(feature_count=64 if path.suffix == ".csv" else None)
+        )
+    matrix, labels = load_svmlight_file("rows.libsvm", zero_based=True)
+    client.import_matrix("base-margins", matrix, labels, offsets=np.linspace(-1, 1, len(labels)))
     for model, (dataset, options) in JOBS.items():
         options = {"gap": 1e-3, "max_rounds": 60, **options}
         client.submit_job(create_job_options(model, dataset, job_id=model, **options))
         client.wait_for_job(model)
     client.train_model("sharded", "rows", job_id="warm", l2="2/n", gap=1e-3, warm_start=True)
     client.promote_version("promoted", "l1")
+    client.export_model("hashed", "hashed.npz")
+    np.savetxt("hashed-predictions.txt", *predict_files("hashed.csv", load_model("hashed.npz")))
 
 
 def run_jobs(cluster: LocalCluster, client: Client) -> None:
