@@ -88,3 +88,8 @@ With the leader, the lease's expiry follows etcd's election, because it counts o
 
 A fourth run of the last four rows, after the solver was replaced and with simulator seeds on the same cores, gave 1.9
 and 5.1, 1.4 and 5.3, 1.3 and 3.2, and 1.8 and 2.7 s. So a third simultaneous fault, the leader's, can exceed 5 s.
+
+## Simulator
+
+20,100 new seeds found no wrong answer. 6,600 passed with the old solver. With the new one, 3 of 3,000 made no progress,
+because a job's first load had a timeout of 120 s. After that was shortened, 10,500 passed.
