@@ -46,6 +46,9 @@ def choose_hessian_share(
     problem: Problem, step_count: int, min_error: float, signals: Signals
 ) -> float:
     """The peak falls with the error, but rises if F is large while the weights hardly move."""
+    # The first F is that of duals which were derived from the model.
+    if step_count > 1 and signals.residuals.row < problem.target_gap:
+        return 0.0  # A peak reduces only F, and delays R by a step.
     peak: float = get_tuning(problem).peak_share
     peak *= (min_error / problem.constant_loss) ** _ERROR_EXPONENT
     peak *= (1 + signals.residuals.row / signals.movement) ** _RESIDUAL_EXPONENT
