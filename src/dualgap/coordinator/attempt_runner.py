@@ -181,8 +181,8 @@ class AttemptRunner:
     def _compute_time_limit(self, attempt: Attempt, worker_ids: Iterable[str]) -> float:
         seconds = (extrapolate_seconds(attempt.included[worker_id]) for worker_id in worker_ids)
         limit = compute_time_limit(attempt.request.phase, seconds, max(1, len(attempt.groups)))
-        # Other phases need another attempt for the rest, which costs about half a round.
-        return max(limit, (attempt.request.phase != "pass") * self._timing.get_round_seconds() / 2)
+        # Other phases need another attempt for the rest, which costs about a round.
+        return max(limit, (attempt.request.phase != "pass") * self._timing.get_round_seconds())
 
     def _record_failures(self, attempt: Attempt, start_time: float) -> None:
         """Blame a server that many workers cannot reach, and workers that fail alone."""

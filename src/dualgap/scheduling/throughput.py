@@ -11,8 +11,8 @@ NOISE_SECONDS, LOAD_NOISE_SECONDS = 0.05, 0.5
 SAMPLE_COUNT = 3
 # About a third of an attempt does not shrink with the rows, so shares differ more than times do.
 SHARE_EXPONENT = 1.5
-# A smaller change of an estimate would cost more in moved blocks than it gains.
-MIN_CHANGE_FACTOR = 1.3
+# Moving blocks delays all their receivers, so a worker keeps its share up to about the time limit.
+MIN_CHANGE_FACTOR = 2.0
 # A slower worker would delay a round even with few rows, and gets none. A faster one needs memory.
 MIN_SHARE, MAX_SHARE = 0.25, 1.5
 SLOW_SHARE = 0.5
