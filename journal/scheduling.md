@@ -1,8 +1,8 @@
 # Scheduling: one time limit, one throughput estimate, stripes
 
 This replaces the rules of stragglers.md. At full size they had evicted 33 healthy workers, and a round took 2.2 times
-its median worker. All figures are from three cores of a machine with a load average of 40 to 100, so times vary by
-up to 2x between runs. The author did not run this design at full size.
+its median worker. Unless stated, figures are from three cores of a machine with a load average of 40 to 100, so times vary by
+up to 2x between runs.
 
 ## Block size
 
@@ -28,9 +28,10 @@ of all shares, the error per partition is 1.7 blocks of 10, against 3 for a rand
 | Tried | What happened | Now |
 |---|---|---|
 | Best of three attempts | One fast outlier raised a share, and blocks moved in undisturbed jobs | Three attempts must agree, beyond the noise of all workers |
-| Whole attempt time | A move lengthened the receiver's load and decode phases, which lowered its share and caused the next move | Both phases are excluded |
+| Whole attempt time | A move lengthened the receiver's load and decode phases, which lowered its share and caused the next move | Attempts after a move are ignored. Excluding the two phases hid a worker that was slow in them |
 | Load times within 1.5x | Shares of 0.84 to 1.2 on equal workers, which attempts were slow to correct | Only beyond 3x |
-| A change of 1.15x | On the proxy, noise moved blocks in one round of five, at about 3 s each | 1.3x |
+| A change of 1.15x | On the proxy, noise moved blocks in one round of five, at about 3 s each | See the next row |
+| A change of 1.3x | At full size, noise moved blocks in most rounds: decoding took 0.7 s longer (3 s in the tail), and reports went missing | 2x over three attempts, or 1.25x over twelve |
 | An idle worker returns with a full share | It spoils about three rounds | A trial with 0.3, and backoff |
 
 Wrong guess: that a move costs only its block. Its duals cost a whole chunk for each link of the chain, once at the load
@@ -46,6 +47,11 @@ and again after the old owner's next commit, and all receivers then write snapsh
   share, which moved more blocks: 53 s and three evictions. They now return to their owner at once: 30 s and none.
 
 ## Results
+
+At full size (the lead's runs, one each, rows in memory), a change factor of 2 together with a limit of at least one round for scans
+took the cold job from 67 s to 55.6 s, and the steady round from 8.2 s to 6.4 s. A final evaluation that the limit cut had cost 10 s.
+The twelve-attempt rule came after those runs. After a change of leader, the unknown slow worker made the first two rounds
+take 14 and 15 s instead of 9 and 7: estimates are not stored.
 
 `benchmarks.stragglers.local`, 6M rows, 20 workers with a tenth of a core each. Seconds (rounds), one job each:
 

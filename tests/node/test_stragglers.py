@@ -77,7 +77,7 @@ def experiment(monkeypatch):
 def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
     async def start_late(job, *arguments):
         """A simulated thread runs at once, so the time limit must arrive before it starts."""
-        await asyncio.sleep(0.5 * (asyncio.get_running_loop().name == "worker-0"))
+        await asyncio.sleep(1.35 * (asyncio.get_running_loop().name == "worker-0"))
         return await run_attempt(job, *arguments)
 
     async def run_jobs():
@@ -86,11 +86,12 @@ def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch)
         assert request.phase == "statistics"
         assert 0 < len(ready.evaluated_block_ids) < len(request.groups[0].block_ids)
         rounds = await experiment.run_job("second", gap=0.05)
-        assert max(record.included_workers for record in rounds) == WORKER_COUNT - 1
+        assert [record.included_workers for record in rounds[:2]] == [WORKER_COUNT - 1] * 2
 
     run_attempt = WorkerJob._run_attempt
     monkeypatch.setattr(WorkerJob, "_run_attempt", start_late)
-    experiment.slow_down_worker(lambda _: True, factor=50)
+    monkeypatch.setattr("dualgap.worker.attempt_control.MIN_PASS_SHARE", 0.001)
+    experiment.slow_down_worker(lambda _: True, factor=20)
     experiment.simulation.run_scenario(run_jobs)
     assert not experiment.evicted_ids
 

@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from dualgap.scheduling.throughput import SAMPLE_COUNT, Throughput
+from dualgap.scheduling.throughput import LONG_SAMPLE_COUNT, SAMPLE_COUNT, Throughput
 from dualgap.scheduling.timing import compute_time_limit
 
 NORMAL = dict.fromkeys("abcde", 3.0)
@@ -17,13 +17,17 @@ def record_attempts(*attempts):
 
 
 @pytest.mark.parametrize(("worker_count", "slow_count"), [(100, 1), (400, 4)])
-def test_two_attempts_equalize_workers_of_different_speeds(worker_count, slow_count):
+def test_lasting_differences_in_speed_are_equalized(worker_count, slow_count):
     """An attempt takes 1 s and a pass of 2.3 s, at speeds that differ up to 2x, or at a fifth."""
     slowdowns = np.geomspace(2**-0.5, 2**0.5, worker_count)
     slowdowns[:slow_count] = 5
     seconds = {str(index): 3.3 * slowdown for index, slowdown in enumerate(slowdowns)}
-    shares = np.array([*record_attempts(seconds, seconds).compute_shares(seconds).values()])
+    shares = np.array(
+        [*record_attempts(*[seconds] * LONG_SAMPLE_COUNT).compute_shares(seconds).values()]
+    )
     assert not shares[:slow_count].any()
+    first_shares = record_attempts(seconds).compute_shares(seconds)
+    assert [*first_shares.values()] == [0] * slow_count + [1] * (worker_count - slow_count)
     times = (slowdowns * (1 + 2.3 * shares / shares.mean()))[slow_count:]
     assert times.max() < 1.2 * np.median(times)
 

@@ -208,14 +208,11 @@ class AttemptRunner:
         limit = self._compute_time_limit(attempt, attempt.included)
         self._timing.record_time_limit(attempt.request.phase, limit)
         mean_cost = statistics.fmean(costs[worker_id] for worker_id in attempt.groups)
-        seconds = {}
-        for worker_id, result in attempt.included.items():
-            seconds[worker_id] = extrapolate_seconds(result, mean_cost / costs[worker_id])
-            # These phases also pay for moved blocks, which must not cause further moves.
-            seconds[worker_id] -= result.phase_seconds["load"] + result.phase_seconds["decode"]
-            if (
-                result.phase_seconds["load"] > result.phase_seconds["pass"]
-                and result.completed_fraction < 1
-            ):
-                del seconds[worker_id]  # Reading the duals of new blocks has used up its time.
-        self._term.worker_history.throughput.record_attempt(seconds)
+        # A worker with several groups has paid for moved blocks, which must not cause more moves.
+        seconds = {
+            worker_id: extrapolate_seconds(result, mean_cost / costs[worker_id])
+            for worker_id, result in attempt.included.items()
+            if len(attempt.groups[worker_id]) == 1
+        }
+        if len(seconds) >= count_quorum(len(attempt.groups)):
+            self._term.worker_history.throughput.record_attempt(seconds)

@@ -13,6 +13,8 @@ SAMPLE_COUNT = 3
 SHARE_EXPONENT = 1.5
 # Moving blocks delays all their receivers, so a worker keeps its share up to about the time limit.
 MIN_CHANGE_FACTOR = 2.0
+# A small difference is worth a move once it has lasted this many attempts.
+LONG_SAMPLE_COUNT, LONG_CHANGE_FACTOR = 12, 1.25
 # A slower worker would delay a round even with few rows, and gets none. A faster one needs memory.
 MIN_SHARE, MAX_SHARE = 0.25, 1.5
 SLOW_SHARE = 0.5
@@ -57,21 +59,23 @@ class Throughput:
 
     def record_attempt(self, seconds: Mapping[str, float]) -> None:
         """seconds has each worker's time for an attempt on an equal share."""
-        if not seconds:
-            return
         median = statistics.median_low(seconds.values())
         for worker_id, worker_seconds in seconds.items():
             ratio = (median + NOISE_SECONDS) / (worker_seconds + NOISE_SECONDS)
-            samples = self._samples.setdefault(worker_id, deque(maxlen=SAMPLE_COUNT))
+            samples = self._samples.setdefault(worker_id, deque(maxlen=LONG_SAMPLE_COUNT))
             samples.append(max(ratio**SHARE_EXPONENT, MIN_SPEED))
-        windows = [self._samples[worker_id] for worker_id in seconds]
-        spreads = [max(samples) / min(samples) for samples in windows if len(samples) > 1]
+        windows = [list(self._samples[worker_id])[-SAMPLE_COUNT:] for worker_id in seconds]
+        spreads = [max(window) / min(window) for window in windows if len(window) > 1]
         noise_factor = min(1 / MIN_SHARE, statistics.median(spreads or [math.inf]) ** 2)
-        for worker_id, samples in zip(seconds, windows, strict=True):
+        for worker_id, window in zip(seconds, windows, strict=True):
+            speed, samples = self._speeds.get(worker_id, 1.0), self._samples[worker_id]
             # One sample ends a trial, whatever the noise.
-            factor = 1.0 if self._speeds.get(worker_id) == TRIAL_SHARE else noise_factor
-            prior = self._speeds.get(worker_id, 1.0) if len(samples) == SAMPLE_COUNT else 1.0
-            self._set_speed(worker_id, min(max(samples), max(min(samples), prior)), factor)
+            factor = 1.0 if speed == TRIAL_SHARE else max(MIN_CHANGE_FACTOR, noise_factor)
+            prior = speed if len(window) == SAMPLE_COUNT else 1.0
+            self._set_speed(worker_id, min(max(window), max(min(window), prior)), factor)
+            if len(samples) == LONG_SAMPLE_COUNT and self._speeds.get(worker_id, 1.0) == speed:
+                speed = min(max(samples), max(min(samples), speed))
+                self._set_speed(worker_id, speed, LONG_CHANGE_FACTOR)
         for worker_id in seconds:
             if self._speeds.get(worker_id, 1.0) > TRIAL_SHARE:
                 del self._trial_counts[worker_id]
@@ -81,20 +85,19 @@ class Throughput:
             factor = min(MAX_BACKOFF_FACTOR, 2 ** self._trial_counts[worker_id])
             if self._idle_counts[worker_id] >= factor * len(seconds):
                 self._speeds[worker_id], self._idle_counts[worker_id] = TRIAL_SHARE, 0
-                self._samples[worker_id] = deque(maxlen=SAMPLE_COUNT)
+                self._samples[worker_id] = deque(maxlen=LONG_SAMPLE_COUNT)
                 self._trial_counts[worker_id] += 1
 
     def record_miss(self, worker_id: str) -> None:
         """Take the share of a worker that sent no report, because its rows lose whole rounds."""
         self._speeds[worker_id] = MIN_SPEED
-        self._samples[worker_id] = deque(maxlen=SAMPLE_COUNT)
+        self._samples[worker_id] = deque(maxlen=LONG_SAMPLE_COUNT)
 
     def forget_worker(self, worker_id: str) -> None:
         for estimates in (self._speeds, self._samples, self._loads, self._idle_counts):
             estimates.pop(worker_id, None)
 
-    def _set_speed(self, worker_id: str, speed: float, noise_factor: float) -> None:
-        """noise_factor is the largest change that chance explains."""
+    def _set_speed(self, worker_id: str, speed: float, min_factor: float) -> None:
         previous = self._speeds.get(worker_id, 1.0)
-        if max(speed, previous) > max(MIN_CHANGE_FACTOR, noise_factor) * min(speed, previous):
+        if max(speed, previous) > min_factor * min(speed, previous):
             self._speeds[worker_id] = speed
