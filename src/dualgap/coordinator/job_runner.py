@@ -76,6 +76,7 @@ class JobRunner:
         self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
         self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
         self._commit_seconds = 0.0
+        term.get_elapsed_seconds(job)  # Starts this term's clock for the job.
         self._retired_ids = range(table.current_count, len(table))
         self._start_from(manifest)
 

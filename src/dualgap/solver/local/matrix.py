@@ -24,7 +24,7 @@ from dualgap.solver.kernels.threads import Threads
 
 # The private copies of these records fill half of a typical L2 cache.
 _MAX_FREQUENT_COUNT = 16_384
-_MIN_FREQUENT_OCCURRENCES = 16
+_MIN_FREQUENT_OCCURRENCES, _OCCURRENCE_ROW_COUNT = 16, 64
 _SAMPLE_ENTRY_COUNT = 2**21
 # The fields of a row's entry counts: infrequent, valued and frequent, from the lowest bits.
 COUNT_BITS, COUNT_MASK = 24, 2**24 - 1
@@ -172,12 +172,20 @@ class LocalMatrix:
 
 
 def _find_frequent_features(blocks: Sequence[Rows], dense_features: tuple[int, ...]) -> Indices:
-    """Return those of a sample of blocks, the most frequent first."""
-    limit = _SAMPLE_ENTRY_COUNT // max(1, len(blocks))
-    parts = [part[:limit] for rows in blocks for part in (rows.binary_indices, rows.valued_indices)]
-    features, counts = np.unique(
-        np.concatenate([np.zeros(0, np.int32), *parts]), return_counts=True
-    )
+    """Return those of a sample of blocks, the most frequent first.
+
+    Each thread must get a share of their rows, so consecutive rows count as one occurrence.
+    """
+    limit, parts = _SAMPLE_ENTRY_COUNT // max(1, len(blocks)), [np.zeros(0, np.int64)]
+    for rows in blocks:
+        for indices, offsets in (
+            (rows.binary_indices[:limit], rows.binary_offsets),
+            (rows.valued_indices[:limit], rows.valued_offsets),
+        ):
+            runs = offsets[::_OCCURRENCE_ROW_COUNT].searchsorted(np.arange(len(indices)), "right")
+            keys = np.sort(runs << 32 | indices)
+            parts.append(keys[np.diff(keys, prepend=-1) != 0] & 0xFFFFFFFF)
+    features, counts = np.unique(np.concatenate(parts), return_counts=True)
     is_frequent = (counts >= _MIN_FREQUENT_OCCURRENCES) & ~np.isin(features, dense_features)
     order = np.argsort(-counts[is_frequent], kind="stable")[:_MAX_FREQUENT_COUNT]
     frequent: Indices = features[is_frequent][order].astype(np.uint32)

@@ -63,6 +63,7 @@ MODEL_PART, COLUMNS_PART, WEIGHTS_PART, LIMITS_PART, DUALS_PART = range(5)
 # Temporary arrays of this many columns stay in the cache, and add nothing to the peak memory.
 _CHUNK_SIZE = 2**14
 _STARTING_WEIGHT_BITS = 40
+_MAX_OFFSET = float(np.finfo(np.float32).max)
 
 
 class _StoredDuals(msgspec.Struct, frozen=True):
@@ -143,7 +144,7 @@ class ShardState:
                 step.proximal, scales, solution, anchor[CENTER], shared, base_shared
             )
             anchor[:AGE] -= weights[part]
-            offsets[:, part] = anchor
+            offsets[:, part] = anchor.clip(-_MAX_OFFSET, _MAX_OFFSET)
         state = replace(base, sums=sums, weights=weights, anchor=offsets)
         state = replace(state, summary=summarize_columns(sums, step.repair, weights))
         parts = encode_model(model), base.parts[COLUMNS_PART], state._encode_weights()
