@@ -26,6 +26,8 @@ _MAX_DECREASE, _MAX_INCREASE, _GAIN_HALF_LIFE, _MIN_GAIN = 0.7, 0.15, 50.0, 0.3
 # Beyond this imbalance rho_scale is far off, and has an additional gain that no stall reduces.
 _MAX_IMBALANCE, _EXCESS_GAIN = 2.5, 0.15
 _DIVERGENCE_INCREASE = 0.6
+# An F above this multiple of both movements is frozen, and needs a larger rho.
+_FROZEN_RATIO = 4.0
 
 
 def choose_first_scale(
@@ -71,6 +73,9 @@ def compute_scale_change(
     bounded = min(_MAX_IMBALANCE, max(-_MAX_IMBALANCE, imbalance))
     change = tuning.bias + tuning.movement_weight * bounded
     change += tuning.curvature_weight * math.log(signals.row_curvature)
+    if (row := signals.residuals.row) > problem.target_gap:
+        ratio = row / (_FROZEN_RATIO * (dual_movement + signals.movement))
+        change += tuning.residual_weight * max(0.0, math.log(ratio))
     change = min(_MAX_INCREASE, max(-_MAX_DECREASE, change))
     change *= max(_MIN_GAIN, safeguard.acceleration)
     # Held slack stops the weights, which is no reason for a larger rho.

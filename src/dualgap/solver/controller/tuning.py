@@ -20,6 +20,7 @@ class Tuning(NamedTuple):
     bias: float
     movement_weight: float
     curvature_weight: float
+    residual_weight: float
     # See ProximalParameters and PassParameters. The first step has its own gain_factor.
     first_gain: float
     gain_factor: float
@@ -45,6 +46,7 @@ TUNINGS = {
         bias=-0.082,
         movement_weight=0.16,
         curvature_weight=0.021,
+        residual_weight=0.0,
         first_gain=1.1,
         gain_factor=0.71,
         curvature_factor=0.51,
@@ -61,10 +63,11 @@ TUNINGS = {
         cold_rho=4.5,
         warm_rho=1.2,
         dense_rho=1.2,
-        peak_share=0.44,
+        peak_share=8.0,
         bias=-0.16,
         movement_weight=0.013,
         curvature_weight=0.018,
+        residual_weight=0.25,
         first_gain=0.76,
         gain_factor=0.61,
         curvature_factor=0.53,
@@ -85,6 +88,7 @@ TUNINGS = {
         bias=-0.12,
         movement_weight=0.14,
         curvature_weight=0.0,
+        residual_weight=0.0,
         first_gain=0.82,
         gain_factor=0.61,
         curvature_factor=0.86,
