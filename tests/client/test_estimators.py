@@ -31,7 +31,8 @@ EQUIVALENT_ESTIMATORS = [
 ]
 
 
-@parametrize_with_checks([LogisticRegression(), LinearSVC(), Lasso(), ElasticNet()])
+# Hinge loss can need 1,000 rounds on the tiny inputs of these checks, which need no certificate.
+@parametrize_with_checks([LogisticRegression(), LinearSVC(max_iter=50), Lasso(), ElasticNet()])
 def test_scikit_learn_conventions(estimator, check):
     check(estimator)
 
