@@ -17,7 +17,7 @@ MAX_BLOCKS_PER_PARTITION = 1024
 MAX_BLOCKS_PER_DATASET = 160_000
 # Each block also costs a worker as much as 150 rows, so among n rows it has at least this times
 # the cube root of n. Few rounds need about 80 blocks per worker (journal/scheduling.md).
-MIN_BLOCK_SIZE_FACTOR = 4
+MIN_BLOCK_SIZE_FACTOR = 1.6
 
 
 class SourceFile(msgspec.Struct, frozen=True):
