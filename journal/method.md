@@ -43,6 +43,22 @@ evaluated, as was goodbooks. No search converged fully.
 - A ridge in the repair's linear system amplified rounding noise along `start + duration - end`. Such directions are now filtered out.
 - With hinge loss the rounding residual is linear and the movements are quadratic, so adding them raised `rho` without limit.
 - Without an intercept, duals at margin 0 drove a job with 0.2% positives to a loss of 3. Cold duals now always fit the mean label.
+- Late runs of the product found two faults that no tuning job had. A generated lasso on 8 workers did not certify in 400 rounds,
+  because `rho` kept falling while `F` was frozen. A term for frozen `F` and an 18 times higher peak for L1 gave 50 rounds, but 226 with
+  half the penalty. And threads treated a feature as frequent although all its rows were consecutive, so book_crossing oscillated.
+
+## 400 workers
+
+2M generated rows in 400 partitions, 64 blocks per worker, seed 6001, by hour, region and advertiser. The run preceded the last
+changes (no peak once `F` meets the target, and those for L1), and was stopped after five of nine problems for lack of time. The hard
+inputs' 35 failures are from the same state, and so is the ablation. With the final code, 254 of the other 265 certified
+within 600 rounds (median 16), and the remaining 11 were not run further.
+
+| Logistic loss | Rounds | First solver, median |
+|---|---|---|
+| `l2*n` = 10; 100; 1 | 12, 13, 14; 8, 8, 8; 23, 26, 37 | 12; 10; 22 |
+| `l1*n` = 4, `l2*n` = 0.1 | 26, 26, 31 | 19 |
+| `l2*n` = 10, unscaled counter | 13, 13, 15 | 15 |
 
 ## Ablation
 
