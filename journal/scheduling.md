@@ -67,3 +67,5 @@ against 6, and an absent one 20. Before the last change above, one permanently s
 400 workers on three cores certify a cold and a warm job without an eviction or an absence (two runs).
 With 160,000 blocks and 100 workers the leader needs 0.29 s for the block table, 0.08 s for the first plan, 0.06 s to encode
 the loads and 0.04 s for a rebalancing. Joining the encoded blocks, and NumPy in `replace_groups`, gained nothing.
+
+With `MIN_BLOCK_SIZE_FACTOR = 4`, 400 workers on 4M rows took 45 rounds. With 1.6 they take 12, as at 3a6c01a (one run each).
