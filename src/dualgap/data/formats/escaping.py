@@ -2,9 +2,9 @@ r"""Recognizes Spark's default CSV dialect, which writes \" and \\ within quotes
 
 import re
 
-# The content of a quoted cell.
-STANDARD_CONTENT = rb'(?:[^"]++|"")*+'
-ESCAPED_CONTENT = rb'(?:[^"\\]++|\\[\s\S])*+'
+# The content of a quoted cell. Before Python 3.11.5, a possessive group can match too much.
+STANDARD_CONTENT = rb'(?>(?:[^"]++|"")*)'
+ESCAPED_CONTENT = rb'(?>(?:[^"\\]++|\\[\s\S])*)'
 ESCAPE = re.compile(rb'\\([\\"])')
 
 
@@ -35,5 +35,8 @@ def convert_escapes(text: bytes, delimiter: str) -> bytes:
 def _measure_rows(text: bytes, delimiter: str, content: bytes) -> int:
     separator = re.escape(delimiter.encode())
     cell = rb'(?:"%b"|[^"%b\r\n]*+)' % (content, separator)
-    match = re.match(rb"(?:%b(?:%b%b)*+(?:\r?\n|\r(?!\Z)))*+" % (cell, separator, cell), text)
-    return match.end() if match else 0
+    row = re.compile(rb"%b(?>(?:%b%b)*)(?:\r?\n|\r(?!\Z))" % (cell, separator, cell))
+    length = 0
+    while match := row.match(text, length):
+        length = match.end()
+    return length
