@@ -49,3 +49,27 @@ up to 6% of stolen time.
 
 Wrong guesses: I expected the pass to dominate a round. It is a third. I expected the import to be bound
 by the network, and did not profile it until it ran on the proxy.
+
+## Full size
+
+The machines of docs/performance.md. Single runs; the code changed between the groups.
+
+| Run | Cold | Notes |
+|---|---|---|
+| First | 73.5 s after a 114 s import; 67 s in memory | Warm 23.1 and 17.7 s, 41 GB. Window move 38 and 32 s. Two absences of one server during the import |
+| A server paused for 15 s, then the leader killed | 144 s, 13 rounds | The pause added about 3.5 s to its round. A new term began after 2.7 s, and the next attempt after 5.4 s. 34 refused reads |
+| Shares change only beyond 2x, scans get a whole round | 69 s with a new leader; then 55.6 s | Noise had moved blocks in most rounds. Every receiver then paid 0.7 s, the slowest 3 s, which caused missing reports and more moves. A cut evaluation had cost 10 s |
+| 30 workers cut off at 22 s | 138 s, 11 rounds | 15 s of loading, and four more rounds |
+| 400 two-core workers | 160 s | Warm 44 s, 142 GB, read p99 2 s, 2 refusals. Every worker pulls the whole model |
+| Final, with no peak of rho once the row residual meets the target | 102 s after the import; 47.4 s in memory | The first waited 27.5 s for loads, lost a machine, and spent 24 s on its last evaluation. Neither wait was diagnosed |
+
+I took the unchanged gap of two consecutive versions for a wasted REPAIR round. The manifests showed no REPAIR at
+full size: the gap of 0.1 was the residual of the sparse features, and the cycle of rho raised it again. So the dense
+residual that is blamed above was a wrong guess for this job.
+
+A snapshot of the moved blocks' duals alone, in place of all of a worker's, cut a warm job's first pass from 0.57 GB per
+400M rows to 0.18 GB. A faster decoder for the columns was dropped: all of that work is 0.8 s of CPU.
+
+Leads: a link sends each imported block three times, which bounds the window move. A new feature makes a worker rebuild
+all its shard lists. An attempt waits at least one round for a missing report, and slow rounds lengthen that wait.
+The run with 1,000 workers was not made.
