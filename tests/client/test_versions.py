@@ -5,14 +5,18 @@ import itertools
 import pytest
 
 from dualgap import Client
-from dualgap.errors import CollectedError
+from dualgap.errors import CollectedError, NotCertifiedError
 from tests.client.problems import compute_objective, create_problem
 from tests.helpers import wait_until
 
 
 def test_download_of_collected_version_is_not_retried(shared_cluster, shared_client, unique_name):
     shared_client.import_matrix(unique_name, *create_problem())
-    shared_client.train_model(unique_name, unique_name, gap=1e-9)
+    # No other job has this penalty, so no other model retains the same weights.
+    with pytest.raises(NotCertifiedError, match="max_rounds"):
+        shared_client.train_model(
+            unique_name, unique_name, l2=1.7e-9, method="cocoa+", max_rounds=10
+        )
     assert shared_client.get_version(unique_name, 1).version == 1
     numbers = itertools.cycle([1, 2, 3])  # More versions than a server caches.
     with Client(shared_cluster.urls) as client, pytest.raises(CollectedError, match="retained"):
