@@ -93,3 +93,9 @@ and 5.1, 1.4 and 5.3, 1.3 and 3.2, and 1.8 and 2.7 s. So a third simultaneous fa
 
 20,100 new seeds found no wrong answer. 6,600 passed with the old solver. With the new one, 3 of 3,000 made no progress,
 because a job's first load had a timeout of 120 s. After that was shortened, 10,500 passed.
+
+## Connections that outlived the supervisor's placeholder
+
+Two full test runs each timed out once with etcd and TLS. Repeating the rolling upgrade test gave 2 failures in 53, both with a
+permanent 404 in aiohttp's format from etcd's port: a keep-alive connection still reached the server that holds the ports before
+etcd starts. Its handshake probably ended after that server's shutdown. The server now answers with `Connection: close`.

@@ -152,7 +152,12 @@ class _Supervisor:
         async def report_version(request: web.Request) -> web.Response:
             return web.json_response({})
 
+        async def close_connection(request: web.Request, response: web.StreamResponse) -> None:
+            """A connection whose TLS handshake ends after this server would never reach etcd."""
+            response.headers["Connection"] = "close"
+
         application = web.Application()
+        application.on_response_prepare.append(close_connection)
         application.add_routes(
             [web.get("/members", report_view), web.get("/version", report_version)]
         )
