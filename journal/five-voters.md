@@ -99,3 +99,4 @@ because a job's first load had a timeout of 120 s. After that was shortened, 10,
 Two full test runs each timed out once with etcd and TLS. Repeating the rolling upgrade test gave 2 failures in 53, both with a
 permanent 404 in aiohttp's format from etcd's port: a keep-alive connection still reached the server that holds the ports before
 etcd starts. Its handshake probably ended after that server's shutdown. The server now answers with `Connection: close`.
+It then passed 85 of 85 repetitions.
