@@ -53,6 +53,21 @@ each. A variant of the workload, with random priorities and a window move before
 | When 5 workers could not send to the servers at a job's start, no version was committed for 9.0 s, or 2.2 deadlines. Only the end of the fault, after 8 s, or the last eviction ended that | Timed again in the second run |
 | The checker reported that the single job failed: after 625 rounds its target of 1e-15 was declared unreachable | The product was right. The job now has a tenth of the penalty, so that it does not converge; the check is unchanged |
 
+### Second run, at `df14c8e`
+
+After the fixes, on the same layout, but only for 145 s, and with 40 iterations of L-BFGS-B instead of 100. Faults: 5 workers
+paused; 5 workers unable to send to the servers, for 7 s and for 15 s; a leader kill; a member and a server paused while others
+restart with old disks; a partition; power loss of all nodes; a member, a server and a worker restarted empty.
+
+No violation, in 40,934 answered reads (1,818 were refused), 1,036 gaps (all recomputed), 42 jobs and audits, 19 warm starts
+and 40 suspensions. The blocks of 5 of 17 workers were reloaded in 0.72 s when paused, and in 0.63 s when cut off from the
+servers, with a deadline of 1 s. The 15 s fault, during competing jobs, caused no interval above 4 s without a version.
+The longest times without a read and without a version were 3.9 s (power loss) and 5.5 s (partition). During the
+partition, the same absent workers were logged as evicted every 0.1 s.
+
+The 100,000 seeds were not repeated after the fixes. Without a failure ran 5,000 new seeds at `df14c8e` (from 9,000,000),
+and at `9424e70` 5,000 (from 7,400,000) and 2,000 of the variant.
+
 ## Review of the checks that changed since `3a6c01a`
 
 | Change | As strict? |
