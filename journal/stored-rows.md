@@ -8,7 +8,30 @@ imports that file again.
 
 A partition records the workers that had its file. If none of them answered, a replacement keeps it and says so. Refusing was the
 alternative, but it stops every later retrain until the worker returns. A file on more than 8 workers is taken to be on a shared
-file system. A worker that answers with a new, empty disk cannot be told from one whose files were rotated.
+file system.
+
+### A lost disk or a moved window
+
+Both look like missing files. The first rule kept the partitions of a worker that listed no file, so the first new file on a
+replaced disk deleted them all. Options, by reasoning and not by measurement:
+
+| Evidence that a file was removed on purpose | Why not |
+|---|---|
+| A marker file in the import directory | Workers only read there, and it may be a bucket. It misses a mount below the directory, and an emptied one |
+| The directory's inode and file system id | Cloned images and reformatted disks can repeat them |
+| One deletion per new file, oldest first | Loses rows of a growing dataset, and cannot shrink a window |
+| The worker still has any stored file | The new disk's first file is such a file at the next replacement |
+| The worker still has a stored file with equal content | A replicated file that is copied to the new disk passes |
+| **An unmodified file remains that shared the disk with it** | Chosen |
+
+Each partition stores its file's fingerprint (inode, size, modification time, both ends) and a volume id. A new partition inherits
+the id from a stored file that remains on the same device of that worker, and otherwise starts a new volume. A replacement deletes a
+partition if its worker still has that volume, or a file of that name (which can be imported again, or is its successor). Absent,
+empty, remounted and replaced disks are then one case. Partitions of release 0.1.0 have no fingerprint and no worker, so names stand in
+for fingerprints, and every worker must pass.
+
+The cost: a worker whose files are all removed between two imports is treated as a lost disk, and its partitions stay until
+`dataset delete`. That includes a worker with one file, if the file is removed before the import instead of after it.
 
 ## Deleted rows on workers
 

@@ -222,12 +222,39 @@ def test_replacement_keeps_the_partitions_of_an_absent_worker(worker_files, tmp_
     assert count_rows(client, "logs") == [50, 101, 70]
 
 
-def test_replacement_keeps_the_partitions_of_a_worker_without_files(worker_files, tmp_path):
+def test_replacement_keeps_the_partitions_of_a_lost_disk(worker_files, tmp_path):
     _, client, _ = worker_files
-    expected = count_rows(client, "logs")
-    shutil.rmtree(tmp_path / "disk-1" / "logs")
-    assert not client.import_files("logs", "logs", on_workers=True, replace=True).deleted
-    assert count_rows(client, "logs") == expected
+    logs = tmp_path / "disk-1" / "logs"
+
+    def replace_logs():
+        result = client.import_files("logs", "logs", on_workers=True, replace=True)
+        return [part.summary.row_count for part in result.deleted]
+
+    shutil.rmtree(logs)
+    assert replace_logs() == []
+    write_libsvm(logs / "copied", *create_problem(50))
+    for hour in range(2):
+        write_libsvm(logs / f"hour-{hour}", *create_problem(60 + hour))
+        assert replace_logs() == []
+    (logs / "hour-0").unlink()
+    assert replace_logs() == [60]
+    assert sorted(count_rows(client, "logs")) == [50, 61, 100, 101]
+
+
+def test_replacement_moves_a_window_on_workers(shared_client, shared_import_directory, unique_name):
+    paths = write_partitions(shared_import_directory / unique_name, 5)
+
+    def replace_with(window):
+        result = shared_client.import_files(unique_name, window, on_workers=True, replace=True)
+        return [part.name.rpartition("/")[2] for part in result.deleted]
+
+    shared_client.import_matrix(unique_name, [[1, 0]], [1])
+    assert replace_with(paths[0]) == ["matrix"]
+    for path in paths[1:3]:
+        shared_client.import_files(unique_name, path, on_workers=True)
+    paths[0].unlink()
+    assert replace_with(paths[1:4]) == [paths[0].name]
+    assert replace_with(paths[4]) == [path.name for path in paths[1:4]]
 
 
 def test_replacement_without_rows_is_refused(shared_client, tmp_path, unique_name):

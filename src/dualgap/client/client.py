@@ -101,11 +101,13 @@ class Client:
 
         expected_partitions, the dataset's final size, only affects the size of blocks. With
         on_workers, files are paths in the workers' import directories. With replace, the same
-        commit deletes the dataset's other partitions, except those of workers that are absent or
-        have no files.
+        commit deletes the dataset's other partitions, except those whose files may have been lost
+        with a worker or its disk.
         """
         read_options = self._add_specification(read_options, [dataset])
-        with self._open_files(files, read_options, on_workers) as (sources, is_replaceable):
+        paths = _list_paths(files)
+
+        def run_import(sources: list[Source], is_replaceable: PartitionFilter) -> ImportResult:
             return self._run_coroutine(
                 import_sources(
                     self._connection,
@@ -117,6 +119,14 @@ class Client:
                     read_options.max_invalid_rows,
                 )
             )
+
+        if on_workers:
+            from dualgap.client.worker_sources import open_worker_files
+
+            opening = open_worker_files(self._connection, dataset, paths, read_options)
+            return run_import(*self._run_coroutine(opening))
+        with self._open_local_files(paths, read_options) as sources:
+            return run_import(sources, lambda partition: True)
 
     def import_matrix(
         self,
@@ -171,7 +181,7 @@ class Client:
         read_options = self._add_specification(
             read_options, datasets, options.model if options.warm_start else None
         )
-        with self._open_files(files, read_options, on_workers=False) as (sources, _):
+        with self._open_local_files(_list_paths(files), read_options) as sources:
             return self._run_coroutine(
                 submit_with_sources(
                     self._connection,
@@ -320,21 +330,16 @@ class Client:
         return options
 
     @contextmanager
-    def _open_files(
-        self, files: AnyLocation | Sequence[AnyLocation], options: ReadOptions, on_workers: bool
-    ) -> Iterator[tuple[list[Source], PartitionFilter]]:
-        """Yield the sources, and a test for the stored partitions that they may replace."""
-        paths = (
-            [files] if isinstance(files, str) or not isinstance(files, Iterable) else list(files)
-        )
-        if on_workers:
-            from dualgap.client.worker_sources import open_worker_files
-
-            yield self._run_coroutine(open_worker_files(self._connection, paths, options))
-            return
+    def _open_local_files(
+        self, paths: Sequence[AnyLocation], options: ReadOptions
+    ) -> Iterator[list[Source]]:
         local_files = LocalFiles(options)
         try:
             self._run_coroutine(local_files.describe_files(paths))
-            yield local_files.create_sources(self._connection.blobs), lambda partition: True
+            yield local_files.create_sources(self._connection.blobs)
         finally:
             self._loop.run_coroutine(local_files.close())
+
+
+def _list_paths(files: AnyLocation | Sequence[AnyLocation]) -> list[AnyLocation]:
+    return [files] if isinstance(files, str) or not isinstance(files, Iterable) else list(files)

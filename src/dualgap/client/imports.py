@@ -88,6 +88,8 @@ async def import_sources(
 
     async def write_partition(source: Source, plan: PartitionPlan) -> Partition:
         partition = await source.write_partition(plan)
+        if partition.workers is None:
+            partition = replace(partition, volume_id=None)
         await _send_hint(connection, AnnouncePartition(partition))
         return partition
 

@@ -8,17 +8,19 @@ from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
 from dualgap.client.imports import PartitionFilter, Source
+from dualgap.client.worker_volumes import WorkerVolumes, list_stored_names
 from dualgap.concurrency import gather_results
 from dualgap.data.locations import AnyLocation, format_location, sort_naturally
 from dualgap.data.specification import ReadOptions
-from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.node.worker_calls import create_operation_id, run_operation
-from dualgap.protocol.api import NodeStatus
+from dualgap.protocol.api import GetDataset, NodeStatus
 from dualgap.protocol.import_planning import PartitionPlan, SourceFile
 from dualgap.protocol.records import Partition
 from dualgap.protocol.worker_operations import (
     DescribeWorkerFile,
+    FileListing,
     ImportWorkerFile,
     ListWorkerFiles,
 )
@@ -30,18 +32,26 @@ MAX_OPEN_FILES = 16
 
 
 async def open_worker_files(
-    connection: Connection, paths: Sequence[AnyLocation], options: ReadOptions
+    connection: Connection, dataset: str, paths: Sequence[AnyLocation], options: ReadOptions
 ) -> tuple[list[Source], PartitionFilter]:
-    """Return the files under paths on all workers, ordered by name, and a test for the stored
-    partitions whose files would have been found.
+    """Return the files under paths on all workers, ordered by name, and a test for the
+    partitions of dataset that they may replace.
 
     Files with equal name and content on several workers are copies, and count once.
     """
+    try:
+        stored = (await connection.send_read(GetDataset(dataset))).partitions
+    except NotFoundError:
+        stored = ()
     known = [node for node in (await connection.get_status()).nodes if node.role == "worker"]
     listed = [node for node in known if node.is_live or not node.is_draining]
-    locations = await _locate_files(connection, listed, tuple(map(format_location, paths)))
-    # A worker without any file may have a new disk or a missing mount, so it counts as absent.
-    listing_ids = {worker.node_id for workers in locations.values() for worker in workers}
+    listings = {node.node_id: FileListing() for node in known}
+    listings |= await _list_files(connection, listed, tuple(map(format_location, paths)), stored)
+    volumes = WorkerVolumes(stored, listings)
+    locations = defaultdict(list)
+    for worker in listed:
+        for file in listings[worker.node_id].files:
+            locations[file].append(worker)
     semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_OPEN_FILES))
     file_counts = Counter[str]()
     for workers in sorted(locations.values(), key=len):
@@ -59,7 +69,10 @@ async def open_worker_files(
                 )
             node_ids = sorted(worker.node_id for worker in workers)
             return replace(
-                partition, workers=tuple(node_ids) if len(node_ids) <= MAX_RECORDED_WORKERS else ()
+                partition,
+                workers=tuple(node_ids) if len(node_ids) <= MAX_RECORDED_WORKERS else (),
+                fingerprint=file.fingerprint,
+                volume_id=volumes.assign_volume_id(file, node_ids[0]),
             )
 
         async with semaphore:
@@ -69,11 +82,6 @@ async def open_worker_files(
                 write_partition,
             )
 
-    def is_replaceable(partition: Partition) -> bool:
-        if partition.workers is None:
-            return len(listing_ids) == len(known)
-        return not partition.workers or not listing_ids.isdisjoint(partition.workers)
-
     sources = await gather_results(open_file(*item) for item in locations.items())
     unique = {(item.description.name, item.description.content_digest): item for item in sources}
     sources = sort_naturally(
@@ -82,28 +90,30 @@ async def open_worker_files(
     descriptions, unified_options = unify_descriptions(
         [item.description for item in sources], options
     )
-    return [*map(Source, descriptions, (item.write_partition for item in sources))], is_replaceable
+    writers = [item.write_partition for item in sources]
+    return list(map(Source, descriptions, writers)), volumes.is_replaceable
 
 
-async def _locate_files(
-    connection: Connection, workers: list[NodeStatus], paths: tuple[str, ...]
-) -> dict[SourceFile, list[NodeStatus]]:
+async def _list_files(
+    connection: Connection,
+    workers: list[NodeStatus],
+    paths: tuple[str, ...],
+    stored: Sequence[Partition],
+) -> dict[str, FileListing]:
     """Every worker must answer, because a missing one could hold files that no other has."""
     if not workers:
         raise UnavailableError("the cluster has no worker")
-    request = ListWorkerFiles(create_operation_id(), paths)
+
+    async def list_worker_files(worker: NodeStatus) -> FileListing:
+        names = list_stored_names(stored, worker.node_id)
+        request = ListWorkerFiles(create_operation_id(), paths, names)
+        return await run_operation(connection.network, [worker], request, connection.retry_timeout)
+
     try:
-        listings = await gather_results(
-            run_operation(connection.network, [worker], request, connection.retry_timeout)
-            for worker in workers
-        )
+        listings = await gather_results(map(list_worker_files, workers))
     except UnavailableError as error:
         raise UnavailableError(f"{error}; drain the worker to import without its files") from error
     for path in paths:
         if all(path in listing.missing_paths for listing in listings):
             raise InvalidInputError(f"no worker has files at {path!r} in its --import-directory")
-    locations = defaultdict(list)
-    for worker, listing in zip(workers, listings, strict=True):
-        for file in listing.files:
-            locations[file].append(worker)
-    return locations
+    return {worker.node_id: listing for worker, listing in zip(workers, listings, strict=True)}

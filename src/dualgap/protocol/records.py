@@ -34,7 +34,8 @@ class Partition(msgspec.Struct, frozen=True):
     feature_count is the declared column count, at least summary.feature_count. rows_identity hashes
     the parsed rows, so it is equal for a recompressed copy. It is empty if there are no rows.
     workers had the file on their disks. It is empty if many had it, and None if it is not known to
-    have come from a worker.
+    have come from a worker. fingerprint identifies that file and volume_id its file system
+    (client/worker_volumes.py). volume_id is None if a client read the rows.
     """
 
     identity: str
@@ -46,6 +47,8 @@ class Partition(msgspec.Struct, frozen=True):
     rows_identity: str = ""
     workers: tuple[str, ...] | None = None
     invalid_row_count: int = 0
+    fingerprint: str = ""
+    volume_id: str | None = ""
 
 
 class Dataset(msgspec.Struct, frozen=True):

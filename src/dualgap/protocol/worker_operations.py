@@ -21,10 +21,16 @@ POLL_SECONDS = 2.0
 
 
 class FileListing(msgspec.Struct, frozen=True):
-    """File names are relative to the import directory."""
+    """File names are relative to the import directory.
 
-    files: tuple[SourceFile, ...]
-    missing_paths: tuple[str, ...]
+    stored_files are those of the request's stored_names that exist, in the same order. devices has
+    the number of the file system of every name in files and stored_files.
+    """
+
+    files: tuple[SourceFile, ...] = ()
+    missing_paths: tuple[str, ...] = ()
+    stored_files: tuple[SourceFile, ...] = ()
+    devices: dict[str, int] = {}
 
 
 class ListWorkerFiles(Request[FileListing | None], frozen=True):
@@ -32,6 +38,7 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
 
     operation_id: str
     paths: tuple[str, ...]
+    stored_names: tuple[str, ...] = ()
 
 
 class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):

@@ -1,9 +1,10 @@
 """The files that a worker may import: those under one local directory or URI."""
 
+import functools
 import math
 import os
 from collections.abc import Iterator
-from contextlib import aclosing, contextmanager
+from contextlib import aclosing, contextmanager, suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from dualgap.ingest.parser_messages import DescribeFiles, OpenFile
 from dualgap.ingest.parser_pool import ParserPool
 from dualgap.ingest.source_files import inspect_file
 from dualgap.node.context import NodeContext
-from dualgap.protocol.import_planning import SourceDescription
+from dualgap.protocol.import_planning import SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
 from dualgap.protocol.worker_operations import (
     DescribeWorkerFile,
@@ -51,7 +52,7 @@ class ImportDirectory:
     async def list_files(self, request: ListWorkerFiles) -> FileListing:
         if self._directory is None:
             return FileListing((), request.paths)
-        return await run_blocking(self._create_listing, self._directory.resolve(), request.paths)
+        return await run_blocking(self._create_listing, self._directory.resolve(), request)
 
     async def describe_file(self, request: DescribeWorkerFile) -> SourceDescription:
         path = format_location(self._locate_path(request.file.name))
@@ -87,9 +88,18 @@ class ImportDirectory:
             if not self._operation_count:
                 self._pool.close()
 
-    def _create_listing(self, root: Any, names: tuple[str, ...]) -> FileListing:
-        files, missing_paths = {}, []
-        for name in names:
+    def _create_listing(self, root: Any, request: ListWorkerFiles) -> FileListing:
+        devices = {}
+
+        @functools.cache
+        def inspect_name(name: str) -> SourceFile:
+            path = self._locate_path(name)
+            file = inspect_file(path, name)
+            devices[name] = 0 if isinstance(path, RemotePath) else path.stat().st_dev
+            return file
+
+        files, missing_paths, stored_files = {}, [], []
+        for name in request.paths:
             path = self._locate_path(name)
             with translate_errors(path):
                 is_missing = not path.exists() or (path.is_dir() and not any(path.iterdir()))
@@ -97,10 +107,13 @@ class ImportDirectory:
                 missing_paths.append(name)
                 continue
             for file in list_partition_files([path.resolve()]):
-                if not file.resolve().is_relative_to(root):
-                    raise PermissionDeniedError(f"{name!r} has a link out of the import directory")
-                files[file.resolve()] = inspect_file(file, str(file.relative_to(root)))
-        return FileListing(tuple(files.values()), tuple(missing_paths))
+                files[file.resolve()] = inspect_name(str(file.relative_to(root)))
+        for name in request.stored_names:
+            with suppress(InvalidInputError, PermissionDeniedError):
+                stored_files.append(inspect_name(name))
+        return FileListing(
+            tuple(files.values()), tuple(missing_paths), tuple(stored_files), devices
+        )
 
     def _locate_path(self, name: str) -> Location:
         """Refuse a name that leads out of the directory, through ".." or a symbolic link."""
