@@ -1,17 +1,24 @@
 import dataclasses
-from itertools import pairwise
 
 import numpy as np
 import pytest
 import zstandard
 
 from dualgap.data import blocks
-from dualgap.data.blocks import HEADER, decode_block, decode_blocks, encode_block, split_into_blocks
+from dualgap.data.blocks import (
+    HEADER,
+    VERSION_1_HEADER,
+    decode_block,
+    decode_blocks,
+    encode_block,
+    split_into_blocks,
+)
+from dualgap.data.byte_planes import view_planes
 from dualgap.data.generator import GeneratorSettings, generate_partition
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.matrices import create_rows
 from dualgap.data.row_digest import RowHasher
-from dualgap.data.rows import compute_margins, concatenate_rows, slice_rows
+from dualgap.data.rows import Rows, compute_margins, concatenate_rows, slice_rows
 from dualgap.errors import FormatVersionError, InvalidInputError
 from tests.data.comparison import assert_rows_equal
 
@@ -41,7 +48,6 @@ def test_base_margins_follow_their_rows():
     plain = dataclasses.replace(rows, base_margins=None)
     assert rows.base_margins.tolist() == [0.5, -2]
     assert_rows_equal(decode_block(encode_block(rows)), rows)
-    assert HEADER.unpack_from(encode_block(plain))[1] == 1
     assert decode_block(encode_block(plain)).base_margins is None
     mixed = concatenate_rows([plain, slice_rows(rows, 1, 2), plain])
     assert compute_margins(mixed, np.zeros(3), 1).tolist() == [1, 1, -1, 1, 1]
@@ -53,16 +59,41 @@ def test_base_margins_follow_their_rows():
         create_rows(np.eye(2), [1, 0], offsets=[0, np.nan])
 
 
-def test_blocks_that_are_encoded_together_equal_separate_ones():
-    rows, boundaries = create_random_rows(100), [0, 1, 40, 40, 100]
-    expected = [encode_block(slice_rows(rows, *limits)) for limits in pairwise(boundaries)]
-    assert blocks.encode_blocks(rows, boundaries) == expected
+def encode_version_1(rows):
+    arrays = []
+    for offsets, indices in (
+        (rows.binary_offsets, rows.binary_indices),
+        (rows.valued_offsets, rows.valued_indices),
+    ):
+        gaps = [np.diff(row, prepend=-1) - 1 for row in np.split(indices, offsets[1:-1])]
+        arrays += np.diff(offsets).astype("<u4"), np.concatenate(gaps).astype("<u4")
+    arrays += rows.values, rows.labels, rows.weights
+    counts = rows.row_count, len(rows.binary_indices), len(rows.valued_indices)
+    content = b"".join(view_planes(array).tobytes() for array in arrays)
+    return VERSION_1_HEADER.pack(b"DGBK", 1, *counts) + zstandard.compress(content)
 
 
-def test_click_rows_take_at_most_three_bytes_per_nonzero():
+def test_blocks_of_version_1_decode_among_current_ones():
+    parts = [create_random_rows(row_count) for row_count in (40, 7, 0, 300)]
+    buffers = [encode_block(parts[0]), *map(encode_version_1, parts[1:])]
+    assert_rows_equal(decode_blocks(buffers), concatenate_rows(parts))
+
+
+@pytest.mark.parametrize("row_count", [127, 128, 255, 256, 32767, 32768, 65536])
+def test_extreme_indices_and_numbers_survive_at_each_plane_count(row_count):
+    offsets, counts = np.arange(row_count + 1), np.arange(row_count, dtype=np.float64)
+    last_features = np.full(row_count, MAX_FEATURE_COUNT - 1, np.int32)
+    features = np.arange(row_count, dtype=np.int32) % (row_count - 1)
+    rows = Rows(offsets, features, offsets, last_features, counts + 2, -counts, counts + 5e-324)
+    decoded = decode_block(encode_block(rows))
+    assert_rows_equal(decoded, rows)
+    assert np.signbit(decoded.labels[0])
+
+
+def test_click_rows_take_at_most_two_bytes_per_nonzero():
     rows = generate_partition(GeneratorSettings(5000, 50_000_000, 1), 0)
     block = encode_block(rows)
-    assert len(block) <= 3 * rows.nonzero_count
+    assert len(block) <= 2 * rows.nonzero_count
     assert_rows_equal(decode_block(block), rows)
 
 
@@ -75,13 +106,17 @@ def test_unknown_version_and_truncation_are_refused():
             decode_block(block[:length])
 
 
-def test_corrupt_content_is_refused_or_safe_for_kernels():
-    block = encode_block(create_random_rows(10))
-    planes = zstandard.decompress(block[HEADER.size :])
-    for position in range(len(planes)):
-        corrupt = planes[:position] + b"\xff" + planes[position + 1 :]
+@pytest.mark.parametrize("byte", [0, 1, 7, 255])
+@pytest.mark.parametrize(
+    ("encode_rows", "header"), [(encode_block, HEADER), (encode_version_1, VERSION_1_HEADER)]
+)
+def test_corrupt_content_is_refused_or_safe_for_kernels(encode_rows, header, byte):
+    block = encode_rows(create_random_rows(10))
+    content = block[: header.size] + zstandard.decompress(block[header.size :])
+    for position in range(8, len(content)):
+        corrupt = content[:position] + bytes([byte]) + content[position + 1 :]
         try:
-            rows = decode_block(block[: HEADER.size] + zstandard.compress(corrupt))
+            rows = decode_block(corrupt[: header.size] + zstandard.compress(corrupt[header.size :]))
         except InvalidInputError:
             continue
         for offsets, indices in (

@@ -1,69 +1,100 @@
 """The stored form of rows.
 
-A block is a header and one zstd frame. The frame holds 7 arrays: row lengths and index gaps of the
-binary part, the same of the valued part (all uint32), then values, labels and weights (float64).
-Version 2, which only rows with base margins use, appends those (float64).
-Each array is stored as byte planes, least significant first, so that zstd sees long constant runs
-and one byte distribution at a time. An index gap is index - previous index - 1, so any content
-decodes to ascending indices.
+A block is a header and one zstd frame. The binary part of its rows is stacked on the valued part,
+and that matrix is stored by column, so a feature's index appears once per block. The frame holds:
 
-Encoding uses no kernel, so that a parser can start without importing Numba.
+- for each column with entries, its feature gap, and its entry count minus 1;
+- for each entry, its row gap within the column;
+- the distinct numbers, as differences of their ascending bit patterns;
+- the rank among those of each value (in row order), label, weight and base margin.
+
+A gap is index - previous index - 1, so any content decodes to ascending indices. Each array is
+stored as byte planes. Encoding uses no kernel, so that a parser can start without importing Numba.
 """
 
 import struct
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
-import zstandard
 from numpy.typing import NDArray
 
+from dualgap.data.byte_planes import compress_bytes, decompress_frames, merge_planes, view_planes
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.rows import Rows, concatenate_rows, slice_rows
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.kernels import compile_lazy_kernel
 
 SIGNATURE = b"DGBK"
-PLAIN_VERSION, BASE_MARGIN_VERSION = 1, 2
-HEADER = struct.Struct("<4sIIII")  # Signature, version, and the row, binary and valued counts.
+FORMAT_VERSION = 3
+HEADER = struct.Struct("<4s7I")  # Signature, version and _Counts.
+VERSION_1_HEADER = struct.Struct("<4s4I")  # The same, with only the first three counts.
 MAX_BLOCK_NONZERO_COUNT = 8_000_000
 MAX_BLOCK_ROW_COUNT = 2**20
-# Short matches among index gaps are mostly accidental, and finding them doubles the time.
-COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, hash_log=12, min_match=7)
+
+
+class _Counts(NamedTuple):
+    row_count: int
+    binary_count: int
+    valued_count: int
+    margin_count: int = 0
+    column_count: int = 0
+    distinct_count: int = 0
+
+    def list_shapes(self) -> list[tuple[int, int]]:
+        """Return the plane count and the length of each array in the frame."""
+        row_width = (2 * self.row_count).bit_length() + 7 >> 3
+        rank_width = self.distinct_count.bit_length() + 7 >> 3
+        return [
+            (4, self.column_count),
+            (row_width, self.column_count),
+            (row_width, self.binary_count + self.valued_count),
+            (8, self.distinct_count),
+            (rank_width, self.valued_count + 2 * self.row_count + self.margin_count),
+        ]
 
 
 def encode_block(rows: Rows) -> bytes:
-    return encode_blocks(rows, [0, rows.row_count])[0]
-
-
-def encode_blocks(rows: Rows, boundaries: list[int]) -> list[bytes]:
-    """Return a block for the rows between each two consecutive boundaries."""
-    binary, valued = (
-        offsets[boundaries].tolist() for offsets in (rows.binary_offsets, rows.valued_offsets)
+    base_margins = np.empty(0) if rows.base_margins is None else rows.base_margins
+    numbers = np.concatenate([rows.values, rows.labels, rows.weights, base_margins])
+    distinct, ranks = np.unique(numbers.view(np.uint64), return_inverse=True)
+    distinct[1:] -= distinct[:-1]
+    arrays = *_encode_columns(rows), distinct, ranks
+    counts = _Counts(
+        rows.row_count,
+        len(rows.binary_indices),
+        len(rows.valued_indices),
+        len(base_margins),
+        len(arrays[0]),
+        len(distinct),
     )
-    fields: list[tuple[NDArray[Any], list[int]]] = [
-        (np.diff(rows.binary_offsets).astype(np.uint32), boundaries),
-        (_compute_gaps(rows.binary_offsets, rows.binary_indices), binary),
-        (np.diff(rows.valued_offsets).astype(np.uint32), boundaries),
-        (_compute_gaps(rows.valued_offsets, rows.valued_indices), valued),
-        (rows.values, valued),
-        (rows.labels, boundaries),
-        (rows.weights, boundaries),
-    ]
-    version = PLAIN_VERSION
-    if rows.base_margins is not None:
-        version = BASE_MARGIN_VERSION
-        fields.append((rows.base_margins, boundaries))
-    compressor = zstandard.ZstdCompressor(compression_params=COMPRESSION)
-    blocks = []
-    for planes in zip(*(_view_planes(*field) for field in fields), strict=True):
-        counts = planes[0].shape[1], planes[1].shape[1], planes[3].shape[1]
-        content = np.empty(_count_plane_bytes(version, *counts), np.uint8)
-        np.concatenate(planes, axis=None, out=content)
-        header = HEADER.pack(SIGNATURE, version, *counts)
-        blocks.append(header + compressor.compress(content.data))
-    return blocks
+    shapes = counts.list_shapes()
+    planes = [view_planes(array)[:width] for array, (width, _) in zip(arrays, shapes, strict=True)]
+    content = np.concatenate(planes, axis=None)
+    return HEADER.pack(SIGNATURE, FORMAT_VERSION, *counts) + compress_bytes(content)
+
+
+def _encode_columns(rows: Rows) -> tuple[NDArray[Any], ...]:
+    """Return the first three arrays of the frame."""
+    offsets = np.concatenate([rows.binary_offsets, rows.valued_offsets[1:]])
+    offsets[rows.row_count + 1 :] += len(rows.binary_indices)
+    entries = np.arange(2 * rows.row_count).repeat(offsets[1:] - offsets[:-1])
+    row_indices, features = entries.view(np.int32).reshape(-1, 2).T
+    np.concatenate([rows.binary_indices, rows.valued_indices], out=features)
+    entries.sort()
+    is_boundary = np.ones(len(entries) + 1, np.bool_)
+    np.not_equal(features[1:], features[:-1], out=is_boundary[1:-1])
+    boundaries = is_boundary.nonzero()[0]
+    starts = boundaries[:-1]
+    row_gaps = _compute_gaps(row_indices)
+    row_gaps[starts] = row_indices[starts]
+    return _compute_gaps(features[starts]), _compute_gaps(boundaries)[1:], row_gaps
+
+
+def _compute_gaps(indices: NDArray[Any]) -> NDArray[Any]:
+    gaps = indices.copy()
+    gaps[1:] += ~gaps[:-1]  # ~previous is -previous - 1.
+    return gaps
 
 
 def decode_block(buffer: bytes | memoryview) -> Rows:
@@ -75,42 +106,69 @@ def decode_blocks(buffers: Sequence[bytes | memoryview]) -> Rows:
 
     Threads that decode small blocks wait for the GIL, so it is released only once per block.
     """
-    counts, frames, byte_counts = zip(*map(_parse_block, buffers), strict=True)
-    planes = np.empty(sum(byte_counts), np.uint8)
-    try:
-        reader = zstandard.ZstdDecompressor().stream_reader(
-            b"".join(frames), read_across_frames=True
-        )
-        if reader.readinto(planes) != len(planes) or reader.read(1):
-            raise InvalidInputError("block is corrupt: its size contradicts its header")
-    except zstandard.ZstdError as error:
-        raise InvalidInputError(f"block is corrupt: {error}") from error
-    row_count, binary_count, valued_count, margin_count = map(sum, zip(*counts, strict=True))
-    offsets = np.empty(row_count + 1, np.int64), np.empty(row_count + 1, np.int64)
-    indices = np.empty(binary_count, np.int32), np.empty(valued_count, np.int32)
-    numbers = np.empty(valued_count), np.empty(row_count), np.empty(row_count)
-    base_margins = np.zeros(row_count if margin_count else 0)
-    if not _decode_planes(planes, np.array(counts), offsets, indices, (*numbers, base_margins)):
-        raise InvalidInputError("block is corrupt: an offset, index or number is out of range")
-    parts = offsets[0], indices[0], offsets[1], indices[1]
-    return Rows(*parts, *numbers, base_margins if margin_count else None)
+    versions, counts, frames = zip(*map(_parse_block, buffers), strict=True)
+    if versions == (1,):
+        return _decode_version_1(counts[0], frames[0])
+    if 1 in versions:
+        return concatenate_rows(list(map(decode_block, buffers)))
+    shapes = np.array([item.list_shapes() for item in counts])
+    planes = decompress_frames(frames, int(shapes.prod(axis=2).sum()))
+    total = _Counts(*map(sum, zip(*counts, strict=True)))
+    offsets = np.empty((2, total.row_count + 1), np.int64)
+    indices = np.empty(total.binary_count + total.valued_count, np.int32)
+    numbers = np.empty(total.valued_count), np.empty(total.row_count), np.empty(total.row_count)
+    base_margins = np.zeros(total.row_count if total.margin_count else 0)
+    arrays = offsets, indices, (*numbers, base_margins)
+    _require_valid(_decode_planes(planes, np.array(counts), shapes, *arrays))
+    binary, valued = indices[: total.binary_count], indices[total.binary_count :]
+    parts = offsets[0], binary, offsets[1], valued
+    return Rows(*parts, *numbers, base_margins if total.margin_count else None)
 
 
-def _parse_block(buffer: bytes | memoryview) -> tuple[tuple[int, ...], memoryview, int]:
-    """Return the counts of rows, binary and valued entries and base margins, the frame, and the
-    size of its content."""
-    if len(buffer) < HEADER.size or buffer[: len(SIGNATURE)] != SIGNATURE:
+def _parse_block(buffer: bytes | memoryview) -> tuple[int, _Counts, memoryview]:
+    """Return the version, the counts and the frame."""
+    version = int.from_bytes(buffer[4:8], "little")
+    header = VERSION_1_HEADER if version == 1 else HEADER
+    if len(buffer) < header.size or buffer[:4] != SIGNATURE:
         raise InvalidInputError("block is corrupt: it has no header")
-    _, version, *counts = HEADER.unpack_from(buffer)
-    if version not in (PLAIN_VERSION, BASE_MARGIN_VERSION):
+    if version not in (1, FORMAT_VERSION):
         raise FormatVersionError(
-            f"block has format version {version}; this release reads up to {BASE_MARGIN_VERSION}"
+            f"block has format version {version}; this release reads 1 and {FORMAT_VERSION}"
         )
-    margin_count, frame = (
-        counts[0] * (version == BASE_MARGIN_VERSION),
-        memoryview(buffer)[HEADER.size :],
+    counts = _Counts(*header.unpack_from(buffer)[2:])
+    nonzero_count = counts.binary_count + counts.valued_count
+    _require_valid(
+        counts.row_count <= MAX_BLOCK_ROW_COUNT
+        and counts.column_count <= nonzero_count <= MAX_BLOCK_NONZERO_COUNT
+        and counts.margin_count in (0, counts.row_count)
+        and counts.distinct_count <= counts.valued_count + 3 * counts.row_count
     )
-    return (*counts, margin_count), frame, _count_plane_bytes(version, *counts)
+    return version, counts, memoryview(buffer)[header.size :]
+
+
+def _require_valid(is_valid: bool | np.bool_) -> None:
+    if not is_valid:
+        raise InvalidInputError("block is corrupt: a count, index or number is out of range")
+
+
+def _decode_version_1(counts: _Counts, frame: memoryview) -> Rows:
+    """The frame holds the row lengths and feature gaps of each part, then all the numbers."""
+    row_count, binary_count, valued_count = counts[:3]
+    sizes = [4 * count for count in (row_count, binary_count, row_count, valued_count)]
+    sizes += [8 * count for count in (valued_count, row_count, row_count)]
+    fields = np.split(decompress_frames([frame], sum(sizes)), np.cumsum(sizes[:-1]))
+    parts: list[Any] = []
+    for length_planes, gap_planes in fields[:2], fields[2:4]:
+        lengths, gaps = merge_planes(length_planes, np.uint32), merge_planes(gap_planes, np.uint32)
+        offsets = np.append(0, lengths.cumsum(dtype=np.int64))
+        _require_valid(offsets[-1] == len(gaps))
+        sums = np.append(0, np.cumsum(gaps + np.int64(1)))
+        indices = sums[1:] - (sums[offsets[:-1]] + 1).repeat(lengths)
+        _require_valid(indices.max(initial=0) < MAX_FEATURE_COUNT)
+        parts += offsets, indices.astype(np.int32)
+    numbers = [merge_planes(planes, np.float64) for planes in fields[4:]]
+    _require_valid(all(np.isfinite(array).all() for array in numbers) and (numbers[2] > 0).all())
+    return Rows(*parts, *numbers)
 
 
 def split_into_blocks(batches: Iterable[Rows], rows_per_block: int) -> Iterator[Rows]:
@@ -142,82 +200,76 @@ def split_into_blocks(batches: Iterable[Rows], rows_per_block: int) -> Iterator[
         yield concatenate_rows(parts)
 
 
-def _count_plane_bytes(version: int, row_count: int, binary_count: int, valued_count: int) -> int:
-    if row_count > MAX_BLOCK_ROW_COUNT or binary_count + valued_count > MAX_BLOCK_NONZERO_COUNT:
-        raise InvalidInputError(
-            f"block has {row_count} rows and {binary_count + valued_count} nonzeros; the limits "
-            f"are {MAX_BLOCK_ROW_COUNT} and {MAX_BLOCK_NONZERO_COUNT}"
-        )
-    return (
-        (24 if version == PLAIN_VERSION else 32) * row_count + 4 * binary_count + 12 * valued_count
-    )
-
-
-def _compute_gaps(offsets: NDArray[np.int64], indices: NDArray[np.int32]) -> NDArray[np.int32]:
-    # ~previous is -previous - 1.
-    gaps = np.empty(len(indices) + 1, np.int32)
-    np.invert(indices, out=gaps[1:])
-    gaps[offsets] = 0
-    gaps[:-1] += indices
-    return gaps[:-1]
-
-
-def _view_planes(numbers: NDArray[Any], boundaries: list[int]) -> list[NDArray[np.uint8]]:
-    """Return a view with one row per byte plane, for each range between boundaries."""
-    planes = numbers.view(np.uint8).reshape(-1, numbers.itemsize).T
-    return [planes[:, start:stop] for start, stop in pairwise(boundaries)]
-
-
 @compile_lazy_kernel
 def _decode_planes(
     planes: NDArray[np.uint8],
     block_counts: NDArray[np.int64],
-    part_offsets: tuple[NDArray[np.int64], ...],
-    part_indices: tuple[NDArray[np.int32], ...],
+    block_shapes: NDArray[np.int64],
+    offsets: NDArray[np.int64],
+    indices: NDArray[np.int32],
     number_arrays: tuple[NDArray[np.float64], ...],
 ) -> bool:
-    """Fill the arrays in the order of storage. Return whether every element is in range."""
+    """Fill the offsets of both parts, their consecutive indices, and the values, labels, weights
+    and base margins. Return whether every element is in range."""
 
-    def read_word(group: NDArray[np.uint8], element: int) -> Any:
-        word = np.uint32(0)
-        for byte in range(4):
-            word = np.uint32(word | group[byte, element] << 8 * byte)
-        return word
+    def read_array(shape: NDArray[np.int64], dtype: Any) -> NDArray[Any]:
+        nonlocal planes
+        array = np.zeros(shape[1], dtype)
+        for byte in range(shape[0]):
+            for element in range(len(array)):
+                array[element] |= dtype(planes[element]) << dtype(8 * byte)
+            planes = planes[len(array) :]
+        return array
 
-    is_valid, first_row = True, 0
-    part_offsets[0][0] = part_offsets[1][0] = 0
-    for counts in block_counts:
+    first_row = 0
+    offsets[:, 0] = 0
+    part_starts = 0, block_counts[:, 1].sum()
+    for counts, shapes in zip(block_counts, block_shapes):  # noqa: B905
         row_count = counts[0]
-        for part in range(2):
-            offsets, count = part_offsets[part][first_row:], counts[1 + part]
-            indices = part_indices[part].view(np.uint32)
-            lengths, planes = planes[: 4 * row_count].reshape(4, row_count), planes[4 * row_count :]
-            for row in range(row_count):
-                offsets[row + 1] = offsets[row] + read_word(lengths, row)
-            if offsets[row_count] - offsets[0] != count:
+        feature_gaps = read_array(shapes[0], np.uint32)
+        entry_counts = read_array(shapes[1], np.uint32)
+        rows = read_array(shapes[2], np.uint32)
+        # Loops over all entries, with a step at each column's first, have no branch to mispredict.
+        feature_steps = np.zeros(len(rows), np.uint32)
+        if entry_counts.sum() + len(entry_counts) != len(rows):
+            return False
+        if feature_gaps.sum() + len(feature_gaps) > MAX_FEATURE_COUNT:
+            return False
+        start = 0
+        for column, gap in enumerate(feature_gaps):
+            feature_steps[start] = gap + 1
+            start += entry_counts[column] + 1
+
+        cursors, row = np.zeros(2 * row_count, np.uint64), 0
+        for entry in range(len(rows)):
+            row = (row + 1) * (feature_steps[entry] == 0) + np.int64(rows[entry])
+            if row >= len(cursors):
                 return False
-            gaps, planes = planes[: 4 * count].reshape(4, count), planes[4 * count :]
-            block_indices = indices[offsets[0] :]
-            for entry in range(count):  # A loop of its own is vectorized.
-                block_indices[entry] = read_word(gaps, entry)
+            rows[entry] = row
+            cursors[np.uint64(row)] += np.uint64(1)
+        for part in range(2):
+            part_offsets, lengths = offsets[part, first_row:], cursors[part * row_count :]
             for row in range(row_count):
-                index = -1
-                for position in range(np.uint64(offsets[row]), np.uint64(offsets[row + 1])):
-                    index += indices[position] + 1
-                    indices[position] = index
-                if index >= MAX_FEATURE_COUNT:
-                    return False
-        starts = part_offsets[1][first_row], first_row, first_row, first_row
+                part_offsets[row + 1] = part_offsets[row] + np.int64(lengths[row])
+                lengths[row] = part_starts[part] + part_offsets[row]
+            if part_offsets[row_count] - part_offsets[0] != counts[1 + part]:
+                return False
+        feature = -1
+        for entry in range(len(rows)):
+            feature += feature_steps[entry]
+            position = cursors[rows[entry]]
+            cursors[rows[entry]] = position + np.uint64(1)
+            indices[position] = feature
+
+        distinct = read_array(shapes[3], np.uint64).cumsum().view(np.float64)
+        ranks = read_array(shapes[4], np.uint32)
+        if not np.isfinite(distinct).all() or (ranks >= len(distinct)).any():
+            return False
+        starts = offsets[1, first_row], first_row, first_row, first_row
         for field, count in enumerate((counts[2], row_count, row_count, counts[3])):
             numbers = number_arrays[field][starts[field] :]
-            halves, planes = planes[: 8 * count].reshape(2, 4, count), planes[8 * count :]
-            low, high, words = halves[0], halves[1], numbers.view(np.uint64)
             for element in range(count):
-                upper = np.uint64(read_word(high, element))
-                words[element] = upper << np.uint64(32) | np.uint64(read_word(low, element))
-            for element in range(count):
-                is_valid &= abs(numbers[element]) < np.inf
+                numbers[element] = distinct[ranks[element]]
+            ranks = ranks[count:]
         first_row += row_count
-    for weight in number_arrays[2]:
-        is_valid &= weight > 0
-    return is_valid
+    return bool((number_arrays[2] > 0).all())

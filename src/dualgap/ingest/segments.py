@@ -4,12 +4,10 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
 
-import numpy as np
-
-from dualgap.data.blocks import encode_blocks, split_into_blocks
+from dualgap.data.blocks import encode_block, split_into_blocks
 from dualgap.data.parallel import run_in_order
 from dualgap.data.row_digest import RowHasher
-from dualgap.data.rows import Rows
+from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.summary import RowSummary, merge_summaries, summarize_rows
 from dualgap.ingest.importer import Segment, Segments
 from dualgap.protocol.records import BlockReference
@@ -51,11 +49,10 @@ def encode_segments(batches: Iterable[Rows], rows_per_block: int, thread_count: 
 
 
 def _encode_run(rows: Rows, rows_per_block: int) -> tuple[Rows, _EncodedRun]:
-    boundaries = [*range(0, rows.row_count, rows_per_block), rows.row_count]
-    offsets = rows.binary_offsets[boundaries] + rows.valued_offsets[boundaries]
-    counts = np.diff([boundaries, offsets]).tolist()
-    blocks = zip(encode_blocks(rows, boundaries), *counts, strict=True)
-    return rows, _EncodedRun(list(blocks), summarize_rows(rows))
+    starts = range(0, rows.row_count, rows_per_block)
+    parts = (slice_rows(rows, start, start + rows_per_block) for start in starts)
+    blocks = [(encode_block(part), part.row_count, part.nonzero_count) for part in parts]
+    return rows, _EncodedRun(blocks, summarize_rows(rows))
 
 
 def _pack_segment(runs: list[_EncodedRun], rows_digest: str) -> Segment:

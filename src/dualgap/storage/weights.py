@@ -8,9 +8,9 @@ from typing import Any
 
 import msgspec
 import numpy as np
-import zstandard
 from numpy.typing import NDArray
 
+from dualgap.data.byte_planes import decode_planes, encode_planes
 from dualgap.data.objective import Objective
 from dualgap.data.specification import FeatureSpecification
 from dualgap.storage.digests import Buffer, Digest
@@ -39,15 +39,10 @@ class WeightIndex(msgspec.Struct, frozen=True, tag="weights"):
 
 
 class _WeightPart(msgspec.Struct, frozen=True, tag="weights"):
-    """Blob: the uint32 differences of ascending features, and their float64 weights.
+    """Blob: the byte planes of uint32 differences of ascending features, and of float64 weights."""
 
-    Plane k is a zstd frame with byte k of each little-endian element, or empty if all those are 0.
-    Quantized weights have short mantissas, so most of their planes are empty.
-    """
-
-    count: int
-    difference_planes: list[memoryview]
-    value_planes: list[memoryview]
+    differences: memoryview
+    values: memoryview
 
 
 def is_weight_blob(header: Buffer) -> bool:
@@ -60,30 +55,12 @@ def encode_weight_part(features: NDArray[np.integer[Any]], values: NDArray[np.fl
     bits = np.ascontiguousarray(values, "<f8").view("<u8")
     indices = np.flatnonzero(bits != 0)
     differences = np.diff(features.astype("<u4").take(indices), prepend=np.zeros(1, "<u4"))
-    planes = _encode_planes(differences), _encode_planes(bits.take(indices))
-    return encode_record(_WeightPart(len(indices), *planes))
+    planes = [memoryview(encode_planes(array)) for array in (differences, bits.take(indices))]
+    return encode_record(_WeightPart(*planes))
 
 
 def decode_weight_part(content: Buffer) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
     """Return the features and the values that encode_weight_part kept."""
     part = decode_record(content, _WeightPart)
-    features = _decode_planes(part.difference_planes, part.count, "<u4").astype(np.int64)
-    return features.cumsum(out=features), _decode_planes(part.value_planes, part.count, "<f8")
-
-
-def _encode_planes(array: NDArray[Any]) -> list[memoryview]:
-    compressor = zstandard.ZstdCompressor(level=1)
-    union = int(np.bitwise_or.reduce(array)).to_bytes(array.itemsize, "little")
-    planes = array.view(np.uint8).reshape(-1, array.itemsize).T
-    return [
-        memoryview(compressor.compress(plane.copy().data) if bits else b"")
-        for bits, plane in zip(union, planes, strict=True)
-    ]
-
-
-def _decode_planes(planes: list[memoryview], count: int, dtype: str) -> NDArray[Any]:
-    elements = np.zeros((count, len(planes)), np.uint8)
-    for index, plane in enumerate(planes):
-        if plane:
-            elements[:, index] = np.frombuffer(zstandard.decompress(plane), np.uint8)
-    return elements.view(dtype).ravel()
+    features = decode_planes(part.differences, "<u4").astype(np.int64)
+    return features.cumsum(out=features), decode_planes(part.values, "<f8")
