@@ -114,11 +114,10 @@ def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experimen
 def test_certificate_does_not_wait_for_a_straggler(experiment):
     async def run_jobs():
         last_round = len(await experiment.run_job("first"))
-        experiment.slow_down_worker(lambda round_count: round_count >= last_round)
+        experiment.slow_down_worker(lambda round_count: round_count >= last_round, factor=60)
         await experiment.run_job("second")
-        (request, ready), (last_request, _) = (
-            experiment.list_attempts(key)[-1] for key in ("worker-0", "worker-1")
-        )
+        request, ready = experiment.list_attempts("worker-0")[-1]
+        *_, last_request = (call for _, call, _ in experiment.calls if isinstance(call, RunAttempt))
         assert ready.completed_fraction < 1
         assert last_request.phase == "evaluation"
         assert last_request.attempt_id > request.attempt_id
@@ -201,3 +200,35 @@ def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(experiment)
     experiment.cluster.bus.rules.append(delay_announcement)
     experiment.simulation.run_scenario(run_job)
     assert not experiment.evicted_ids
+
+
+def test_new_leader_knows_the_slow_worker(experiment):
+    async def run_jobs():
+        await experiment.run_job("first", gap=0.05)
+        (leader,) = experiment.cluster.list_leaders()
+        await asyncio.sleep(1.0)
+        leader.begin_outage(loses_power=False)
+        await wait_until(experiment.cluster.list_leaders)
+        leader.end_outage()
+        rounds = await experiment.run_job("second", gap=0.05)
+        assert rounds[0].included_workers == WORKER_COUNT - 1
+        assert rounds[0].elapsed_seconds < 0.5
+
+    experiment.cluster.bus.rules.append(
+        lambda source, target, name: 5.0 * ((target, name) == ("worker-0", "RunAttempt"))
+    )
+    experiment.simulation.run_scenario(run_jobs)
+
+
+def test_others_load_the_blocks_of_a_silent_worker_while_the_attempt_waits(experiment):
+    async def run_job():
+        rounds = await experiment.run_job("job", gap=0.05)
+        assert rounds[0].included_workers == WORKER_COUNT - 1
+        assert rounds[1].phase_seconds["assign"] < 0.01
+
+    def delay_message(source, target, name):
+        is_silent = (target, name) == ("worker-0", "RunAttempt")
+        return 5.0 if is_silent else 0.3 * (name == "LoadBlocks")
+
+    experiment.cluster.bus.rules.append(delay_message)
+    experiment.simulation.run_scenario(run_job)

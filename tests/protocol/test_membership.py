@@ -105,3 +105,11 @@ def test_server_set_lists_unusable_servers(membership):
         ("full", True, False, False),
         ("usable", True, True, False),
     ]
+
+
+def test_longer_timeout_does_not_revive_an_absent_node(membership):
+    membership.time += 1.1 * membership.absence_seconds
+    assert not membership.list_available_nodes("worker")
+    membership.absence_seconds *= 2
+    send_heartbeats(membership, "a")
+    assert list(membership.list_available_nodes("worker")) == ["a"]

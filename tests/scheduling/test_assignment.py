@@ -148,3 +148,20 @@ def test_dropped_blocks_are_neither_owned_nor_loaded_again():
 )
 def test_shards_move_only_from_absent_or_overloaded_servers(current, server_ids, expected):
     assert place_shards(list(current), list(server_ids)) == list(expected)
+
+
+def test_only_faster_workers_receive_the_surplus_of_a_slow_one():
+    shares = create_shares(20)
+    assignment = create_assignment(TABLE, shares)
+    changes = {"worker-0000": 0.7, "worker-0001": 0.9, "worker-0002": 1.2, "worker-0003": 1.2}
+    before, loads = assignment.owned_blocks, load_targets(assignment, shares | changes)
+    assert count_blocks(loads) == pytest.approx(0.3 * len(before["worker-0000"]), rel=0.1)
+    assert len(loads["worker-0002"] + loads["worker-0003"]) > 0.9 * count_blocks(loads)
+    assert assignment.owned_blocks["worker-0001"] == before["worker-0001"]
+
+
+def test_new_worker_gets_its_share_when_each_other_owes_less_than_a_block():
+    assignment = create_assignment(create_table([100] * 40), create_shares(200))
+    loads = load_targets(assignment, create_shares(201))
+    assert list(loads) == ["worker-0200"]
+    assert count_blocks(loads) == pytest.approx(20, abs=4)

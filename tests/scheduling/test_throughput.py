@@ -3,7 +3,8 @@ import math
 import numpy as np
 import pytest
 
-from dualgap.scheduling.throughput import LONG_SAMPLE_COUNT, SAMPLE_COUNT, Throughput
+from dualgap.scheduling.assignment import BALANCE_TOLERANCE
+from dualgap.scheduling.throughput import MAX_SAMPLE_COUNT, SAMPLE_COUNT, Throughput
 from dualgap.scheduling.timing import compute_time_limit
 
 NORMAL = dict.fromkeys("abcde", 3.0)
@@ -23,7 +24,7 @@ def test_lasting_differences_in_speed_are_equalized(worker_count, slow_count):
     slowdowns[:slow_count] = 5
     seconds = {str(index): 3.3 * slowdown for index, slowdown in enumerate(slowdowns)}
     shares = np.array(
-        [*record_attempts(*[seconds] * LONG_SAMPLE_COUNT).compute_shares(seconds).values()]
+        [*record_attempts(*[seconds] * MAX_SAMPLE_COUNT).compute_shares(seconds).values()]
     )
     assert not shares[:slow_count].any()
     first_shares = record_attempts(seconds).compute_shares(seconds)
@@ -33,9 +34,9 @@ def test_lasting_differences_in_speed_are_equalized(worker_count, slow_count):
 
 
 def test_share_falls_only_after_consecutive_slow_attempts():
-    slow = [NORMAL | {"a": 15.0}] * (SAMPLE_COUNT - 1)
-    assert record_attempts(NORMAL, *slow, NORMAL, *slow).compute_shares("abcde")["a"] == 1
-    assert record_attempts(NORMAL, *slow, NORMAL | {"a": 1e3}).compute_shares("abcde")["a"] == 0
+    normal, slow = [NORMAL] * MAX_SAMPLE_COUNT, [NORMAL | {"a": 15.0}] * (SAMPLE_COUNT - 1)
+    assert record_attempts(*normal, *slow, NORMAL, *slow).compute_shares("abcde")["a"] == 1
+    assert record_attempts(*normal, *slow, NORMAL | {"a": 1e3}).compute_shares("abcde")["a"] == 0
 
 
 @pytest.mark.parametrize(
@@ -50,7 +51,8 @@ def test_few_shares_change_when_all_times_vary_by_chance():
     for _ in range(20):
         seconds = {str(index): generator.uniform(0.5, 3) for index in range(100)}
         throughput.record_attempt(seconds)
-    assert sum(share != 1 for share in throughput.compute_shares(seconds).values()) <= 10
+    shares = throughput.compute_shares(seconds).values()
+    assert sum(abs(share - 1) > BALANCE_TOLERANCE for share in shares) <= 10
 
 
 @pytest.mark.parametrize(("slow_count", "expected_trials"), [(1, [1]), (4, [1, 3, 7, 15])])

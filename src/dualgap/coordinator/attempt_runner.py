@@ -5,16 +5,18 @@ import math
 import random
 import statistics
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
+from dualgap.concurrency import SLICE_WORK, Steps, run_in_slices
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import CallTimeoutError, DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.protocol.manifest import DualGroup
 from dualgap.protocol.messages import (
     Phase,
     ReviseAttempt,
@@ -27,8 +29,16 @@ from dualgap.solver.parameters import StepParameters
 from dualgap.storage.digests import Digest
 from dualgap.tasks import TaskSet
 
-# An attempt waits this many time limits for a worker's partial work.
-WAIT_TIME_LIMITS = 1.5
+# An attempt waits this many time limits for a worker's partial work. Other workers can complete a
+# statistics pass or an evaluation in its place.
+WAIT_TIME_LIMITS: dict[Phase, float] = {"pass": 1.5, "statistics": 1.2, "evaluation": 1.2}
+# The leader serves other requests after calling this many workers.
+CALLS_PER_SLICE = 32
+BlockIds = Mapping[str, tuple[int, ...]]
+
+
+def select_blocks(owned_blocks: BlockIds, selected: set[int]) -> BlockIds:
+    return {key: tuple(filter(selected.__contains__, ids)) for key, ids in owned_blocks.items()}
 
 
 class AttemptRunner:
@@ -36,8 +46,6 @@ class AttemptRunner:
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
         # For each worker that missed the last attempt: the start of the first one that it missed.
         self._miss_times: dict[str, float] = {}
-        # The workers that did not complete the last attempt.
-        self._stragglers: set[str] = set()
 
     async def run_phase(
         self,
@@ -53,16 +61,13 @@ class AttemptRunner:
         lists. Raises UnavailableError if workers were called and none has reported.
         """
         pool, timing, get_time = self._pool, self._timing, self._term.context.get_monotonic_time
-        selected, wait_start_time = None if block_ids is None else set(block_ids), get_time()
-        workers, lent_blocks = dict(pool.workers), await self._wait_for_owners(phase, selected)
+        wait_start_time = get_time()
+        await self._wait_for_owners(phase)
         self._shards.assign_servers(pool.manifest)
         owned_blocks, costs = pool.scheduler.owned_blocks, pool.scheduler.get_costs()
-        groups, selected_ids = {}, {}
-        for worker_id, owned_ids in owned_blocks.items():
-            if selected is not None:
-                selected_ids[worker_id] = tuple(filter(selected.__contains__, owned_ids))
-            if selected_ids.get(worker_id, owned_ids):
-                groups[worker_id] = pool.group_index.select_groups(owned_ids)
+        is_whole = block_ids is None or len(block_ids) >= sum(map(len, owned_blocks.values()))
+        selected_ids = {} if block_ids is None else select_blocks(owned_blocks, set(block_ids))
+        groups = await run_in_slices(self._select_groups(owned_blocks, selected_ids))
         # Workers first read the duals of blocks that have moved, so earlier times do not apply.
         has_moved = any(len(worker_groups) > 1 for worker_groups in groups.values())
         time_limit = math.inf if has_moved else timing.predict_time_limit(phase)
@@ -84,53 +89,61 @@ class AttemptRunner:
             time_limit_seconds=time_limit,
             timeout=timing.get_transfer_timeout(),
         )
-        attempt, start_time = Attempt(request, groups), self._term.membership.time
+        attempt, start_time = Attempt(request, groups, selected_ids), self._term.membership.time
         attempt.wait_seconds = get_time() - wait_start_time
         with TaskSet() as tasks:
-            # On shared cores the first workers finish first, which must not look like throughput.
-            for key in random.Random(request.attempt_id[1]).sample(list(groups), len(groups)):
-                tasks.start_task(
-                    self._call_worker(attempt, pool.workers[key], selected_ids.get(key))
-                )
+            await run_in_slices(self._start_calls(attempt, tasks))
             await self._wait_for_reports(attempt, len(owned_blocks), tasks)
-        for key, lent_ids in lent_blocks.items():
-            if pool.shares.get(key) and pool.workers[key] is workers.get(key):
-                pool.scheduler.return_blocks(key, lent_ids)
         self._record_failures(attempt, start_time)
-        if groups and not attempt.included:
-            pool.rebalance_blocks()
-            raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
-        if selected is None or len(selected) >= sum(map(len, owned_blocks.values())):
+        if is_whole and attempt.included:
             self._record_times(attempt, costs)
+        stragglers = attempt.groups.keys() - attempt.list_complete_workers()
+        if phase != "pass" and stragglers and attempt.included:
+            pool.lend_blocks(attempt.list_unfinished_blocks(sorted(stragglers)))
+        else:
+            pool.return_blocks()
         pool.rebalance_blocks()
+        if groups and not attempt.included:
+            raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
         return attempt
 
-    async def _wait_for_owners(
-        self, phase: Phase, selected: set[int] | None
-    ) -> dict[str, Sequence[int]]:
-        """A pass may omit some blocks. Other phases need all, and avoid the last stragglers.
-
-        Returns the blocks of each avoided worker.
-        """
+    async def _wait_for_owners(self, phase: Phase) -> None:
+        """A pass may omit some blocks, and other phases need all. Each avoids very slow workers."""
         pool, count_unowned = self._pool, self._pool.scheduler.count_unowned_blocks
-        await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds() / 2)
-        avoided: dict[str, Sequence[int]] = {}
-        for worker_id, block_ids in pool.scheduler.owned_blocks.items():
-            if not pool.shares.get(worker_id, 1):
-                avoided[worker_id] = block_ids
-            elif selected is not None and worker_id in self._stragglers:
-                avoided[worker_id] = sorted(selected.intersection(block_ids))
-        await pool.avoid_workers(avoided)
+        await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds())
+        owned_blocks = pool.scheduler.owned_blocks
+        pool.lend_blocks(
+            {key: ids for key, ids in owned_blocks.items() if pool.shares.get(key) == 0}
+        )
+        await pool.wait_for_lent_blocks()
         max_count = pool.table.current_count // 2 if phase == "pass" else 0
         await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
-        return avoided
 
-    async def _call_worker(
-        self, attempt: Attempt, worker: NodeIdentity, block_ids: tuple[int, ...] | None
-    ) -> None:
+    def _select_groups(
+        self, owned_blocks: BlockIds, selected_ids: BlockIds
+    ) -> Steps[dict[str, tuple[DualGroup, ...]]]:
+        groups = {}
+        for worker_id, owned_ids in owned_blocks.items():
+            if selected_ids.get(worker_id, owned_ids):
+                groups[worker_id] = self._pool.group_index.select_groups(owned_ids)
+                yield len(owned_ids)
+        return groups
+
+    def _start_calls(self, attempt: Attempt, tasks: TaskSet) -> Steps[None]:
+        # On shared cores the first workers finish first, which must not look like throughput.
+        generator = random.Random(attempt.request.attempt_id[1])
+        for worker_id in generator.sample(list(attempt.groups), len(attempt.groups)):
+            tasks.start_task(self._call_worker(attempt, self._pool.workers[worker_id]))
+            yield SLICE_WORK // CALLS_PER_SLICE
+
+    async def _call_worker(self, attempt: Attempt, worker: NodeIdentity) -> None:
         pool, worker_id, network = self._pool, worker.node_id, self._term.context.network
-        request = replace(attempt.request, incarnation=worker.incarnation)
-        request = replace(request, groups=attempt.groups[worker_id], selected_block_ids=block_ids)
+        request = replace(
+            attempt.request,
+            incarnation=worker.incarnation,
+            groups=attempt.groups[worker_id],
+            selected_block_ids=attempt.selected_ids.get(worker_id),
+        )
         reply: WorkerResult | TransferFailure | None = None
         try:
             while reply is None:  # A request may be lost. Only the deadline ends the wait.
@@ -149,11 +162,15 @@ class AttemptRunner:
             pool.changes.notify_waiters()
 
     async def _wait_for_reports(self, attempt: Attempt, owner_count: int, tasks: TaskSet) -> None:
-        """Wait until the pending workers are far later than a quorum, and than the time limit."""
+        """Wait until the pending workers are far later than a quorum, and than the time limit.
+
+        Unless the phase is a pass, others meanwhile load the blocks of those workers.
+        """
         pool, request, call = self._pool, attempt.request, self._term.context.network.call
         workers, start_time, quorum_seconds = dict(pool.workers), self._term.membership.time, 0.0
         addresses = tuple(address for address, _ in request.shards)
         sent = ReviseAttempt(request.attempt_id, 0, request.time_limit_seconds, addresses)
+        round_seconds, may_lend_blocks = self._timing.get_round_seconds(), request.phase != "pass"
         while True:
             pool.update_workers()
             for worker_id in list(attempt.pending_workers):
@@ -165,11 +182,15 @@ class AttemptRunner:
             has_quorum = owner_count - len(attempt.pending_workers) >= count_quorum(owner_count)
             if not has_quorum or self._shards.has_silent_server():
                 quorum_seconds = seconds
-            timeout = max(2 * quorum_seconds, WAIT_TIME_LIMITS * limit if limit < math.inf else 0)
+            timeout = WAIT_TIME_LIMITS[request.phase] * limit if limit < math.inf else 0
+            timeout = max(timeout, 2 * quorum_seconds)
             attempt.deadline_seconds = max(self._timing.get_deadline_seconds(), 2 * timeout)
-            timeout = max(timeout, self._timing.get_min_wait_seconds())
-            if not attempt.pending_workers or seconds > timeout:
+            late_seconds = max(2 * quorum_seconds, self._timing.get_stall_seconds())
+            if not attempt.pending_workers or seconds > max(timeout, late_seconds, round_seconds):
                 return
+            if may_lend_blocks and seconds > max(late_seconds, round_seconds / 2):
+                may_lend_blocks = False
+                pool.lend_blocks(attempt.list_unfinished_blocks(attempt.pending_workers))
             self._shards.replace_lost_servers()
             addresses = tuple(address for address, _ in self._shards.get_locations())
             if (limit, addresses) != (sent.time_limit_seconds, sent.shard_addresses):
@@ -202,7 +223,6 @@ class AttemptRunner:
             self._term.worker_history.throughput.record_miss(worker_id)
             if time - miss_time > attempt.deadline_seconds:
                 pool.record_missed_deadline(worker_id, attempt.deadline_seconds)
-        self._stragglers = attempt.groups.keys() - attempt.list_complete_workers()
 
     def _record_times(self, attempt: Attempt, costs: Mapping[str, float]) -> None:
         limit = self._compute_time_limit(attempt, attempt.included)

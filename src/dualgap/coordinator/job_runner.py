@@ -70,7 +70,11 @@ class JobRunner:
         self.job = job
         self._term = term
         self._plan, self._problem, self._table = plan, plan.problem, table
-        self._timing = Timing(job.recent_rounds[-1].deadline_seconds if job.recent_rounds else None)
+        self._timing = Timing(
+            job.recent_rounds[-1].deadline_seconds if job.recent_rounds else None,
+            # The rounds of a warm start are as long as those of the job that it continues.
+            plan.problem.is_warm * term.worker_history.round_seconds.get(job.options.model, 0.0),
+        )
         self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._timing)
         self._shards = ShardPool(term, self._timing, plan.problem.shard_count)
         self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
@@ -99,6 +103,8 @@ class JobRunner:
                     await asyncio.sleep(retry_seconds)
         finally:
             self.workers.close()
+            history = self._term.worker_history
+            history.round_seconds[self.job.options.model] = self._timing.get_round_seconds()
 
     def _start_from(self, manifest: Manifest) -> None:
         table = self._table

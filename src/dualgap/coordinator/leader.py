@@ -70,7 +70,10 @@ class Leader:
         return [node.address for node in self._membership.list_available_nodes("worker").values()]
 
     async def handle_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
-        member = self._membership.members.get(heartbeat.identity.node_id)
+        node_id, throughput = heartbeat.identity.node_id, self._term.worker_history.throughput
+        member = self._membership.members.get(node_id)
+        if member is None and heartbeat.speed is not None:
+            throughput.restore_speed(node_id, heartbeat.speed)
         if member is not None and member.identity != heartbeat.identity:
             await require_stopped_process(self._term.context, member.identity, heartbeat.identity)
         self._membership.record_heartbeat(heartbeat)
@@ -81,6 +84,7 @@ class Leader:
             self._server_set_id,
             None if has_server_set else self._server_set,
             self._term.writer.register.cluster_id,
+            throughput.get_speed(node_id),
         )
 
     async def handle_request(self, request: Request[Any]) -> Any:

@@ -4,10 +4,7 @@ import asyncio
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
-from functools import partial
-
-import numpy as np
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from dualgap.concurrency import Notifier, start_shared_task
 from dualgap.coordinator.term import TICK_SECONDS, Term
@@ -18,7 +15,7 @@ from dualgap.protocol.manifest import DualGroup, GroupIndex, Manifest, Plan
 from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
 from dualgap.protocol.memory import estimate_row_bytes
 from dualgap.protocol.messages import LoadBlocks
-from dualgap.scheduling.assignment import BATCHES_PER_SHARE, MAX_BATCH_BYTES, BlockAssignment
+from dualgap.scheduling.assignment import MAX_BATCH_BYTES, BlockAssignment
 from dualgap.scheduling.throughput import SLOW_SHARE
 from dualgap.scheduling.timing import RELOAD_FRACTION, Timing, count_quorum
 
@@ -65,11 +62,13 @@ class WorkerPool:
         self._throughput = term.worker_history.throughput
         self._previous_owners = {group.worker_id for group in cached_groups}
         self._loaders: dict[str, asyncio.Task[None]] = {}
-        self._load_start_times: dict[str, float] = {}
+        # The start time and the stored size of each worker's current batch.
+        self._batches: dict[str, tuple[float, int]] = {}
         self._load_lock = asyncio.Lock()
         # The last time at which fewer than a quorum of the workers had finished loading.
         self._loading_time = 0.0
         self._late_loaders: set[str] = set()
+        self._lent_blocks: dict[str, Sequence[int]] = {}
         self._needs_plan = True
         self._missed_deadlines: dict[str, float] = {}
         self._consecutive_errors = Counter[str]()
@@ -108,22 +107,36 @@ class WorkerPool:
         self._needs_plan = True
         self.update_workers()
 
-    async def avoid_workers(self, block_ids: Mapping[str, Sequence[int]]) -> None:
-        """Have others load these blocks of each worker, if that takes less than a round."""
+    def lend_blocks(self, block_ids: Mapping[str, Iterable[int]]) -> None:
+        """Have others load these blocks of each worker, if that takes less than a round.
+
+        No block is then rebalanced until return_blocks.
+        """
         shares = {key: item for key, item in self.shares.items() if item and key not in block_ids}
-        ids = [block_id for part in block_ids.values() for block_id in part]
-        byte_count = self.table.byte_counts[ids].sum() / max(1, len(shares))
-        seconds = self._throughput.estimate_load_seconds(byte_count)
-        round_seconds, start_time = self._timing.get_round_seconds(), self._term.membership.time
-        if not (ids and shares) or seconds > round_seconds:
+        owned = self.scheduler.owned_blocks
+        lent = {key: set(part).intersection(owned.get(key, ())) for key, part in block_ids.items()}
+        ids = [block_id for part in lent.values() for block_id in part]
+        is_possible = ids and shares
+        if not is_possible or self._estimate_spread_seconds(ids) > self._timing.get_round_seconds():
             return
+        for key, part in lent.items():
+            self._lent_blocks[key] = sorted(part.union(self._lent_blocks.get(key, ())))
         self.scheduler.spread_blocks(ids, shares)
         self._start_loaders()
-        # A block stays with its owner if the worker that loads it is slow too.
-        count_moving = partial(self.scheduler.count_moving_blocks, np.array(ids))
-        await self.wait_until(lambda: 3 * count_moving() <= len(ids), round_seconds)
-        seconds = self._term.membership.time - start_time
-        await self.wait_until(lambda: not count_moving(), seconds / 2)
+
+    async def wait_for_lent_blocks(self) -> None:
+        """A block stays with its owner for the next attempt if its receiver is slow too."""
+        if ids := [block_id for part in self._lent_blocks.values() for block_id in part]:
+            timeout = 2 * self._estimate_spread_seconds(ids) + self._timing.get_round_seconds() / 2
+            await self.wait_until(lambda: not self.scheduler.count_moving_blocks(ids), timeout)
+
+    def return_blocks(self) -> None:
+        """Give the lent blocks back, except to workers without a share."""
+        while self._lent_blocks:
+            # A block that was lent twice ends at its first owner.
+            worker_id, block_ids = self._lent_blocks.popitem()
+            if self.shares.get(worker_id):
+                self.scheduler.return_blocks(worker_id, block_ids)
 
     async def wait_until(self, condition: Callable[[], bool], timeout: float) -> None:
         """Keep the pool up to date until condition holds, or for timeout seconds."""
@@ -160,10 +173,17 @@ class WorkerPool:
         self._missed_deadlines.clear()
         if self._needs_plan and self.workers and self._is_membership_settled():
             self._needs_plan, self.shares = False, self._compute_shares()
-            late_ids = self._late_loaders if self.scheduler.count_unowned_blocks() else ()
+            is_loading = self.scheduler.count_unowned_blocks() > 0
+            late_ids = self._late_loaders if is_loading else ()
             shares = {key: share for key, share in self.shares.items() if key not in late_ids}
-            self.scheduler.update_targets(shares if any(shares.values()) else self.shares)
+            if is_loading or not self._lent_blocks:
+                self.scheduler.update_targets(shares if any(shares.values()) else self.shares)
             self._start_loaders()
+
+    def _estimate_spread_seconds(self, block_ids: list[int]) -> float:
+        """Return the time in which all workers but one load block_ids."""
+        byte_count = self.table.byte_counts[block_ids].sum() / max(1, len(self.workers) - 1)
+        return self._throughput.estimate_load_seconds(byte_count)
 
     def _compute_shares(self) -> dict[str, float]:
         """A worker's rows must fit its memory, however fast it is."""
@@ -182,7 +202,8 @@ class WorkerPool:
         self.scheduler.remove_worker(worker_id)
         del self.workers[worker_id], self._consecutive_errors[worker_id]
         self.shares.pop(worker_id, None)
-        self._load_start_times.pop(worker_id, None)
+        self._batches.pop(worker_id, None)
+        self._lent_blocks.pop(worker_id, None)
         self._late_loaders.discard(worker_id)
         if task := self._loaders.pop(worker_id, None):
             task.cancel()
@@ -194,13 +215,15 @@ class WorkerPool:
         if len(self.workers) - len(self._loaders) < count_quorum(len(self.workers)):
             self._loading_time = time
         elif self._loaders:
-            share_bytes = self._byte_count / len(self.workers)
-            batch_bytes = min(MAX_BATCH_BYTES, share_bytes / BATCHES_PER_SHARE)
-            seconds = self._throughput.estimate_load_seconds(2 * batch_bytes)
-            seconds += self._timing.get_min_wait_seconds() / 2
+            seconds_per_byte = self._throughput.estimate_load_seconds(1)
             for worker_id in self.scheduler.list_loaders(of_unowned_blocks=True):
-                start_time = max(self._loading_time, self._load_start_times.get(worker_id, time))
-                if time - start_time > seconds and worker_id not in self._late_loaders:
+                start_time, byte_count = self._batches.get(worker_id, (time, 0))
+                # A larger batch consists of blocks that the worker has cached.
+                seconds = 2 * seconds_per_byte * min(byte_count, MAX_BATCH_BYTES)
+                end_time = (
+                    max(self._loading_time, start_time) + seconds + self._timing.get_stall_seconds()
+                )
+                if time > end_time and worker_id not in self._late_loaders:
                     self._late_loaders.add(worker_id)
                     self.scheduler.abandon_load(worker_id)
                     self._needs_plan = True
@@ -246,15 +269,16 @@ class WorkerPool:
             self.table.get_encoded_blocks(block_ids),
             self.group_index.select_groups(block_ids),
         )
-        seconds = int(self.table.byte_counts[block_ids].sum()) / MIN_LOAD_BYTES_PER_SECOND
-        timeout = LOAD_TIMEOUT_DEADLINES * self._timing.get_deadline_seconds() + seconds
-        self._load_start_times[worker.node_id] = self._term.membership.time
+        byte_count = int(self.table.byte_counts[block_ids].sum())
+        timeout = LOAD_TIMEOUT_DEADLINES * self._timing.get_deadline_seconds()
+        timeout += byte_count / MIN_LOAD_BYTES_PER_SECOND
+        self._batches[worker.node_id] = self._term.membership.time, byte_count
         try:
             report = await self._term.context.network.call(worker.address, request, timeout)
         except DualgapError as error:
             self.record_error(worker.node_id, error)
             return False
-        del self._load_start_times[worker.node_id]
+        del self._batches[worker.node_id]
         self._late_loaders.discard(worker.node_id)
         self.record_success(worker.node_id)
         self._throughput.record_load(worker.node_id, report.byte_count, report.seconds)

@@ -95,6 +95,7 @@ class LeaderLink:
         self._server_set_id: tuple[int, int] | None = None
         self._unanswered_counts: dict[str, int] = {}
         self._is_training = False
+        self._speed: float | None = None
         self._last_work_time = 0.0
         self._poll_seconds = 0.0
         # A number in [0, 1) that spreads the polls of different nodes over time.
@@ -256,6 +257,7 @@ class LeaderLink:
                 unanswered_count,
                 self._server_set_id,
                 tuple(key for key, count in self._unanswered_counts.items() if count),
+                self._speed,
             )
             start_time = get_loop_time()
             try:
@@ -276,7 +278,7 @@ class LeaderLink:
                 return reply.address
             await self.binding.adopt_cluster_id(reply.cluster_id)
             self._leader_address, self._has_leader = address, True
-            self._is_training = reply.is_training
+            self._is_training, self._speed = reply.is_training, reply.speed
             if reply.server_set is not None:
                 self.blobs.server_set, self._server_set_id = reply.server_set, reply.server_set_id
                 self.received_servers.set()

@@ -14,13 +14,19 @@ def list_states(groups: Iterable[DualGroup]) -> tuple[tuple[Digest | None, tuple
 class Attempt:
     """groups gives each worker the committed duals of its blocks; no block has two workers.
 
-    request has the fields that are equal for all workers. wait_seconds preceded its start, while
-    workers loaded blocks.
+    request has the fields that are equal for all workers. selected_ids restricts the blocks that a
+    worker processes. wait_seconds preceded the start, while workers loaded blocks.
     """
 
-    def __init__(self, request: RunAttempt, groups: Mapping[str, tuple[DualGroup, ...]]) -> None:
+    def __init__(
+        self,
+        request: RunAttempt,
+        groups: Mapping[str, tuple[DualGroup, ...]],
+        selected_ids: Mapping[str, tuple[int, ...]] | None = None,
+    ) -> None:
         self.request = request
         self.groups = groups
+        self.selected_ids = selected_ids or {}
         self.deadline_seconds = self.wait_seconds = 0.0
         self.pending_workers = dict.fromkeys(groups)
         self.included: dict[str, WorkerResult] = {}
@@ -45,6 +51,14 @@ class Attempt:
 
     def exclude_worker(self, worker_id: str) -> None:
         self.pending_workers.pop(worker_id, None)
+
+    def list_unfinished_blocks(self, worker_ids: Iterable[str]) -> dict[str, set[int]]:
+        unfinished = {}
+        for key in worker_ids:
+            owned_ids = (block_id for group in self.groups[key] for block_id in group.block_ids)
+            finished_ids = self.included[key].evaluated_block_ids if key in self.included else ()
+            unfinished[key] = set(self.selected_ids.get(key, owned_ids)).difference(finished_ids)
+        return unfinished
 
     def list_complete_workers(self) -> list[str]:
         return [key for key, result in self.included.items() if result.completed_fraction == 1]

@@ -30,13 +30,17 @@ class NodeLoad(msgspec.Struct, frozen=True):
 
 
 class HeartbeatReply(msgspec.Struct, frozen=True, tag=True):
-    """server_set is None if the node already has server_set_id."""
+    """server_set is None if the node already has server_set_id.
+
+    speed is the leader's estimate of a worker's throughput. The worker keeps it for later leaders.
+    """
 
     interval_seconds: float
     is_training: bool
     server_set_id: tuple[int, int]
     server_set: ServerSet | None
     cluster_id: str
+    speed: float | None = None
 
 
 class LeaderRedirect(msgspec.Struct, frozen=True, tag=True):
@@ -46,7 +50,8 @@ class LeaderRedirect(msgspec.Struct, frozen=True, tag=True):
 class Heartbeat(Request[HeartbeatReply | LeaderRedirect], frozen=True):
     """unanswered_count, the consecutive heartbeats without a reply, reveals a one-way partition.
 
-    unreachable_addresses are the coordinators that did not answer their last heartbeat.
+    unreachable_addresses are the coordinators that did not answer their last heartbeat. speed is
+    that of the last HeartbeatReply.
     """
 
     identity: NodeIdentity
@@ -56,3 +61,4 @@ class Heartbeat(Request[HeartbeatReply | LeaderRedirect], frozen=True):
     unanswered_count: int = 0
     server_set_id: tuple[int, int] | None = None
     unreachable_addresses: tuple[str, ...] = ()
+    speed: float | None = None

@@ -44,6 +44,7 @@ class Membership:
         self.sent_byte_count = 0
         self._mean_delay = self._peak_delay = self._delay_time = 0.0
         self.min_absence_seconds = 0.0
+        self._min_heartbeat_time = -math.inf
 
     def add_registered_node(self, identity: NodeIdentity) -> None:
         """Assume that a node is live until it has had time to send its first heartbeat."""
@@ -83,8 +84,10 @@ class Membership:
         member.failure_count = min(MAX_BACKOFF_EXPONENT, member.failure_count + 1)
 
     def is_live(self, member: Member) -> bool:
+        """An absent node becomes live through a heartbeat, and never through a longer timeout."""
         timeout = max(self.absence_seconds, self.min_absence_seconds)
-        return self.time - member.last_heartbeat_time <= timeout
+        self._min_heartbeat_time = max(self._min_heartbeat_time, self.time - timeout)
+        return member.last_heartbeat_time >= self._min_heartbeat_time
 
     def is_suspended(self, member: Member) -> bool:
         return self.time < member.suspended_until

@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from dualgap.protocol.block_table import BlockTable
 from dualgap.scheduling.stripes import (
+    GOLDEN_RATIO,
     Floats,
     Integers,
     compute_positions,
@@ -21,7 +22,7 @@ NO_WORKER = 0
 # The fixed work of a row's coordinate step, in units of the work for one nonzero.
 ROW_COST = 10
 # Blocks move when a worker's cost differs from its quota by this fraction and one block.
-BALANCE_TOLERANCE = 0.1
+BALANCE_TOLERANCE = 0.25
 # Unowned blocks change their target when a worker lags by more than a batch.
 LOAD_TOLERANCE = 0.14
 # A worker loads its share in several batches, so that others can take the batches of a slow one.
@@ -138,7 +139,7 @@ class BlockAssignment:
         self._balance_targets(is_selected, self._get_weights(shares), 0.0)
 
     def _balance_targets(self, is_selected: Flags, weights: Floats, tolerance: float) -> None:
-        """Make each worker's cost among the selected blocks proportional to its weight."""
+        """Bring each worker's cost among the selected blocks within tolerance of its quota."""
         ids = self._order[is_selected[self._order]]
         if not len(ids):
             return
@@ -147,8 +148,17 @@ class BlockAssignment:
         quotas = fractions * costs.sum()
         deficits = quotas - np.bincount(targets, costs, len(weights))
         margins = tolerance * fractions * self._costs.sum() + costs.max() * (weights > 0)
-        if (np.abs(deficits) <= margins).all():
+        is_unbalanced = np.abs(deficits) > margins
+        if not is_unbalanced.any():
             return
+        # The other workers change only as far as is needed to compensate for the unbalanced ones.
+        net_deficit = deficits[is_unbalanced].sum()
+        changes = deficits * (~is_unbalanced & (deficits * net_deficit < 0))
+        changes *= -net_deficit / (changes.sum() or 1.0)
+        changes[is_unbalanced] = deficits[is_unbalanced]
+        quotas += changes - deficits
+        # Each worker rounds differently, so that changes of less than a block have their effect.
+        roundings = 0.01 + 0.98 * (np.arange(len(weights)) * GOLDEN_RATIO % 1)
         # A worker above its quota releases the blocks that are cheapest to move, and then those of
         # the partitions of which it has the largest fraction.
         partitions = self._table.partition_indices[ids]
@@ -159,14 +169,14 @@ class BlockAssignment:
         for candidates in (targets, holders):
             indices = order[new_targets[order] == NO_WORKER]
             workers, sizes = candidates[indices], costs[indices]
-            fits = sum_preceding(workers, sizes) + sizes / 2 < quotas[workers]
+            fits = sum_preceding(workers, sizes) + sizes * roundings[workers] < quotas[workers]
             new_targets[indices[fits]] = workers[fits]
             quotas -= np.bincount(workers[fits], sizes[fits], len(quotas))
         if len(indices := np.flatnonzero(new_targets == NO_WORKER)):
             indices = indices[np.argsort(compute_positions(partitions[indices]))]
             sizes = costs[indices]
             midpoints = (np.cumsum(sizes) - sizes / 2) / sizes.sum()
-            new_targets[indices] = cut_stripes(midpoints, quotas.clip(0))
+            new_targets[indices] = cut_stripes(midpoints, quotas.clip(1e-9) * (changes > 0))
         self._targets[ids] = new_targets
 
     def _set_owners(self, block_ids: Integers, index: int) -> None:

@@ -12,7 +12,10 @@ from dualgap.scheduling.throughput import Throughput
 
 
 class WorkerHistory:
+    """round_seconds has the last duration of a round for each model."""
+
     def __init__(self) -> None:
+        self.round_seconds: dict[str, float] = {}
         self.throughput = Throughput()
         self._block_keys: dict[NodeIdentity, list[NDArray[np.uint64]]] = {}
 

@@ -44,25 +44,28 @@ def compute_time_limit(phase: Phase, seconds: Iterable[float], worker_count: int
 class Timing:
     """The times of one job. Its owner keeps reload_seconds and absence_seconds current."""
 
-    def __init__(self, previous_deadline_seconds: float | None) -> None:
+    def __init__(self, previous_deadline_seconds: float | None, min_round_seconds: float) -> None:
+        """The arguments apply until the first round has been recorded."""
         self.reload_seconds = 0.0
         self.absence_seconds = 0.0
-        self._initial_seconds = previous_deadline_seconds or 2 * IDLE_ABSENCE_SECONDS
+        deadline_seconds = previous_deadline_seconds or 2 * IDLE_ABSENCE_SECONDS
+        self._initial_seconds = max(deadline_seconds / ROUNDS_PER_DEADLINE, min_round_seconds)
         self._round_seconds = deque[float](maxlen=5)
         self._limits: dict[Phase, deque[float]] = {}
         self._backoff_factor = 1
 
     def get_round_seconds(self) -> float:
-        initial_seconds = self._initial_seconds / ROUNDS_PER_DEADLINE
-        return statistics.median_high(self._round_seconds or [initial_seconds])
+        """Return the duration of an undisturbed round, which is the cost of a further attempt."""
+        return min(self._round_seconds, default=self._initial_seconds)
 
     def get_deadline_seconds(self) -> float:
-        seconds = ROUNDS_PER_DEADLINE * self.get_round_seconds() + self.reload_seconds
+        round_seconds = statistics.median_high(self._round_seconds or [self._initial_seconds])
+        seconds = ROUNDS_PER_DEADLINE * round_seconds + self.reload_seconds
         return max(MIN_DEADLINE_SECONDS, 2 * self.absence_seconds, self._backoff_factor * seconds)
 
-    def get_min_wait_seconds(self) -> float:
-        """Return the time for which a healthy worker may stall, or that a round takes."""
-        return max(MIN_DEADLINE_SECONDS / 2, self.absence_seconds, self.get_round_seconds())
+    def get_stall_seconds(self) -> float:
+        """Return the time for which a healthy worker may stall."""
+        return max(MIN_DEADLINE_SECONDS / 2, self.absence_seconds)
 
     def get_transfer_timeout(self) -> float:
         return TRANSFER_TIMEOUT_DEADLINES * self.get_deadline_seconds()
