@@ -21,6 +21,8 @@ def test_interrupt_during_imports_exits_with_status_130(monkeypatch):
 
     with monkeypatch.context() as patch, pytest.raises(SystemExit, match="130"):
         patch.setattr("gc.freeze", lambda: None)
+        patch.setattr("dualgap.cli.main.exclude_unused_modules", lambda: None)
+        patch.setattr("dualgap.cli.main.allow_forking", lambda: None)
         patch.setattr(sys, "argv", ["dualgap", "train"])
         patch.setattr(importlib, "import_module", interrupt_import)
         run_program()

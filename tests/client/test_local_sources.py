@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 import subprocess
 import sys
 
@@ -9,8 +10,10 @@ import pytest
 
 from dualgap.cli.main import main
 from dualgap.client.local_sources import LocalFiles
-from dualgap.cluster.fork_server import ForkServer
+from dualgap.cluster.fork_server import ForkServer, fork_server
 from dualgap.data.specification import ReadOptions
+from dualgap.errors import DualgapError, InvalidInputError
+from dualgap.ingest.parser_pool import ListFiles, ParserPool
 from dualgap.protocol.import_planning import PartitionPlan
 from tests.helpers import DUALGAP_COMMAND
 from tests.transport.echo_service import run_on_uvloop
@@ -47,6 +50,29 @@ async def test_blocks_follow_the_actual_plan(tmp_path, prefetched_rows_per_block
             assert sum(block.location.length for block in blobs.blocks) == blobs.byte_count
     finally:
         await files.close()
+
+
+@run_on_uvloop
+async def test_parser_follows_the_working_directory_and_survives_an_error(tmp_path, monkeypatch):
+    pool = ParserPool(1, fork_server.fork_parser)
+    for name in ("first", "second"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / name).write_text("1 1:1\n")
+        monkeypatch.chdir(tmp_path / name)
+        assert await pool.collect_replies(ListFiles([b"."])) == [[name.encode()]]
+    with pytest.raises(InvalidInputError, match="first: cannot read"):
+        await pool.collect_replies(ListFiles([b"first"]))
+    assert await pool.collect_replies(ListFiles([b"second"])) == [[b"second"]]
+    pool.close()
+
+
+@run_on_uvloop
+async def test_exit_of_a_parser_is_an_error():
+    connection, remote = socket.socketpair()
+    connection.setblocking(False)
+    remote.close()
+    with pytest.raises(DualgapError, match="a parser process exited during ListFiles"):
+        await ParserPool(1, lambda: connection).collect_replies(ListFiles([b"."]))
 
 
 def test_fork_server_starts_again_after_it_was_killed():

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from dualgap.cli.main import main
-from dualgap.cli.node_options import add_node_arguments, create_node_settings
+from dualgap.cli.role import add_arguments, create_node_settings
 from dualgap.cluster.data_directory import NODE_FILE, open_data_directory
 from dualgap.cluster.logs import LogFormatter
 from dualgap.cluster.ports import PortReservations
@@ -18,7 +18,8 @@ from tests.helpers import DUALGAP_COMMAND
 
 def parse_settings(role, directory, *arguments):
     parser = argparse.ArgumentParser()
-    add_node_arguments(parser, role)
+    parser.set_defaults(command=role)
+    add_arguments(parser)
     required = [f"--data-directory={directory}", f"--metadata-endpoints=sqlite://{directory}/store"]
     return create_node_settings(parser.parse_args([*required, *arguments]))
 

@@ -3,8 +3,7 @@ import argparse
 import pytest
 
 from dualgap import LocalCluster
-from dualgap.cli import worker
-from dualgap.cli.node_options import create_node_settings
+from dualgap.cli.role import add_arguments, create_node_settings
 from dualgap.cluster import layout
 from dualgap.data.parallel import count_cores
 from dualgap.errors import InvalidInputError
@@ -24,7 +23,8 @@ def test_local_workers_divide_the_cores(monkeypatch, worker_count, thread_count,
 @pytest.mark.parametrize("options", [[], ["--threads", "3"]])
 def test_worker_command_uses_all_cores_by_default(tmp_path, options):
     parser = argparse.ArgumentParser()
-    worker.add_arguments(parser)
+    parser.set_defaults(command="worker")
+    add_arguments(parser)
     required = ["--data-directory", str(tmp_path), "--metadata-endpoints", "sqlite:///store"]
     settings = create_node_settings(parser.parse_args(required + options))
     assert settings.thread_count == (3 if options else count_cores())

@@ -20,7 +20,7 @@ from tests.consensus.etcd_cluster import EtcdCluster
 def test_invalid_endpoints_are_refused(tmp_path, ports, message):
     endpoints = tuple(f"http://127.0.0.1:{port}" for port in ports)
     with pytest.raises(InvalidInputError, match=message):
-        EtcdSettings(tmp_path, "127.0.0.1:10", "127.0.0.1:10", endpoints)
+        EtcdSettings("metadata", tmp_path, "127.0.0.1:10", "127.0.0.1:10", endpoints, 1)
 
 
 def test_members_rejoin_after_an_old_disk_an_empty_disk_and_a_crash(tmp_path):

@@ -16,7 +16,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_client_arguments(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         report = client.audit_version(
             arguments.model, arguments.version, on_workers=arguments.on_workers
@@ -26,7 +26,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         del fields["mismatches"]
     print_record(fields, arguments.json)
     require_match(report)
-    return 0
 
 
 def describe_report(report: AuditReport) -> dict[str, object]:

@@ -28,8 +28,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     directories = create_certificates(arguments.directory, arguments.hosts, arguments.days)
     for access, directory in directories.items():
         print(f"{access.name.lower()} credential: --tls-directory {directory}")
-    return 0

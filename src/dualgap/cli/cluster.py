@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from dualgap.cli.output import print_json, print_table
+from dualgap.cli.role import IMPORT_DIRECTORY_HELP
 from dualgap.cluster.layout import METADATA_KINDS
 from dualgap.cluster.local import LocalCluster, LocalNode
 from dualgap.errors import UnavailableError
@@ -53,14 +54,10 @@ def _add_start_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--tls-directory", type=Path, metavar="DIR", help="the node credential from `dualgap certs`"
     )
-    parser.add_argument(
-        "--import-directory",
-        metavar="DIR",
-        help="the only directory or URI that `dualgap import --on-workers` may read",
-    )
+    parser.add_argument("--import-directory", metavar="DIR", help=IMPORT_DIRECTORY_HELP)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     if arguments.action == "start":
         cluster = LocalCluster.start(
             arguments.directory,
@@ -87,12 +84,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     descriptions = [_describe_node(node, leader_id) for node in nodes]
     if arguments.json:
         print_json({"url": urls[0], "urls": urls, "nodes": descriptions})
-        return 0
+        return
     if arguments.action == "status":
         records = (node | {"state": _get_state(node)} for node in descriptions)
         print_table(records, ("id", "address", "pid", "state"))
     _print_summary(urls, descriptions)
-    return 0
 
 
 def _find_leader(cluster: LocalCluster) -> str | None:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import PurePath
 
 from dualgap.cli.client_options import add_actions, create_client
-from dualgap.cli.output import print_json, print_record, print_records, print_table
+from dualgap.cli.output import print_json, print_record, print_records
 from dualgap.client.client import Client
 from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.protocol.records import Dataset, Partition
@@ -16,14 +16,6 @@ ACTIONS = {
     "delete": "delete a dataset or some of its partitions; jobs and versions keep their rows",
 }
 DATASET_COLUMNS = ("name", "partition_count", "row_count", "nonzero_count", "feature_count")
-PARTITION_COLUMNS = (
-    "name",
-    "row_count",
-    "nonzero_count",
-    "negative_sampling_rate",
-    "identity",
-    "workers",
-)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -45,7 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         if arguments.action == "list":
             datasets = [describe_dataset(*item) for item in client.list_datasets().items()]
@@ -54,7 +46,6 @@ def run_command(arguments: argparse.Namespace) -> int:
             _print_dataset(arguments.name, client.get_dataset(arguments.name), arguments.json)
         else:
             _delete_dataset(client, arguments)
-    return 0
 
 
 def describe_dataset(name: str, dataset: Dataset) -> dict[str, object]:
@@ -73,21 +64,19 @@ def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
     partitions = [
         {
             "name": partition.name,
-            "identity": partition.identity,
             "row_count": partition.summary.row_count,
             "nonzero_count": partition.summary.nonzero_count,
             "weight_sum": partition.summary.weight_sum,
             "negative_sampling_rate": partition.negative_sampling_rate,
+            "identity": partition.identity,
             "workers": partition.workers,
         }
         for partition in dataset.partitions
     ]
     if is_json:
         print_json(fields | {"specification": dataset.specification, "partitions": partitions})
-        return
-    print_record(fields, is_json=False)
-    print()
-    print_table(partitions, PARTITION_COLUMNS)
+    else:
+        print_record(fields | {"partitions": partitions}, is_json=False)
 
 
 def _delete_dataset(client: Client, arguments: argparse.Namespace) -> None:
@@ -98,13 +87,8 @@ def _delete_dataset(client: Client, arguments: argparse.Namespace) -> None:
             raise InvalidInputError(f"--keep-last {arguments.keep_last} must be at least 1")
         identities = [partition.identity for partition in partitions[: -arguments.keep_last]]
     elif arguments.partition is not None:
-        identities = sorted(
-            {
-                identity
-                for name in arguments.partition
-                for identity in _find_identities(partitions, name)
-            }
-        )
+        matches = (_find_identities(partitions, name) for name in arguments.partition)
+        identities = sorted(set().union(*matches))
     client.delete_dataset(arguments.name, identities)
     deleted_count = len(partitions if identities is None else identities)
     fields = {

@@ -33,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print one JSON object")
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     if arguments.workers < 2 or arguments.rows < MIN_ROW_COUNT:
         raise InvalidInputError(f"the demo needs --workers >= 2 and --rows >= {MIN_ROW_COUNT}")
     feature_count = arguments.rows // ROWS_PER_FEATURE
@@ -73,7 +73,6 @@ def run_command(arguments: argparse.Namespace) -> int:
             f"with {len(killed_ids)} of {arguments.workers} workers killed.\n"
             f"The audit passed: the weights match bit for bit, and the gap is {report.gap:.2e}."
         )
-    return 0
 
 
 def _kill_workers_during_job(cluster: LocalCluster, client: Client, job_id: str) -> list[str]:

@@ -5,9 +5,8 @@ from pathlib import Path
 from typing import Any
 
 from dualgap.cli.client_options import add_client_arguments, create_client
-from dualgap.cli.input_options import add_input_arguments, reject_file_options
 from dualgap.cli.output import print_record
-from dualgap.cli.read_options import get_read_options
+from dualgap.cli.read_options import add_input_arguments, get_read_options, reject_file_options
 from dualgap.data.evaluation import evaluate_files
 from dualgap.data.model_file import load_model
 from dualgap.errors import InvalidInputError
@@ -35,7 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_input_arguments(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     if bool(arguments.files) == (arguments.dataset is not None):
         raise InvalidInputError("pass either FILE arguments or --dataset")
     if arguments.weights and (arguments.dataset is not None or arguments.version is not None):
@@ -43,7 +42,6 @@ def run_command(arguments: argparse.Namespace) -> int:
     if arguments.dataset is not None and arguments.group_by is not None:
         raise InvalidInputError("--group-by needs FILE arguments; a dataset stores no columns")
     print_record(_compute_metrics(arguments), arguments.json)
-    return 0
 
 
 def _compute_metrics(arguments: argparse.Namespace) -> dict[str, Any]:

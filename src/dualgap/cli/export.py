@@ -19,8 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_client_arguments(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         version = client.export_model(arguments.model, arguments.output, arguments.version)
     print_version(version, arguments.json)
-    return 0

@@ -29,24 +29,22 @@ DEFAULTS = GeneratorSettings(row_count=200_000, feature_count=2500, partition_co
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("directory", type=Path, metavar="DIRECTORY")
-    for option, metavar, default, description in (
-        ("--rows", "N", DEFAULTS.row_count, "rows in all partitions together"),
-        ("--features", "D", DEFAULTS.feature_count, "number of columns"),
-        ("--partitions", "K", DEFAULTS.partition_count, "number of partitions"),
-        ("--seed", "SEED", DEFAULTS.seed, "selects the true model and the rows"),
-        ("--positive-rate", "RATE", DEFAULTS.positive_rate, "expected share of label 1"),
-        ("--signal", "X", DEFAULTS.signal, "standard deviation of the true margin"),
-        ("--drift", "SHARE", DEFAULTS.drift, "share of keys that are local to nearby partitions"),
-        ("--size-ratio", "X", DEFAULTS.size_ratio, "bound on the ratio of partition sizes"),
-        ("--threads", "COUNT", count_cores(), "number of threads"),
+    for option, field, description in (
+        ("--rows", "row_count", "rows in all partitions together"),
+        ("--features", "feature_count", "number of columns"),
+        ("--partitions", "partition_count", "number of partitions"),
+        ("--seed", "seed", "selects the true model and the rows"),
+        ("--positive-rate", "positive_rate", "expected share of label 1"),
+        ("--signal", "signal", "standard deviation of the true margin"),
+        ("--drift", "drift", "share of keys that are local to nearby partitions"),
+        ("--size-ratio", "size_ratio", "bound on the ratio of partition sizes"),
     ):
+        default = getattr(DEFAULTS, field)
+        description += " (default: %(default)s)"
         parser.add_argument(
-            option,
-            type=type(default),
-            default=default,
-            metavar=metavar,
-            help=f"{description} (default: %(default)s)",
+            option, dest=field, type=type(default), default=default, help=description
         )
+    parser.add_argument("--threads", type=int, default=count_cores(), help="default: one per core")
     parser.add_argument(
         "--format", choices=get_args(OutputFormat), default="npz", help="default: npz"
     )
@@ -67,41 +65,31 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="the field that is constant within a partition (default: %(default)s)",
     )
     parser.add_argument(
-        "--counter-column", action="store_true", help="add an unscaled counter from 1 to 1,000"
+        "--counter-column",
+        dest="has_counter_column",
+        action="store_true",
+        help="add an unscaled counter from 1 to 1,000",
     )
-    parser.add_argument("--regression", action="store_true", help="write real-valued labels")
+    parser.add_argument(
+        "--regression", dest="is_regression", action="store_true", help="write real-valued labels"
+    )
     parser.add_argument(
         "--only",
         type=_parse_partition_indices,
         metavar="INDICES",
-        help="write only these partitions, such as 7 or 0-3,8; indices from K on continue the "
-        "timeline, and in the ads schema add new features",
+        help="write only these partitions, such as 7 or 0-3,8; indices from PARTITION_COUNT on "
+        "continue the timeline, and in the ads schema add new features",
     )
 
 
-def run_command(arguments: argparse.Namespace) -> int:
-    settings = GeneratorSettings(
-        row_count=arguments.rows,
-        feature_count=arguments.features,
-        partition_count=arguments.partitions,
-        seed=arguments.seed,
-        positive_rate=arguments.positive_rate,
-        has_counter_column=arguments.counter_column,
-        partition_key=arguments.partition_key,
-        size_ratio=arguments.size_ratio,
-        is_regression=arguments.regression,
-        signal=arguments.signal,
-        drift=arguments.drift,
-        schema=arguments.schema,
-    )
+def run_command(arguments: argparse.Namespace) -> None:
+    settings = GeneratorSettings(*(getattr(arguments, name) for name in DEFAULTS.__struct_fields__))
     if arguments.threads < 1:
         raise InvalidInputError(f"--threads {arguments.threads} is not positive")
     try:
         arguments.directory.mkdir(parents=True, exist_ok=True)
     except OSError as error:
-        raise InvalidInputError(
-            f"{arguments.directory}: cannot create: {error.strerror}"
-        ) from error
+        raise InvalidInputError(f"{error.filename}: cannot create: {error.strerror}") from error
     if not arguments.only:
         _reject_stale_files(arguments.directory, arguments.format, settings.partition_count)
     count_rows = functools.partial(count_partition_rows, settings)
@@ -136,7 +124,6 @@ def run_command(arguments: argparse.Namespace) -> int:
     print(
         f"wrote {row_count} rows in {len(indices)} files to {arguments.directory}", file=sys.stderr
     )
-    return 0
 
 
 def _format_file_name(index: int, file_format: str) -> str:

@@ -5,10 +5,9 @@ import time
 
 from dualgap.cli.client_options import add_client_arguments, create_client
 from dualgap.cli.dataset import describe_dataset
-from dualgap.cli.input_options import add_input_arguments
 from dualgap.cli.output import print_record
 from dualgap.cli.progress import print_message
-from dualgap.cli.read_options import get_read_options
+from dualgap.cli.read_options import add_input_arguments, get_read_options
 from dualgap.cluster.fork_server import fork_server
 
 
@@ -34,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_input_arguments(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     if not arguments.on_workers:
         # It can be forked only before any thread starts.
         fork_server.start_process(arguments.files[0])
@@ -51,10 +50,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         )
         import_seconds = time.monotonic() - start_time
         fields = describe_dataset(arguments.dataset, client.get_dataset(arguments.dataset))
-    if arguments.replace and (kept_count := len(result.others) - len(result.deleted)):
+    kept_count = len(result.others) - len(result.deleted) if arguments.replace else 0
+    if kept_count:
         print_message(
-            f"kept {kept_count} partitions whose workers are absent or have no files, because they "
-            "could not be imported again; `dualgap dataset delete --partition` deletes them"
+            f"kept {kept_count} partitions whose files may have been lost with a worker or its "
+            "disk; `dualgap dataset delete` deletes them"
         )
     fields |= {
         "added_partition_count": len(result.added),
@@ -62,7 +62,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         "invalid_row_count": sum(partition.invalid_row_count for partition in result.added),
         "skipped_partition_count": len(result.skipped),
         "deleted_partition_count": len(result.deleted),
+        "kept_partition_count": kept_count,
         "import_seconds": import_seconds,
     }
     print_record(fields, arguments.json)
-    return 0

@@ -25,7 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         actions[action].add_argument("job_id", metavar="ID")
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         if arguments.action == "list":
             jobs = list(map(describe_job, client.list_jobs()))
@@ -38,7 +38,6 @@ def run_command(arguments: argparse.Namespace) -> int:
             print_json(describe_job_status(client.get_job(arguments.job_id)))
         else:
             _print_status(client.get_job(arguments.job_id))
-    return 0
 
 
 def _print_status(status: JobStatus) -> None:

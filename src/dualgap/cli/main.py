@@ -8,16 +8,17 @@ import os
 import signal
 import sys
 from collections.abc import Sequence
-from typing import NoReturn
+from typing import NoReturn, get_args
 
 from dualgap import __version__
 from dualgap.cluster.child_processes import allow_forking
 from dualgap.cluster.process_setup import (
     configure_allocator,
     discard_stream,
+    exclude_unused_modules,
     freeze_new_objects,
-    hide_unused_modules,
 )
+from dualgap.cluster.settings import NodeRole
 from dualgap.errors import DualgapError, InvalidInputError
 
 COMMANDS = {
@@ -37,12 +38,13 @@ COMMANDS = {
     "model": "list, load or delete models",
     "node": "drain or undrain a node, or declare a server lost",
     "cluster": "start, inspect or stop a cluster on this machine",
-    "coordinator": "run a coordinator",
-    "server": "run a server",
-    "worker": "run a worker",
-    "metadata": "run a supervised etcd member",
+    "coordinator": "run a coordinator, which serves the HTTP API and, as the leader, the rounds",
+    "server": "run a server, which stores rows, duals and models, and sums updates",
+    "worker": "run a worker, which caches rows and runs the local solver",
+    "metadata": "run one of the five (or three) etcd members",
     "certs": "create certificates for mutual TLS",
 }
+MODULE_NAMES = {"import": "import_files", **dict.fromkeys(get_args(NodeRole), "role")}
 SIGNAL_EXIT_STATUS_BASE = 128
 
 
@@ -53,11 +55,11 @@ def run_program() -> NoReturn:
     _replace_closed_streams()
     allow_forking()
     configure_allocator()
+    exclude_unused_modules()
     try:
-        with hide_unused_modules():
-            with freeze_new_objects():
-                arguments = _parse_arguments(sys.argv[1:])
-            exit_status = _run_command(arguments)
+        with freeze_new_objects():
+            arguments = _parse_arguments(sys.argv[1:])
+        exit_status = _run_command(arguments)
         sys.stdout.flush()
     except KeyboardInterrupt:
         exit_status = SIGNAL_EXIT_STATUS_BASE + signal.SIGINT
@@ -88,17 +90,14 @@ def _replace_closed_streams() -> None:
             setattr(sys, name, os.fdopen(descriptor, mode, errors="replace", closefd=False))
 
 
-def _parse_arguments(argv: Sequence[str]) -> argparse.Namespace:
-    return _create_parser(argv[0] if argv else None).parse_args(argv)
-
-
 def _run_command(arguments: argparse.Namespace) -> int:
     try:
         _require_utf8(arguments)
-        return int(arguments.run_command(arguments))
+        arguments.run_command(arguments)
     except DualgapError as error:
         print(f"dualgap {arguments.command}: {error}", file=sys.stderr)
         return error.exit_status
+    return 0
 
 
 def _require_utf8(arguments: argparse.Namespace) -> None:
@@ -111,8 +110,8 @@ def _require_utf8(arguments: argparse.Namespace) -> None:
                 raise InvalidInputError(f"argument {text!r} is not valid UTF-8") from None
 
 
-def _create_parser(command: str | None) -> argparse.ArgumentParser:
-    """Only command gets its options, because importing Numba and pyarrow is slow."""
+def _parse_arguments(argv: Sequence[str]) -> argparse.Namespace:
+    """Only the named command gets its options, because importing Numba and pyarrow is slow."""
     parser = argparse.ArgumentParser(
         prog="dualgap", description="Train sparse linear models, certified by a duality gap."
     )
@@ -120,10 +119,9 @@ def _create_parser(command: str | None) -> argparse.ArgumentParser:
     subparsers = parser.add_subparsers(dest="command", metavar="COMMAND", required=True)
     for name, summary in COMMANDS.items():
         subparser = subparsers.add_parser(name, help=summary)
-        if name == command:
-            module_name = "import_files" if name == "import" else name
-            module = importlib.import_module(f"dualgap.cli.{module_name}")
+        if name in argv[:1]:
+            module = importlib.import_module(f"dualgap.cli.{MODULE_NAMES.get(name, name)}")
             subparser.description = module.__doc__
-            subparser.set_defaults(run_command=module.run_command)
+            subparser.set_defaults(command=name, run_command=module.run_command)
             module.add_arguments(subparser)
-    return parser
+    return parser.parse_args(argv)

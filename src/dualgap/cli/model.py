@@ -24,7 +24,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions["load"].add_argument("path", type=Path, metavar="FILE")
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         if arguments.action == "delete":
             client.delete_model(arguments.name)
@@ -35,7 +35,6 @@ def run_command(arguments: argparse.Namespace) -> int:
             groups = groupby(client.list_versions(), lambda version: version.model)
             models = [_describe_model(list(versions)) for _, versions in groups]
             print_records("models", models, COLUMNS, arguments.json)
-    return 0
 
 
 def _describe_model(versions: list[Version]) -> dict[str, object]:

@@ -17,7 +17,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action_parser.add_argument("node_id", metavar="NODE_ID")
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         if arguments.action == "declare-lost":
             client.declare_server_lost(arguments.node_id)
@@ -26,4 +26,3 @@ def run_command(arguments: argparse.Namespace) -> int:
             state = {"draining": arguments.action == "drain"}
             client.drain_node(arguments.node_id, state["draining"])
     print_record({"id": arguments.node_id, **state}, arguments.json)
-    return 0

@@ -4,8 +4,6 @@ import argparse
 import sys
 from pathlib import Path
 
-import msgspec
-
 from dualgap.cli.read_options import add_read_arguments, get_read_options
 from dualgap.data.model_file import load_model
 from dualgap.data.scoring import predict_files
@@ -23,17 +21,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument(
         "--no-label",
+        dest="is_label_absent",
         action="store_true",
         help="a table without a header lacks the label column of the training files",
     )
     add_read_arguments(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
-    options = msgspec.structs.replace(
-        get_read_options(arguments), is_label_absent=arguments.no_label
-    )
+def run_command(arguments: argparse.Namespace) -> None:
     model = load_model(arguments.weights)
-    for predictions in predict_files(arguments.files, model, options):
+    for predictions in predict_files(arguments.files, model, get_read_options(arguments)):
         write_lines(sys.stdout.buffer, predictions)
-    return 0

@@ -19,11 +19,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_client_arguments(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     source_model, _, selector = arguments.source.rpartition(":")
     if not (source_model and selector):
         raise InvalidInputError(f"--from {arguments.source!r} is not MODEL:VERSION")
     with create_client(arguments) as client:
         version = client.promote_version(arguments.model, source_model, selector)
     print_version(version, arguments.json)
-    return 0

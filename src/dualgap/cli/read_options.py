@@ -3,6 +3,8 @@
 import argparse
 from typing import get_args
 
+import msgspec
+
 from dualgap.data.specification import (
     DEFAULT_HASH_MODULUS,
     FileFormat,
@@ -10,6 +12,7 @@ from dualgap.data.specification import (
     NumericTransform,
     ReadOptions,
 )
+from dualgap.errors import InvalidInputError
 
 
 def add_read_arguments(parser: argparse.ArgumentParser) -> None:
@@ -59,6 +62,7 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         )
     tables.add_argument(
         "--cross",
+        dest="crosses",
         metavar="COLUMNS",
         type=_split_columns,
         action="append",
@@ -89,24 +93,45 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def get_read_options(arguments: argparse.Namespace) -> ReadOptions:
-    return ReadOptions(
-        index_base=arguments.index_base,
-        feature_count=arguments.feature_count,
-        label_column=arguments.label_column,
-        weight_column=arguments.weight_column,
-        numeric_columns=tuple(arguments.numeric_columns or ()),
-        categorical_columns=tuple(arguments.categorical_columns or ()),
-        ignore_columns=tuple(arguments.ignore_columns or ()),
-        numeric_transform=arguments.numeric_transform,
-        header=arguments.header,
-        delimiter=arguments.delimiter,
-        file_format=arguments.file_format,
-        offset_column=arguments.offset_column,
-        crosses=tuple(map(tuple, arguments.cross or ())),
-        hashing_version=arguments.hashing_version,
-        max_invalid_rows=getattr(arguments, "max_invalid_rows", 0),
+def add_input_arguments(parser: argparse.ArgumentParser) -> None:
+    """For the commands that read labelled files: train, import and evaluate."""
+    parser.add_argument(
+        "--negative-sampling-rate",
+        type=float,
+        default=1.0,
+        metavar="R",
+        help="the files kept each negative row with probability R; weight those rows by 1/R",
     )
+    parser.add_argument(
+        "--max-invalid-rows",
+        type=int,
+        default=0,
+        metavar="N",
+        help="skip and report up to N invalid rows (default: %(default)s)",
+    )
+    add_read_arguments(parser)
+
+
+def get_read_options(arguments: argparse.Namespace) -> ReadOptions:
+    """The destination of each option is a field of ReadOptions."""
+    stated = {name: value for name, value in vars(arguments).items() if value is not None}
+    try:
+        return msgspec.convert(stated, ReadOptions)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(str(error)) from None
+
+
+def reject_file_options(arguments: argparse.Namespace, allowed_name: str | None = None) -> None:
+    """Refuse options that would have no effect, because a dataset's rows are already parsed."""
+    options = msgspec.structs.asdict(get_read_options(arguments))
+    names = [name for name, value in options.items() if value != getattr(ReadOptions(), name)]
+    if arguments.negative_sampling_rate != 1:
+        names.append("negative_sampling_rate")
+    if rejected := [name for name in names if name != allowed_name]:
+        raise InvalidInputError(
+            f"{', '.join(rejected)} applies only to FILE arguments; "
+            "for a dataset, pass it to `dualgap import`"
+        )
 
 
 def _split_columns(text: str) -> list[str]:

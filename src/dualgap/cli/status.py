@@ -15,7 +15,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_client_arguments(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         status = client.get_status()
     fields = {
@@ -29,13 +29,12 @@ def run_command(arguments: argparse.Namespace) -> int:
     jobs = list(map(describe_job, status.active_jobs))
     if arguments.json:
         print_json({**fields, "nodes": nodes, "jobs": jobs})
-        return 0
+        return
     print_record({**fields, "active_jobs": len(jobs)}, is_json=False)
     for records, columns in ((nodes, NODE_COLUMNS), (jobs, JOB_COLUMNS)):
         if records:
             print()
             print_table(records, columns)
-    return 0
 
 
 def _describe_node(node: NodeStatus) -> dict[str, object]:

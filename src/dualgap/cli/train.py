@@ -12,10 +12,9 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from dualgap.cli.client_options import add_client_arguments, create_client, get_cluster_urls
-from dualgap.cli.input_options import add_input_arguments, reject_file_options
 from dualgap.cli.output import print_record
 from dualgap.cli.progress import display_progress, print_message
-from dualgap.cli.read_options import get_read_options
+from dualgap.cli.read_options import add_input_arguments, get_read_options, reject_file_options
 from dualgap.client.client import Client
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.temporary_cluster import TemporaryClient, choose_worker_count
@@ -101,7 +100,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_input_arguments(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     is_temporary = arguments.workers is not None or (
         arguments.cluster is None and not get_cluster_urls(arguments)
     )
@@ -125,7 +124,6 @@ def run_command(arguments: argparse.Namespace) -> int:
             client.export_model(options.model, output, get_certified_version(job).version)
     print_record(describe_result(job, import_seconds, output), arguments.json)
     get_certified_version(job)  # Raises the reason why the job is not certified.
-    return 0
 
 
 def describe_result(job: Job, import_seconds: float, output: Path | None) -> dict[str, object]:

@@ -33,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         add_version_arguments(actions[action], default_version="certified")
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         if arguments.action == "list":
             versions = client.list_versions(arguments.model)
@@ -43,7 +43,6 @@ def run_command(arguments: argparse.Namespace) -> int:
                 arguments.model, arguments.version, arguments.action == "pin"
             )
             print_version(version, arguments.json)
-    return 0
 
 
 def print_version(version: Version, is_json: bool) -> None:

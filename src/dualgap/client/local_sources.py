@@ -16,8 +16,7 @@ from dualgap.data.locations import AnyLocation, format_location
 from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
 from dualgap.ingest.importer import Segment, write_partition
-from dualgap.ingest.parser_messages import DescribeFiles, ListFiles, OpenFile
-from dualgap.ingest.parser_pool import ParserPool
+from dualgap.ingest.parser_pool import DescribeFiles, ListFiles, ParseFile, ParserPool
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
@@ -46,17 +45,14 @@ class LocalFiles:
 
     async def describe_files(self, paths: Sequence[AnyLocation]) -> None:
         pool = self._pool
-        async with pool.acquire_parser() as parser:
-            locations = [os.fsencode(format_location(path)) for path in paths]
-            names = await parser.send_request(ListFiles(locations))
+        locations = [os.fsencode(format_location(path)) for path in paths]
+        (names,) = await pool.collect_replies(ListFiles(locations))
         batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
-
-        async def describe_batch(start: int) -> list[tuple[SourceFile, SourceDescription]]:
-            request = DescribeFiles(names[start : start + batch_size], self._options)
-            async with pool.acquire_parser() as parser:
-                return await parser.send_request(request)
-
-        for batch in await gather_results(map(describe_batch, range(0, len(names), batch_size))):
+        requests = (
+            DescribeFiles(names[start : start + batch_size], self._options)
+            for start in range(0, len(names), batch_size)
+        )
+        for batch in await gather_results(map(pool.collect_replies, requests)):
             self._files += (file for file, _ in batch)
             self.descriptions += (description for _, description in batch)
         self.descriptions, self._options = unify_descriptions(self.descriptions, self._options)
@@ -129,5 +125,5 @@ class LocalFiles:
         """A file with more than one core's share of the bytes is parsed by several threads."""
         file = self._files[index]
         thread_count = max(1, math.ceil(file.byte_count / self._bytes_per_core))
-        request = OpenFile(file, self._options, rows_per_block, thread_count)
+        request = ParseFile(file, self._options, rows_per_block, thread_count)
         return self._pool.parse_file(request, partial(self._invalid_row_counts.__setitem__, index))

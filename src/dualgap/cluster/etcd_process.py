@@ -13,6 +13,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from dualgap.cluster.processes import kill_on_parent_exit
+from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.etcd_gateway import GATEWAY_HOST
 from dualgap.consensus.metadata import MAX_VOTER_COUNT, MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError
@@ -27,34 +28,24 @@ READY_PORT_OFFSET = 50
 
 
 @dataclass(frozen=True)
-class EtcdSettings:
-    """endpoints are the client URLs of all members, and advertise is this member's HOST:PORT.
-
-    peer_ports are the members' Raft ports, by default each client port plus 1.
-    """
-
-    data_directory: Path
-    listen: str
-    advertise: str
-    endpoints: tuple[str, ...]
-    peer_ports: tuple[int, ...] | None = None
-    tls_directory: Path | None = None
-    ready_port: int | None = None
+class EtcdSettings(NodeSettings):
+    """The addresses of a metadata node. A Raft port is by default the client port plus 1."""
 
     def __post_init__(self) -> None:
-        pattern = re.compile(rf"{self.scheme}://[^/]+:\d+")
-        valid_endpoints = set(filter(pattern.fullmatch, self.endpoints))
-        count = len(self.endpoints)
+        endpoints, count = self.metadata_endpoints, len(self.metadata_endpoints)
+        valid_endpoints = {
+            url for url in endpoints if re.fullmatch(rf"{self.scheme}://[^/]+:\d+", url)
+        }
         is_complete = len(valid_endpoints) == count and count in (MIN_VOTER_COUNT, MAX_VOTER_COUNT)
-        if not is_complete or self.endpoint not in self.endpoints:
+        if not is_complete or self.endpoint not in endpoints:
             raise InvalidInputError(
                 f"--metadata-endpoints must be {MAX_VOTER_COUNT} or {MIN_VOTER_COUNT} distinct "
                 f"{self.scheme}://HOST:PORT that include this member, {self.endpoint}; "
-                f"got {','.join(self.endpoints)!r}"
+                f"got {','.join(endpoints)!r}"
             )
         if self.peer_ports is not None and len(self.peer_ports) != count:
             raise InvalidInputError(f"--peer-ports needs {count} ports, got {self.peer_ports}")
-        if len({*self.endpoints, *self.peer_urls}) != 2 * count:
+        if len({*endpoints, *self.peer_urls}) != 2 * count:
             raise InvalidInputError(
                 f"peer URLs {','.join(self.peer_urls)} overlap each other or a client URL: "
                 "set --peer-ports"
@@ -70,7 +61,7 @@ class EtcdSettings:
 
     @property
     def peer_urls(self) -> list[str]:
-        parts = [endpoint.rpartition(":") for endpoint in self.endpoints]
+        parts = [endpoint.rpartition(":") for endpoint in self.metadata_endpoints]
         ports = self.peer_ports or [int(port) + 1 for _, _, port in parts]
         return [f"{prefix}:{port}" for (prefix, _, _), port in zip(parts, ports, strict=True)]
 
@@ -81,7 +72,7 @@ class EtcdSettings:
 
     @property
     def peer_url(self) -> str:
-        return self.peer_urls[self.endpoints.index(self.endpoint)]
+        return self.peer_urls[self.metadata_endpoints.index(self.endpoint)]
 
     @property
     def peer_port(self) -> int:

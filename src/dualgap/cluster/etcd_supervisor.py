@@ -34,6 +34,7 @@ from dualgap.cluster.etcd_views import (
     is_quorum_possible,
 )
 from dualgap.cluster.ready_route import add_ready_route
+from dualgap.cluster.settings import NodeSettings
 from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.consensus.etcd_gateway import EtcdGateway, Message
 from dualgap.consensus.etcd_store import create_read_transaction
@@ -56,8 +57,11 @@ SILENCE_TIMEOUT = 10.0
 REMOVED_EXIT_STATUS = 0
 
 
-async def supervise_etcd(settings: EtcdSettings, report_started: Callable[[], None]) -> None:
+async def supervise_etcd(
+    node: NodeSettings, node_id: str, report_started: Callable[[], None]
+) -> None:
     """Run the member until cancelled, and restart it whenever it exits or stops serving."""
+    settings = EtcdSettings(**vars(node))
     if validate_command(settings) == 4:
         logger.warning("etcd_not_maintained version=3.4")
     await _Supervisor(settings).run(report_started)
@@ -66,9 +70,12 @@ async def supervise_etcd(settings: EtcdSettings, report_started: Callable[[], No
 class _Supervisor:
     def __init__(self, settings: EtcdSettings) -> None:
         self._settings = settings
-        self._tls = tls = load_tls(settings.tls_directory) if settings.tls_directory else None
+        tls = load_tls(settings.tls_directory) if settings.tls_directory else None
+        self._server_tls = tls.server if tls else None
         self._gateway = EtcdGateway(tls.client if tls else None)
-        self._other_endpoints = dict(zip(settings.peer_urls, settings.endpoints, strict=True))
+        self._other_endpoints = dict(
+            zip(settings.peer_urls, settings.metadata_endpoints, strict=True)
+        )
         del self._other_endpoints[settings.peer_url]
         self._silent_times: dict[str, float] = {}  # Since when each peer has not answered.
 
@@ -174,13 +181,11 @@ class _Supervisor:
         """ports has the option that sets each port as its key."""
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=POLL_INTERVAL)
         await runner.setup()
-        host, tls = self._settings.resolve_listen_address()[0], self._tls
+        host = self._settings.resolve_listen_address()[0]
         try:
             for option, port in ports.items():
                 try:
-                    await web.TCPSite(
-                        runner, host, port, ssl_context=tls.server if tls else None
-                    ).start()
+                    await web.TCPSite(runner, host, port, ssl_context=self._server_tls).start()
                 except (OSError, OverflowError) as error:
                     message = f"cannot listen on port {port} of {host} (see {option}): {error}"
                     raise InvalidInputError(message) from error
@@ -225,10 +230,8 @@ class _Supervisor:
         version = validate_command(self._settings)  # The program may have been replaced.
         text = await self._gateway.read_cluster_version(peer_url, CALL_TIMEOUT)
         # A new cluster reports 3.0.0 until it has learned the version of every member.
-        if (cluster_version := parse_minor_version(text)) and version - cluster_version not in (
-            0,
-            1,
-        ):
+        cluster_version = parse_minor_version(text)
+        if cluster_version and version - cluster_version not in (0, 1):
             raise InvalidInputError(
                 f"etcd 3.{version} cannot join a cluster of version {text}: install etcd "
                 f"3.{cluster_version} or 3.{cluster_version + 1}"

@@ -3,9 +3,9 @@
 It imports and compiles once and then forks, so that nodes share its memory. It is a new process
 because the caller may have threads, which make a fork unsafe.
 
-Standard input lists the ids of the nodes to start. The launcher and each node close standard
-output when they are ready, and write a line to it if they fail. The launcher then reaps the nodes
-and keeps their ports reserved, and exits after the last one.
+Standard input and output are a socket, on which one line lists the ids of the nodes to start. The
+launcher and each node close it when they are ready, and write a line to it if they fail. The
+launcher then reaps the nodes and keeps their ports reserved, and exits after the last one.
 """
 
 import asyncio
@@ -32,6 +32,7 @@ from dualgap.cluster.layout import (
 )
 from dualgap.cluster.node_process import load_role, raise_open_file_limit, run_node
 from dualgap.cluster.ports import PortReservations
+from dualgap.cluster.process_setup import discard_stream, exclude_unused_modules
 from dualgap.cluster.processes import (
     identify_process,
     is_process_running,
@@ -46,11 +47,11 @@ from dualgap.errors import ConflictError, DualgapError
 from dualgap.node.leader_link import get_registration_key
 
 OWNER_POLL_SECONDS = 0.2
-_OUTPUT_DESCRIPTOR, _ERROR_DESCRIPTOR = 1, 2
 
 
 def _report_ready() -> None:
-    os.dup2(_ERROR_DESCRIPTOR, _OUTPUT_DESCRIPTOR)
+    discard_stream(sys.stdin)
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
 
 
 def _exit_with_failure(name: str, error: BaseException) -> NoReturn:
@@ -148,10 +149,11 @@ def _reap_nodes() -> None:
 def run_launcher(directory: Path, node_ids: set[str]) -> None:
     """Start those of node_ids that are not running, and return when they have exited."""
     faulthandler.enable()
+    exclude_unused_modules()
     raise_open_file_limit()
     for node in read_layout(directory).nodes:
         if node.node_id in node_ids:
-            load_role(node.role)
+            load_role(node.role == "metadata")
     reservations = PortReservations()
     with lock_layout(directory):
         layout = read_layout(directory)
@@ -192,7 +194,7 @@ def _supervise_nodes(directory: Path, layout: Layout, nodes: list[NodeEntry]) ->
 
 if __name__ == "__main__":
     try:
-        run_launcher(Path(sys.argv[1]), set(sys.stdin.read().split()))
+        run_launcher(Path(sys.argv[1]), set(sys.stdin.readline().split()))
     except Exception as launch_error:
         _exit_with_failure("the launcher", launch_error)
     os._exit(0)  # Finalizing the interpreter would only keep the ports reserved for longer.

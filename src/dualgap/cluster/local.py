@@ -3,16 +3,15 @@
 import contextlib
 import os
 import shutil
-import tempfile
+import socket
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
-from concurrent.futures import Future
 from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO, Self
+from typing import Self
 
-from dualgap.cluster.child_processes import ChildProcess, start_module
+from dualgap.cluster.child_processes import start_module
 from dualgap.cluster.guarded_directory import create_guarded_directory
 from dualgap.cluster.layout import (
     LAYOUT_FILE,
@@ -264,23 +263,24 @@ class LocalCluster:
         self, node_ids: Iterable[str], on_launch: Callable[[], None] = lambda: None
     ) -> None:
         self._log_directory.mkdir(exist_ok=True)
-        launcher, output_file = _spawn_launcher(
-            self.directory, node_ids, self._log_directory / LAUNCHER_LOG_FILE
-        )
-        report: Future[str] = Future()
-        threading.Thread(
-            target=_monitor_launcher, args=(launcher, output_file, report), daemon=True
-        ).start()
+        is_detached = read_layout(self.directory).owner is None
+        connection, remote = socket.socketpair()
+        with remote, (self._log_directory / LAUNCHER_LOG_FILE).open("ab") as log_file:
+            streams = remote.fileno(), remote.fileno(), log_file.fileno()
+            launcher = start_module(LAUNCHER_MODULE, [str(self.directory)], streams, is_detached)
         try:
-            on_launch()
-            failures = report.result(LAUNCH_TIMEOUT_SECONDS)
-        except TimeoutError:
-            failures = f"the nodes did not start within {LAUNCH_TIMEOUT_SECONDS:.0f} s"
-        finally:
-            if not report.done():
-                # Outside its lock, the launcher has no child that the layout does not list.
-                with lock_layout(self.directory):
-                    launcher.kill()
+            with connection, connection.makefile(errors="replace") as stream:
+                connection.settimeout(LAUNCH_TIMEOUT_SECONDS)
+                connection.sendall(" ".join(node_ids).encode() + b"\n")
+                on_launch()
+                failures = stream.read()
+        except BaseException as error:
+            # Outside its lock, the launcher has no child that the layout does not list.
+            with lock_layout(self.directory):
+                launcher.kill()
+            if isinstance(error, TimeoutError | ConnectionError):
+                raise self._create_start_error(f"the launcher failed: {error}") from error
+            raise
         if failures:
             raise UnavailableError(failures.splitlines()[0])
 
@@ -330,26 +330,3 @@ def _retire_layout(previous: Layout, layout: Layout) -> bool:
     retained_ids = {node.node_id for node in layout.nodes}
     kill_process_groups(node.process for node in previous.nodes if node.node_id not in retained_ids)
     return True
-
-
-def _spawn_launcher(
-    directory: Path, node_ids: Iterable[str], log_path: Path
-) -> tuple[ChildProcess, BinaryIO]:
-    """Return the launcher and its standard output."""
-    is_detached = read_layout(directory).owner is None
-    with tempfile.TemporaryFile(dir=directory) as input_file, log_path.open("ab") as log_file:
-        input_file.write(" ".join(node_ids).encode())
-        input_file.seek(0)
-        read_descriptor, write_descriptor = os.pipe()
-        output_file = os.fdopen(read_descriptor, "rb")
-        with os.fdopen(write_descriptor, "wb"):
-            streams = input_file.fileno(), write_descriptor, log_file.fileno()
-            launcher = start_module(LAUNCHER_MODULE, [str(directory)], streams, is_detached)
-    return launcher, output_file
-
-
-def _monitor_launcher(launcher: ChildProcess, output_file: BinaryIO, report: Future[str]) -> None:
-    """Set report to the launcher's standard output, then reap the launcher when it exits."""
-    with output_file:
-        report.set_result(output_file.read().decode(errors="replace"))
-    launcher.wait()

@@ -13,12 +13,8 @@ import uvloop
 
 from dualgap.cluster.data_directory import open_data_directory
 from dualgap.cluster.logs import configure_logging
-from dualgap.cluster.process_setup import (
-    configure_allocator,
-    freeze_new_objects,
-    hide_unused_modules,
-)
-from dualgap.cluster.settings import NodeRole, NodeSettings
+from dualgap.cluster.process_setup import configure_allocator, freeze_new_objects
+from dualgap.cluster.settings import NodeSettings
 from dualgap.transport.calls import prepare_decoders
 
 logger = logging.getLogger(__name__)
@@ -36,40 +32,20 @@ def raise_open_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
-def load_role(role: NodeRole) -> RoleFunction:
-    """Import and compile what role needs. Starts no thread, so the caller may fork afterwards."""
-    return _serve_metadata if role == "metadata" else _load_training_roles()
-
-
 @cache
-def _load_training_roles() -> RoleFunction:
-    with freeze_new_objects(), hide_unused_modules():
+def load_role(is_metadata: bool) -> RoleFunction:
+    """Import and compile what a node needs. Starts no thread, so the caller may fork afterwards."""
+    if is_metadata:
+        from dualgap.cluster.etcd_supervisor import supervise_etcd
+
+        return supervise_etcd
+    with freeze_new_objects():
         from dualgap.cluster.wiring import serve_role
         from dualgap.solver.warmup import load_kernels
 
         load_kernels()
         prepare_decoders()
     return serve_role
-
-
-async def _serve_metadata(
-    settings: NodeSettings, node_id: str, report_ready: Callable[[], None]
-) -> None:
-    from dualgap.cluster.etcd_process import EtcdSettings
-    from dualgap.cluster.etcd_supervisor import supervise_etcd
-
-    await supervise_etcd(
-        EtcdSettings(
-            data_directory=settings.data_directory,
-            listen=settings.listen,
-            advertise=settings.advertise,
-            endpoints=settings.metadata_endpoints,
-            peer_ports=settings.peer_ports,
-            tls_directory=settings.tls_directory,
-            ready_port=settings.ready_port,
-        ),
-        report_ready,
-    )
 
 
 def run_node(
@@ -82,7 +58,7 @@ def run_node(
     configure_allocator(MAX_REUSED_ARRAY_BYTES, MAX_FREE_HEAP_BYTES, arena_count=1)
     with open_data_directory(settings) as node_id:
         configure_logging(node_id, log_path)
-        serve_role = load_role(settings.role)
+        serve_role = load_role(settings.role == "metadata")
 
         def log_start() -> None:
             logger.info(

@@ -2,10 +2,9 @@
 
 The children inherit the reader for the format of PATH, and Numba unless that format needs none.
 Standard input is a socket. For each descriptor that arrives on it, a child serves the requests of
-parser_messages.py on that descriptor. Every process exits when the client closes its socket.
+parser_pool.py on that descriptor. Every process exits when the client closes its socket.
 """
 
-import asyncio
 import contextlib
 import os
 import signal
@@ -15,19 +14,18 @@ import warnings
 
 from dualgap.cluster.process_setup import (
     configure_allocator,
+    exclude_unused_modules,
     freeze_new_objects,
-    hide_unused_modules,
 )
 
 
 def run_fork_server() -> None:
     with freeze_new_objects():
         from dualgap.data.readers import import_reader
-        from dualgap.ingest.parser_service import ParserService, load_kernels
+        from dualgap.ingest.parser_service import load_kernels, serve_requests
 
         if len(sys.argv) == 1 or import_reader(sys.argv[1]):
             load_kernels()
-        parser = ParserService()
     # Importing pyarrow starts a thread of its allocator, which handles forks.
     warnings.filterwarnings("ignore", "This process .* is multi-threaded", DeprecationWarning)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
@@ -37,12 +35,12 @@ def run_fork_server() -> None:
             if os.fork() == 0:
                 control.close()
                 with contextlib.suppress(ConnectionError):
-                    asyncio.run(parser.serve_requests(connection))
+                    serve_requests(connection)
                 return
 
 
 if __name__ == "__main__":
     configure_allocator()
-    with hide_unused_modules():
-        run_fork_server()
+    exclude_unused_modules()
+    run_fork_server()
     os._exit(0)  # The client's standard error stays open until every process has exited.

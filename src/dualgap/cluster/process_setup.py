@@ -10,7 +10,6 @@ from typing import TextIO
 
 # Parameter numbers from malloc.h.
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
-UNUSED_MODULES = ("scipy.linalg", "pandas")
 
 
 def configure_allocator(
@@ -30,29 +29,23 @@ def configure_allocator(
 
 
 def discard_stream(stream: TextIO) -> None:
-    """Redirect a stream whose write has failed, because the interpreter flushes it at exit."""
-    os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
+    """Redirect stream to /dev/null. Unlike closing, this lets the interpreter flush it at exit."""
+    os.dup2(os.open(os.devnull, os.O_RDWR), stream.fileno())
 
 
-class _RefusingFinder:
+class _ExcludingFinder:
     def find_spec(self, name: str, path: object, target: object = None) -> None:
-        if name in UNUSED_MODULES:
+        if name in ("scipy.linalg", "pandas"):
             raise ModuleNotFoundError(f"dualgap does not load {name}", name=name)
 
 
-@contextlib.contextmanager
-def hide_unused_modules() -> Iterator[None]:
-    """Make an import of UNUSED_MODULES raise ImportError, unless it has already happened.
+def exclude_unused_modules() -> None:
+    """Make two optional modules appear not installed. Only dualgap's own processes may call this.
 
     Numba imports SciPy's BLAS, and pyarrow imports pandas, only to test whether they are installed.
     Each adds 0.2 s or more to a process.
     """
-    finder = _RefusingFinder()
-    sys.meta_path.insert(0, finder)
-    try:
-        yield
-    finally:
-        sys.meta_path.remove(finder)
+    sys.meta_path.insert(0, _ExcludingFinder())
 
 
 @contextlib.contextmanager

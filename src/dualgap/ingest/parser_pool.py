@@ -1,4 +1,4 @@
-"""Processes that parse files for a client or a worker.
+"""Processes that parse files for a client or a worker, and the requests that they serve.
 
 Threads do not scale here: small blocks and small files release and take the GIL too often.
 """
@@ -6,45 +6,40 @@ Threads do not scale here: small blocks and small files release and take the GIL
 import asyncio
 import os
 import socket
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import asynccontextmanager
-from typing import cast
+import struct
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
 
+import msgspec
+
+from dualgap.data.specification import ReadOptions
 from dualgap.errors import DualgapError
 from dualgap.ingest.importer import Segment
-from dualgap.ingest.parser_messages import HEADER, ChangeDirectory, OpenFile, ReadSegments
+from dualgap.protocol.import_planning import SourceDescription, SourceFile
 from dualgap.transport.calls import Reply, Request
 from dualgap.transport.frames import REQUEST, allocate_buffer
-from dualgap.transport.messages import decode_response, encode_request
+from dualgap.transport.messages import decode_response
+
+# The frame kind and the length of the body. An empty body follows the last reply to a request.
+HEADER = struct.Struct("<BQ")
 
 
-class Parser:
-    def __init__(self, connection: socket.socket) -> None:
-        self._connection = connection
-        self._loop = asyncio.get_running_loop()
+class ListFiles(Request[list[bytes]], frozen=True, tag=True):
+    paths: list[bytes]
 
-    async def send_request(self, request: Request[Reply]) -> Reply:
-        body = encode_request(request)
-        try:
-            await self._loop.sock_sendall(self._connection, HEADER.pack(REQUEST, len(body)) + body)
-            kind, length = HEADER.unpack(await self._receive_bytes(HEADER.size))
-            response = await self._receive_bytes(length)
-        except (ConnectionError, EOFError) as error:
-            raise DualgapError(f"a parser process exited during {request}") from error
-        return cast(Reply, decode_response(request, kind, response))
 
-    def close(self) -> None:
-        self._connection.close()
+class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, tag=True):
+    paths: list[bytes]
+    options: ReadOptions
 
-    async def _receive_bytes(self, byte_count: int) -> memoryview:
-        """Receive in place; an asyncio stream would copy each segment twice more."""
-        buffer = remainder = allocate_buffer(byte_count)
-        while remainder:
-            received_count = await self._loop.sock_recv_into(self._connection, remainder)
-            if received_count == 0:
-                raise EOFError
-            remainder = remainder[received_count:]
-        return buffer
+
+class ParseFile(Request[Segment | int], frozen=True, tag=True):
+    """The replies are the segments, and then the number of invalid rows."""
+
+    file: SourceFile
+    options: ReadOptions
+    rows_per_block: int
+    thread_count: int
 
 
 class ParserPool:
@@ -54,37 +49,52 @@ class ParserPool:
         self._fork_parser = fork_parser
         self.process_count = process_count
         self._semaphore = asyncio.Semaphore(process_count)
-        self._idle_parsers: list[Parser] = []
+        self._idle_parsers: list[socket.socket] = []
 
-    @asynccontextmanager
-    async def acquire_parser(self) -> AsyncIterator[Parser]:
-        """After an exception the parser is discarded, because a reply may be in flight."""
-        async with self._semaphore:
-            is_new = not self._idle_parsers
-            parser = Parser(self._fork_parser()) if is_new else self._idle_parsers.pop()
-            try:
-                if is_new:
-                    await parser.send_request(ChangeDirectory(os.getcwdb()))
-                yield parser
-            except BaseException:
-                parser.close()
-                raise
-            self._idle_parsers.append(parser)
+    async def collect_replies(self, request: Request[Reply]) -> list[Reply]:
+        return [reply async for reply in self._stream_replies(request)]
 
     async def parse_file(
-        self, request: OpenFile, report_invalid_count: Callable[[int], None]
+        self, request: ParseFile, report_invalid_count: Callable[[int], None]
     ) -> AsyncGenerator[Segment, None]:
-        async with self.acquire_parser() as parser:
-            batch = await parser.send_request(request)
-            while not batch.is_last:
-                for segment in batch.segments:
-                    yield segment
-                batch = await parser.send_request(ReadSegments())
-        report_invalid_count(batch.invalid_row_count)
-        for segment in batch.segments:
-            yield segment
+        async with aclosing(self._stream_replies(request)) as replies:
+            async for reply in replies:
+                if isinstance(reply, Segment):
+                    yield reply
+                else:
+                    report_invalid_count(reply)
 
     def close(self) -> None:
         """End the idle parsers. The pool remains usable."""
         while self._idle_parsers:
             self._idle_parsers.pop().close()
+
+    async def _stream_replies(self, request: Request[Reply]) -> AsyncGenerator[Reply, None]:
+        body = msgspec.msgpack.encode((os.getcwdb(), request))
+        async with self._semaphore:
+            parser = self._idle_parsers.pop() if self._idle_parsers else self._fork_parser()
+            try:
+                message = HEADER.pack(REQUEST, len(body)) + body
+                await asyncio.get_running_loop().sock_sendall(parser, message)
+                while True:
+                    kind, length = HEADER.unpack(await _receive_bytes(parser, HEADER.size))
+                    if not length:
+                        break
+                    yield decode_response(request, kind, await _receive_bytes(parser, length))
+            except BaseException as error:
+                parser.close()  # A reply may be in flight.
+                if isinstance(error, ConnectionError):
+                    raise DualgapError(f"a parser process exited during {request}") from error
+                raise
+            self._idle_parsers.append(parser)
+
+
+async def _receive_bytes(connection: socket.socket, byte_count: int) -> memoryview:
+    """Receive in place; an asyncio stream would copy each segment twice more."""
+    buffer = remainder = allocate_buffer(byte_count)
+    while remainder:
+        received_count = await asyncio.get_running_loop().sock_recv_into(connection, remainder)
+        if received_count == 0:
+            raise ConnectionResetError
+        remainder = remainder[received_count:]
+    return buffer

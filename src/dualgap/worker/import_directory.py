@@ -19,8 +19,7 @@ from dualgap.data.locations import (
 )
 from dualgap.errors import InvalidInputError, PermissionDeniedError
 from dualgap.ingest.importer import MAX_CONCURRENT_PUTS, write_partition
-from dualgap.ingest.parser_messages import DescribeFiles, OpenFile
-from dualgap.ingest.parser_pool import ParserPool
+from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParserPool
 from dualgap.ingest.source_files import inspect_file
 from dualgap.node.context import NodeContext
 from dualgap.protocol.import_planning import SourceDescription, SourceFile
@@ -57,18 +56,17 @@ class ImportDirectory:
     async def describe_file(self, request: DescribeWorkerFile) -> SourceDescription:
         path = format_location(self._locate_path(request.file.name))
         with self._use_pool() as pool:
-            async with pool.acquire_parser() as parser:
-                results = await parser.send_request(
-                    DescribeFiles([os.fsencode(path)], request.options)
-                )
+            results = await pool.collect_replies(
+                DescribeFiles([os.fsencode(path)], request.options)
+            )
         return replace(results[0][1], name=request.file.name)
 
     async def import_file(self, request: ImportWorkerFile) -> Partition:
         plan, invalid_counts = request.plan, list[int]()
         file = replace(request.file, name=format_location(self._locate_path(request.file.name)))
-        open_file = OpenFile(file, request.options, plan.rows_per_block, self._context.thread_count)
+        parsing = ParseFile(file, request.options, plan.rows_per_block, self._context.thread_count)
         with self._use_pool() as pool:
-            async with aclosing(pool.parse_file(open_file, invalid_counts.append)) as segments:
+            async with aclosing(pool.parse_file(parsing, invalid_counts.append)) as segments:
                 partition = await write_partition(
                     self._blobs, lambda: anext(segments, None), plan, self._put_semaphore
                 )

@@ -1,4 +1,4 @@
-"""The options and the entry point that the four role commands share."""
+"""Run one node of a cluster until SIGTERM or SIGINT."""
 
 import argparse
 import os
@@ -7,7 +7,6 @@ from pathlib import Path
 
 from dualgap.cluster.settings import (
     NODE_ENVIRONMENT,
-    NodeRole,
     NodeSettings,
     format_sqlite_endpoint,
     validate_thread_count,
@@ -23,12 +22,12 @@ from dualgap.transport.addresses import (
 )
 
 DEFAULT_PORTS = {"coordinator": 7400, "server": 7401, "worker": 7402, "metadata": 7403}
+IMPORT_DIRECTORY_HELP = "the only directory or URI that `dualgap import --on-workers` may read"
 
 
-def add_node_arguments(parser: argparse.ArgumentParser, role: NodeRole) -> None:
-    parser.set_defaults(
-        role=role, import_directory=None, peer_ports=None, ready_port=None, threads=None
-    )
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    role = parser.get_default("command")
+    parser.set_defaults(import_directory=None, peer_ports=None, ready_port=None, threads=None)
     parser.add_argument(
         "--data-directory",
         type=Path,
@@ -67,6 +66,25 @@ def add_node_arguments(parser: argparse.ArgumentParser, role: NodeRole) -> None:
         action="store_true",
         help="listen without TLS: everyone who can connect has full access",
     )
+    if role == "worker":
+        parser.add_argument(
+            "--threads", type=int, metavar="T", help="default: the cores that this process may use"
+        )
+        parser.add_argument("--import-directory", metavar="DIR", help=IMPORT_DIRECTORY_HELP)
+    elif role == "metadata":
+        parser.add_argument(
+            "--peer-ports",
+            type=parse_ports,
+            metavar="PORT,...",
+            help="Raft ports, in the order of --metadata-endpoints (default: each port plus 1)",
+        )
+        parser.add_argument(
+            "--ready-port", type=int, metavar="PORT", help="serves /v1/ready (default: port + 50)"
+        )
+
+
+def parse_ports(text: str) -> tuple[int, ...]:
+    return tuple(map(int, text.split(",")))
 
 
 def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
@@ -85,7 +103,7 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         )
     validate_thread_count(arguments.threads)
     return NodeSettings(
-        role=arguments.role,
+        role=arguments.command,
         data_directory=arguments.data_directory.resolve(),
         listen=arguments.listen,
         advertise=advertise,
@@ -110,7 +128,7 @@ def _is_wildcard_host(host: str) -> bool:
 def _resolve_endpoints(arguments: argparse.Namespace) -> tuple[str, ...]:
     if arguments.metadata_endpoints:
         return tuple(url.strip().rstrip("/") for url in arguments.metadata_endpoints.split(","))
-    if arguments.role == "coordinator":
+    if arguments.command == "coordinator":
         return (format_sqlite_endpoint(arguments.data_directory),)
     raise InvalidInputError(
         "--metadata-endpoints is required: the URLs of all metadata nodes, or the sqlite:///PATH "
@@ -118,10 +136,9 @@ def _resolve_endpoints(arguments: argparse.Namespace) -> tuple[str, ...]:
     )
 
 
-def run_role_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     settings = create_node_settings(arguments)
     os.environ.update(NODE_ENVIRONMENT)
     from dualgap.cluster.node_process import run_node  # NumPy reads the environment on import.
 
     run_node(settings)
-    return 0
