@@ -72,13 +72,9 @@ def _select_rows(matrix: Any, selection: slice | Indices) -> scipy.sparse.csr_ar
     return rows
 
 
-def _count_batch_rows(matrix: Any) -> int:
-    return max(MIN_BATCH_ROW_COUNT, int(BATCH_ENTRY_COUNT * matrix.shape[0] / max(1, matrix.size)))
-
-
 def _map_batches(
     function: Callable[[slice], Result], matrix: Any, row_count: int
 ) -> Iterator[Result]:
-    step = _count_batch_rows(matrix)
+    step = max(MIN_BATCH_ROW_COUNT, int(BATCH_ENTRY_COUNT * matrix.shape[0] / max(1, matrix.size)))
     tasks = (partial(function, slice(start, start + step)) for start in range(0, row_count, step))
     return run_in_order(tasks, min(count_cores(), MAX_THREAD_COUNT))

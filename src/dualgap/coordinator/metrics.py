@@ -6,7 +6,6 @@ value that cannot be read is omitted instead of being repeated from an earlier s
 
 import asyncio
 import collections
-import time
 from collections.abc import Awaitable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import TypeVar, get_args
@@ -127,24 +126,20 @@ class Metrics:
             ["result"],
             registry=self._registry,
         )
-        self._successful_reads = reads.labels("ok")
-        self._not_found_reads = reads.labels("not_found")
-        self._refused_reads = reads.labels("refused")
+        self._reads = {result: reads.labels(result) for result in ("ok", "not_found", "refused")}
 
     async def measure_version_read(self, request: api.GetVersion) -> Version:
         """Serve request, and record its duration and result."""
-        start_time = time.perf_counter()  # The clock of uvloop has a resolution of 1 ms.
         try:
-            version = await self._coordinator.reader.get_version(request)
+            with self._read_seconds.time():
+                version = await self._coordinator.reader.get_version(request)
         except UnavailableError:
-            self._refused_reads.inc()
+            self._reads["refused"].inc()
             raise
         except InvalidInputError:
-            self._not_found_reads.inc()
+            self._reads["not_found"].inc()
             raise
-        finally:
-            self._read_seconds.observe(time.perf_counter() - start_time)
-        self._successful_reads.inc()
+        self._reads["ok"].inc()
         return version
 
     async def encode_metrics(self) -> bytes:

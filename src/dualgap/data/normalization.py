@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from dualgap.data.labels import validate_labels
-from dualgap.data.limits import MAX_MAGNITUDE, MAX_ROW_NONZERO_COUNT
+from dualgap.data.limits import MAX_FEATURE_COUNT, MAX_MAGNITUDE, MAX_ROW_NONZERO_COUNT
 from dualgap.data.rows import Rows
 from dualgap.errors import InvalidRowError
 from dualgap.kernels import compile_lazy_kernel
@@ -164,40 +164,13 @@ def _split_entries(
     return binary_offsets, indices[is_binary], valued_offsets, indices.take(entries), values
 
 
-def merge_entries(
-    rows: Rows,
-) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float64]]:
+def merge_entries(rows: Rows) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float64]]:
     """Return the offsets, sorted indices and values of rows as one CSR matrix."""
-    indices, values = _merge_entries(
-        rows.binary_offsets,
-        rows.binary_indices,
-        rows.valued_offsets,
-        rows.valued_indices,
-        rows.values,
-    )
-    return rows.binary_offsets + rows.valued_offsets, indices, values
+    from scipy.sparse import csr_array  # Parsers do not need SciPy.
 
-
-@compile_lazy_kernel
-def _merge_entries(
-    binary_offsets: NDArray[np.int64],
-    binary_indices: NDArray[np.int32],
-    valued_offsets: NDArray[np.int64],
-    valued_indices: NDArray[np.int32],
-    values: NDArray[np.float64],
-) -> tuple[NDArray[np.int32], NDArray[np.float64]]:
-    output_indices = np.empty(len(binary_indices) + len(valued_indices), np.int32)
-    output_values = np.ones(len(output_indices))
-    binary = 0
-    for row in range(len(binary_offsets) - 1):
-        binary_stop, valued_stop = binary_offsets[row + 1], valued_offsets[row + 1]
-        for valued in range(valued_offsets[row], valued_stop):
-            while binary < binary_stop and binary_indices[binary] < valued_indices[valued]:
-                output_indices[binary + valued] = binary_indices[binary]
-                binary += 1
-            output_indices[binary + valued] = valued_indices[valued]
-            output_values[binary + valued] = values[valued]
-        while binary < binary_stop:
-            output_indices[binary + valued_stop] = binary_indices[binary]
-            binary += 1
-    return output_indices, output_values
+    shape = rows.row_count, MAX_FEATURE_COUNT
+    ones = np.ones(len(rows.binary_indices))
+    binary = csr_array((ones, rows.binary_indices, rows.binary_offsets), shape)
+    valued = csr_array((rows.values, rows.valued_indices, rows.valued_offsets), shape)
+    matrix = binary + valued
+    return matrix.indptr.astype(np.int64), matrix.indices.astype(np.int32), matrix.data

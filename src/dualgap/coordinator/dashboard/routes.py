@@ -1,14 +1,13 @@
 """Serves the dashboard's files, and the sections of its state that have changed."""
 
 import itertools
+import os
 from collections.abc import Mapping
-from importlib import resources
-from pathlib import PurePath
+from pathlib import Path
 from typing import Any
 
 import msgspec
 from aiohttp import web
-from aiohttp.typedefs import Handler
 
 from dualgap.coordinator.dashboard.health import Health, assess_health, find_current_job
 from dualgap.coordinator.metrics import LEADER_PHASES, Snapshot, read_if_available, read_snapshot
@@ -25,15 +24,6 @@ from dualgap.storage.digests import compute_digest
 from dualgap.transport.calls import Access
 from dualgap.transport.http import require_access
 
-ASSET_NAMES = (
-    "charts.js",
-    "elements.js",
-    "format.js",
-    "icon.svg",
-    "main.js",
-    "panels.js",
-    "style.css",
-)
 CONTENT_TYPES = {
     ".css": "text/css",
     ".html": "text/html",
@@ -73,23 +63,22 @@ def add_dashboard_routes(application: web.Application, coordinator: Coordinator)
         }
         return web.json_response(body=msgspec.json.encode(state))
 
-    application.router.add_get("/", _create_file_handler("index.html"))
+    application.router.add_get("/", _get_file)
     application.router.add_get("/dashboard/state", get_state)
-    for name in ASSET_NAMES:
-        application.router.add_get(f"/dashboard/{name}", _create_file_handler(name))
+    application.router.add_get(r"/dashboard/{name:[a-z]+\.[a-z]+}", _get_file)
 
 
-def _create_file_handler(name: str) -> Handler:
-    async def get_file(request: web.Request) -> web.Response:
-        require_access(request, Access.READER)
-        return web.Response(
-            body=resources.files(__package__).joinpath(name).read_bytes(),
-            content_type=CONTENT_TYPES[PurePath(name).suffix],
-            charset="utf-8",
-            headers={"Content-Security-Policy": CONTENT_SECURITY_POLICY},
-        )
-
-    return get_file
+async def _get_file(request: web.Request) -> web.Response:
+    require_access(request, Access.READER)
+    path = Path(__file__).with_name(request.match_info.get("name", "index.html"))
+    if path.suffix not in CONTENT_TYPES or not os.path.isfile(path):
+        raise web.HTTPNotFound
+    return web.Response(
+        body=path.read_bytes(),
+        content_type=CONTENT_TYPES[path.suffix],
+        charset="utf-8",
+        headers={"Content-Security-Policy": CONTENT_SECURITY_POLICY},
+    )
 
 
 async def _read_health_and_job(
