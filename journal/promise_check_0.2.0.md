@@ -73,9 +73,9 @@ and at `9424e70` 5,000 (from 7,400,000) and 2,000 of the variant.
 | Change | As strict? |
 |---|---|
 | `checks/gaps.py` trusted the reported default target | No. Fixed: the target may not exceed 1e-4 |
-| `checks/reads.py` skipped reads of rounds that a long job's history omits | No. Partly fixed: their numbers are compared, but not their manifests. `tests/faults/mixed` compares all |
-| The audit, and so the simulator's `model` check, compares the sparse weights of a job's first version with themselves | No. Adding 0.25 to each of them passed 5 of 5 simulations. That version's gap is still checked, and `docs/promises.md` now states the exception |
-| A read from a deposed leader is caught by a script, no longer by random seeds | The script is valid, but random seeds are weaker: 0 of 250 violate `linearizability` with that defect, against 2 at `3a6c01a` |
+| `checks/reads.py` skipped reads of rounds that a long job's history omits | No. Fixed: the recorder reads a running job every 100 rounds, and a read whose manifest no history lists is a violation |
+| The audit, and so the simulator's `model` check, compares the sparse weights of a job's first version with themselves | No. Adding 0.25 to each of them passed 5 of 5 simulations. Fixed in the simulator, which derives that version from the starting weights: the same defect fails 4 of 100 seeds with new sums, and 15 of 100 with kept sums. `dualgap audit` keeps the exception that `docs/promises.md` states, because a version does not retain its starting weights |
+| A read from a deposed leader is caught by a script, no longer by random seeds | The script is valid, but random seeds are weaker: 0 of 250 violate `linearizability` with that defect, against 2 at `3a6c01a`. Fixed: 7 of 250. Reading every 0.1 s from both leaders still gave 0, because an idle deposed leader's state was not outdated while the clients waited for it. The probe now also sends a change to each |
 | `checks/jobs.py`, per-chunk dual snapshots, retired blocks, rounds without workers, the default gap in the simulator, `test_rollback.py`, `test_portability.py`, the other ported defects of `test_safeguards.py` | Yes, by reading |
 | The fault tests' endless job has `l2 = 0.01/n` and a target of 1e-12 | Yes. At rounds 25 to 1,600, the largest change of a weight per round was at least that of the old job at `3a6c01a`, and the job did not end. Its target is only 1.7 times below the gap's floor |
 | `test_opening.py` was deleted | Its mechanism was deleted too |

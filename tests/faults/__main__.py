@@ -2,9 +2,7 @@
 
 import argparse
 import asyncio
-import json
 import signal
-import sys
 import threading
 import time
 from pathlib import Path
@@ -12,6 +10,7 @@ from pathlib import Path
 import uvloop
 
 from tests.faults.client import PROGRESS_TIMEOUT, RecordedClient
+from tests.faults.commands import CommandLine, print_report
 from tests.faults.history import Event, HistoryWriter, load_history
 from tests.faults.recorder import record_final_state, record_requests
 from tests.faults.retraining import run_retraining
@@ -26,11 +25,8 @@ def parse_dataset(text: str) -> tuple[str, Path]:
 
 
 async def run_clients(arguments: argparse.Namespace, client: RecordedClient) -> None:
-    loop, stop_requested, load_ended = (
-        asyncio.get_running_loop(),
-        threading.Event(),
-        asyncio.Event(),
-    )
+    loop = asyncio.get_running_loop()
+    stop_requested, load_ended = threading.Event(), asyncio.Event()
     for signal_number in signal.SIGINT, signal.SIGTERM:
         loop.add_signal_handler(signal_number, stop_requested.set)
     if arguments.seconds is not None:
@@ -91,20 +87,12 @@ def run_check(arguments: argparse.Namespace) -> int:
 
     history = load_history(arguments.history)
     report = check_history(history, dict(arguments.dataset), not arguments.no_optimum)
-    print(json.dumps(vars(report), indent=1))
-    return 1 if report.violations else 0
+    return print_report(report)
 
 
-def create_parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(prog="python -m tests.faults", description=__doc__)
-    subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
-
-    def add_command(name, run_command, summary):
-        subparser = subparsers.add_parser(name, help=summary, description=summary)
-        subparser.set_defaults(run_command=run_command)
-        subparser.add_argument("--history", type=Path, required=True, metavar="DIRECTORY")
-        return subparser.add_argument
-
+def main() -> None:
+    commands = CommandLine("tests.faults", __doc__)
+    add_command = commands.add_command
     dataset = {"type": parse_dataset, "metavar": "NAME=DIRECTORY"}
     add = add_command("record", run_record, "poll until SIGTERM, then read the final state")
     add("--cluster", required=True, metavar="URL,...")
@@ -124,9 +112,8 @@ def create_parser() -> argparse.ArgumentParser:
     add = add_command("check", run_check, "print a report, and exit with 1 if it has a violation")
     add("--dataset", **dataset, action="append", default=[], help="recompute P(w) from these files")
     add("--no-optimum", action="store_true", help="do not solve the problem, which needs all rows")
-    return parser
+    commands.run_command()
 
 
 if __name__ == "__main__":
-    parsed_arguments = create_parser().parse_args()
-    sys.exit(parsed_arguments.run_command(parsed_arguments))
+    main()

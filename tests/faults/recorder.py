@@ -3,16 +3,19 @@
 import asyncio
 import random
 import time
+from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
 import aiohttp
 
-from tests.faults.client import REQUEST_TIMEOUT, RecordedClient
+from tests.faults.checks.observations import COMPLETE_ROUND_COUNT
+from tests.faults.client import ACTIVE_STATES, REQUEST_TIMEOUT, RecordedClient
 from tests.faults.history import Event, HistoryWriter, decode_response
 
 DOWNLOAD_TIMEOUT = 300.0
 JOB_LIST_INTERVAL = 1.0
+JOB_READ_ROUND_COUNT = COMPLETE_ROUND_COUNT // 5
 NODE_FIELDS = ("node_id", "role", "is_live", "block_count", "sent_byte_count")
 
 
@@ -32,6 +35,7 @@ class Recorder:
         self._model = model
         self._writer = writer
         self._latest_version = 0
+        self._recorded_round_counts = Counter[str]()
 
     async def run_reader(self, index: int, interval: float) -> None:
         """Read the head, the certified version and versions near the head from any coordinator."""
@@ -68,7 +72,19 @@ class Recorder:
             url = self._get_url(index)
             event = await self._send_request(kind, "monitor", url, f"/v1/{kind}", {})
             index += not event.is_success
+            if kind == "jobs" and event.is_success:
+                await self._read_long_jobs(url, event.response["jobs"])
             await asyncio.sleep(interval)
+
+    async def _read_long_jobs(self, url: str, jobs: list[dict[str, Any]]) -> None:
+        """Record every round, several times, before the history of its job omits it."""
+        for job in jobs:
+            job_id = job["id"]
+            is_due = job["rounds"] >= self._recorded_round_counts[job_id] + JOB_READ_ROUND_COUNT
+            if is_due and job["state"] in ACTIVE_STATES:
+                path, request = f"/v1/jobs/{job_id}", {"job_id": job_id}
+                if (await self._send_request("job", "monitor", url, path, request)).is_success:
+                    self._recorded_round_counts[job_id] = job["rounds"]
 
     def _get_url(self, index: int) -> str:
         return self._urls[index % len(self._urls)]
@@ -130,6 +146,8 @@ def record_final_state(client: RecordedClient, model: str) -> None:
             client.download_model(model, event.response["version"])
             # A version that is still selected after the download was not collectable during it.
             client.read_version(model, selector)
+            if event.response["gap"] is None and event.response["version"] > 1:
+                client.download_model(model, event.response["version"] - 1)  # It has a gap.
     for job_id, job in client.list_jobs().items():
         if job["model"] == model:
             client.read_job(job_id)

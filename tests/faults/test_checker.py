@@ -12,6 +12,7 @@ from sklearn.linear_model import ElasticNet, LogisticRegression
 
 from tests.faults import reference
 from tests.faults.checker import check_history
+from tests.faults.checks import observations
 from tests.faults.history import Event, History, HistoryWriter
 from tests.faults.scenario import REPOSITORY_DIRECTORY
 
@@ -205,6 +206,27 @@ def test_correct_history_is_accepted(name, tmp_path):
     run = ExampleHistory(tmp_path)
     PERMITTED_VARIATIONS[name](run)
     assert run.find_violations() == {}
+
+
+@pytest.mark.parametrize(
+    ("is_recorded", "manifest", "expected_rules"),
+    [
+        (True, "manifest-2", []),
+        (True, "aborted", ["version_changed", "uncommitted_read"]),
+        (False, "aborted", ["uncommitted_read"]),
+    ],
+)
+def test_read_of_an_omitted_round_is_compared(
+    is_recorded, manifest, expected_rules, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(observations, "COMPLETE_ROUND_COUNT", 1)
+    run = ExampleHistory(tmp_path)
+    del run.events[-1].response["round_history"][1]
+    if is_recorded:
+        run.add_job(7, run.create_job(2, "running"))
+    (read,) = (event for event in run.events if event.response is run.versions[2])
+    read.response = run.versions[2] | {"manifest": manifest}
+    assert list(run.find_violations()) == expected_rules
 
 
 def test_only_the_optimum_exposes_a_consistent_false_certificate(tmp_path):

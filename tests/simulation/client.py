@@ -50,14 +50,19 @@ class CheckedClient:
             except UnavailableError:
                 await asyncio.sleep(RETRY_SECONDS)
 
-    async def send_change(self, request, is_repeated=True):
-        """After UnavailableError the request stays open, because it may still take effect."""
+    def open_request(self, request):
+        """Return the change with a request id. From now on it may take effect."""
         request = replace(
             request,
             request_id=f"request-{next(self._counter)}",
             min_response_index=count_responses(self._history.states[-1].root),
         )
         self._history.open_requests.append(request)
+        return request
+
+    async def send_change(self, request, is_repeated=True):
+        """After UnavailableError the request stays open, because it may still take effect."""
+        request = self.open_request(request)
         reply = await (self.send_request if is_repeated else self.call_coordinator)(request)
         self._history.open_requests.remove(request)
         if "may have been applied" in str(reply):
@@ -115,6 +120,8 @@ def is_reply_correct(state, request, reply):
             return reply == state.datasets
         case api.ListJobs():
             return reply == state.jobs
+        case api.CountResponses():
+            return reply == count_responses(state.root)
         case api.GetJob():
             job = state.find_job(request.job_id)
             return (

@@ -16,7 +16,7 @@ from dualgap.solver.certificate.bounds import Bounds
 from dualgap.solver.kernels.codecs import decode_integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.matrix import BlockGroup, BlockSelection
-from dualgap.solver.shard.state import decode_shard_state
+from dualgap.solver.shard.state import continue_shard_state, create_shard_state, decode_shard_state
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.weights import WeightIndex, decode_weight_part
 from tests.simulation.datasets import compute_objective, compute_optimum, create_original_rows
@@ -147,7 +147,7 @@ class RoundChecker:
             total = StatisticsSum()
             total.add_update(update, 1)
             shard = self._read_shard(problem, manifest, index)
-            base_shard = self._read_shard(problem, base, index) if base.round else None
+            base_shard = self._read_base_shard(plan, base, index)
             shard_audits.append(audit_shard(shard, total, base_shard, base.solver, manifest.step))
         mismatches, bounds = audit_totals(
             problem, manifest.solver, [row_audit], shard_audits, base.solver, manifest.step
@@ -158,6 +158,20 @@ class RoundChecker:
     def _read_shard(self, problem, manifest, index):
         parts = list(map(self._replicas.get_content, manifest.shards[index]))
         return decode_shard_state(problem, index, parts)
+
+    def _read_base_shard(self, plan, base, index):
+        """The first version derives from the starting weights, which `audit` cannot read."""
+        if base.solver.is_model:
+            return self._read_shard(plan.problem, base, index)
+        while base.round:
+            base = self._replicas.get_record(base.base, Manifest)
+        if base.shards[index]:
+            return continue_shard_state(plan.problem, self._read_shard(plan.problem, base, index))
+        weights = (
+            self._read_model(plan.starting_weights)[0] if plan.starting_weights else np.zeros(0)
+        )
+        features = np.flatnonzero(weights)
+        return create_shard_state(plan.problem, index, features, weights[features])
 
     def _read_model(self, digest):
         index = self._replicas.get_record(digest, WeightIndex)

@@ -93,6 +93,7 @@ class Simulation:
         async with asyncio.TaskGroup() as tasks:
             polls = map(self._workload.poll_coordinator, client.addresses)
             readers = [tasks.create_task(poll) for poll in polls]
+            readers.append(tasks.create_task(self._workload.probe_deposed_leaders()))
             activities = tasks.create_task(self._workload.run_activities())
             await require_progress("the fault schedule", inject_faults())
             await require_progress("the workload", activities)

@@ -18,6 +18,7 @@ from dualgap.coordinator.reads import StateReader
 from dualgap.node import cluster_binding, leader_link
 from dualgap.protocol import api, evaluation, transitions
 from dualgap.protocol.attempt import Attempt
+from dualgap.server import shard_host
 from dualgap.server.shard_host import ShardHost
 from dualgap.server.staged_updates import StagedUpdates
 from dualgap.storage.blob_service import BlobService
@@ -119,6 +120,26 @@ def serve_read_from_deposed_leader(monkeypatch):
 
     monkeypatch.setattr(Leader, "__init__", record_writer)
     monkeypatch.setattr(StateReader, "read_root", read_local_root)
+
+
+def change_starting_weights(monkeypatch):
+    """The first version of a warm start is consistent in itself, but has other sparse weights."""
+    original = shard_host.create_shard_state
+
+    def create_shard_state(problem, index, features, weights):
+        return original(problem, index, features, weights + 0.25)
+
+    monkeypatch.setattr(shard_host, "create_shard_state", create_shard_state)
+
+
+def change_continued_weights(monkeypatch):
+    """The same, for a warm start that keeps the sums of the previous job."""
+    original = shard_host.continue_shard_state
+
+    def continue_shard_state(problem, previous):
+        return original(problem, dataclasses.replace(previous, weights=previous.weights + 0.25))
+
+    monkeypatch.setattr(shard_host, "continue_shard_state", continue_shard_state)
 
 
 def skip_high_water_mark(monkeypatch):
@@ -286,6 +307,9 @@ MUTATIONS = [
     (accept_duplicate_update, ["duplication"], ["model"]),
     (accept_stale_duals, ["kill", "loss"], ["model", "gap"]),
     (ignore_starting_states, ["kill", "loss"], ["update"]),
+    (serve_read_from_deposed_leader, ["pause", "partition"], ["linearizability"]),
+    (change_starting_weights, ["kill"], ["model"]),
+    (change_continued_weights, ["kill"], ["model"]),
     (skip_high_water_mark, ["rollback"], ["linearizability", "history"]),
     (report_gap_from_partial_sum, ["kill", "pause"], ["gap"]),
     (collect_referenced_blob, ["pause"], ["durability"]),

@@ -18,6 +18,7 @@ DATASETS = ("window", "scratch")
 PENALTIES = ((None, "10/n"), (None, "2/n"), ("1/n", "5/n"), ("3/n", None))
 # A read that is sent to a paused coordinator must still be open when the coordinator resumes.
 READ_TIMEOUT = 10.0
+PROBE_SECONDS = 0.25
 
 
 class Workload:
@@ -45,6 +46,25 @@ class Workload:
             while True:
                 await asyncio.sleep(self._random.expovariate(1 / self._scenario.read_seconds))
                 reads.create_task(self._read_state(address))
+
+    async def probe_deposed_leaders(self):
+        """While several coordinators act as the leader, send a read and a change to each.
+
+        Otherwise a deposed leader's state is rarely outdated, because the activities wait for it.
+        """
+        async with asyncio.TaskGroup() as requests:
+            while True:
+                await asyncio.sleep(PROBE_SECONDS)
+                leaders = self._cluster.list_leaders()
+                for machine in leaders if len(leaders) > 1 else ():
+                    requests.create_task(self._probe_leader(machine.address))
+
+    async def _probe_leader(self, address):
+        """The refusal of a change is committed too, and CountResponses observes it."""
+        with contextlib.suppress(UnavailableError):
+            await self._client.call_coordinator(api.CountResponses(), address, READ_TIMEOUT)
+            request = self._client.open_request(api.DeleteDataset("absent"))
+            await self._client.call_coordinator(request, address)
 
     async def _read_state(self, address):
         random = self._random

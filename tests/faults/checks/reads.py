@@ -5,7 +5,6 @@ from collections import defaultdict
 from tests.faults.checks.observations import (
     HighWaterMark,
     Record,
-    is_round_omitted,
     list_committed_versions,
     list_version_observations,
 )
@@ -102,24 +101,21 @@ def check_immutability(observations: Observations, report: Report) -> None:
 
 
 def check_commitment(history: History, report: Report) -> None:
-    """Every version that was read is in each later round history of its job."""
-    last_reads = {event.request["job_id"]: event for event in history.select_successes("job")}
-    manifests = {
-        job_id: {version["manifest"] for version in list_committed_versions(event.response)}
-        for job_id, event in last_reads.items()
-    }
+    """Every version that was read is in the last round history of its job that has its round."""
+    last_reads = {}
+    manifests = defaultdict(dict)  # by job id and round
+    for event in history.select_successes("job"):
+        job_id = event.request["job_id"]
+        last_reads[job_id] = event
+        for version in list_committed_versions(event.response):
+            manifests[job_id][version["round"]] = version["manifest"]
     for event in history.select_successes("read"):
-        job_id = event.response["job"]
+        version = event.response
+        job_id = version["job"]
         if job_id in last_reads and event.end < last_reads[job_id].start:
             report.counts["reads_compared_with_commits"] += 1
-            job, version = last_reads[job_id].response, event.response
-            if is_round_omitted(job, version["round"]):
-                last = list_committed_versions(job)[-1]
-                is_listed = version["version"] - version["round"] == last["version"] - last["round"]
-            else:
-                is_listed = version["manifest"] in manifests[job_id]
-            if not is_listed:
+            is_lost = version["round"] > last_reads[job_id].response["rounds"]
+            if is_lost or manifests[job_id].get(version["round"]) != version["manifest"]:
                 report.add_violation(
-                    "uncommitted_read",
-                    f"{event} returned {event.response}, which {last_reads[job_id]} does not list",
+                    "uncommitted_read", f"{event} returned {version}, which its job does not list"
                 )

@@ -4,7 +4,6 @@ import argparse
 import asyncio
 import json
 import multiprocessing
-import sys
 import threading
 import time
 import traceback
@@ -14,6 +13,7 @@ from pathlib import Path
 import uvloop
 
 from tests.faults.client import RecordedClient
+from tests.faults.commands import CommandLine, print_report
 from tests.faults.history import Event, HistoryWriter, load_history
 from tests.faults.mixed.checks import check_mixed_history
 from tests.faults.mixed.load import MODELS, MixedLoad
@@ -94,35 +94,29 @@ def run_check(arguments: argparse.Namespace) -> int:
         history, objectives["best"], arguments.data, arguments.processes, arguments.iterations
     )
     report = check_mixed_history(history, objectives["files"], optima)
-    print(json.dumps(vars(report), indent=1))
-    return 1 if report.violations else 0
+    return print_report(report)
 
 
-def create_parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(prog="python -m tests.faults.mixed", description=__doc__)
-    subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
-
-    def add_command(name, run_command, summary):
-        subparser = subparsers.add_parser(name, help=summary, description=summary)
-        subparser.set_defaults(run_command=run_command)
-        subparser.add_argument("--history", type=Path, required=True, metavar="DIRECTORY")
-        subparser.add_argument("--data", type=Path, required=True, help="8 or more .npz files")
-        return subparser.add_argument
-
+def main() -> None:
+    commands = CommandLine("tests.faults.mixed", __doc__)
+    add_command = commands.add_command
+    data = {"type": Path, "required": True, "help": "8 or more .npz files"}
     add = add_command("record", run_record, "run one job alone, and then competing jobs")
+    add("--data", **data)
     add("--cluster", required=True, metavar="URL,...")
     add("--single-job-seconds", type=float, default=60)
     add("--seconds", type=float, default=300)
     add("--read-interval", type=float, default=0.5, help="mean seconds between a reader's reads")
     add = add_command("evaluate", run_evaluate, "recompute the objective of every download")
+    add("--data", **data)
     add("--processes", type=int)
     add = add_command("check", run_check, "print a report, and exit with 1 if it has a violation")
+    add("--data", **data)
     add("--processes", type=int)
     add("--iterations", type=int, default=100, help="of L-BFGS-B, from each problem's best model")
     add("--outage", nargs="+", action="append", default=[], help="UNIX_TIME UNIX_TIME WORKER...")
-    return parser
+    commands.run_command()
 
 
 if __name__ == "__main__":
-    parsed_arguments = create_parser().parse_args()
-    sys.exit(parsed_arguments.run_command(parsed_arguments))
+    main()
