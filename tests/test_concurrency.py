@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from dualgap.concurrency import (
     SLICE_WORK,
-    PrioritySemaphore,
+    SendWindow,
     run_blocking,
     run_disk_operation,
     run_in_slices,
@@ -37,20 +37,26 @@ def test_disk_operation_runs_while_computation_occupies_every_thread():
     assert asyncio.run(run_both()) == [True, None]
 
 
-def test_priority_semaphore_admits_by_priority_and_survives_cancellation():
-    semaphore, admitted = PrioritySemaphore(1), []
+def test_send_window_admits_in_order_and_survives_cancellation():
+    window, in_flight, admissions = SendWindow(10), [], []
 
-    async def use_permit(priority):
-        async with semaphore.acquire_permit(priority):
-            admitted.append(priority)
-            await asyncio.sleep(0)
+    async def send_bytes(byte_count):
+        release = await window.acquire_bytes(byte_count)
+        in_flight.append(byte_count)
+        admissions.append(list(in_flight))
+        await asyncio.sleep(0)
+        in_flight.remove(byte_count)
+        release(None)
 
     async def run_tasks():
-        async with semaphore.acquire_permit(0):
-            tasks = [asyncio.create_task(use_permit(priority)) for priority in (9, 1, 3, 2, 3)]
-            await asyncio.sleep(0)
+        release = await window.acquire_bytes(10)
+        tasks = [asyncio.create_task(send_bytes(count)) for count in (9, 8, 25, 1)]
+        await asyncio.sleep(0)
         tasks[0].cancel()
+        release(None)
         await asyncio.wait(tasks, timeout=60)
+        await window.acquire_bytes(4)
+        await asyncio.wait_for(window.acquire_bytes(6), 60)
 
     asyncio.run(run_tasks())
-    assert admitted == [3, 3, 2, 1]
+    assert admissions == [[8], [25], [1]]

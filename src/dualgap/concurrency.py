@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
@@ -136,26 +136,24 @@ class Notifier:
                 await self._event.wait()
 
 
-class PrioritySemaphore:
-    """A semaphore that admits the waiter with the highest priority first."""
+class SendWindow:
+    """Bounds the bytes in flight. Senders are admitted in order, and a lone one with any size."""
 
-    def __init__(self, count: int) -> None:
-        self._free_count = count
-        self._priorities: list[float] = []
-        self._notifier = Notifier()
+    def __init__(self, capacity: int) -> None:
+        self._capacity = capacity
+        self._used_size = 0
+        self._lock = asyncio.Lock()
+        self._releases = Notifier()
 
-    @contextlib.asynccontextmanager
-    async def acquire_permit(self, priority: float) -> AsyncIterator[None]:
-        self._priorities.append(priority)
-        try:
-            while not self._free_count or priority < max(self._priorities):
-                await self._notifier.wait_for_notification(None)
-        finally:
-            self._priorities.remove(priority)
-            self._notifier.notify_waiters()
-        self._free_count -= 1
-        try:
-            yield
-        finally:
-            self._free_count += 1
-            self._notifier.notify_waiters()
+    async def acquire_bytes(self, byte_count: int) -> Callable[[object], None]:
+        """Return the callback that releases the bytes, for Task.add_done_callback."""
+
+        def release_bytes(_: object) -> None:
+            self._used_size -= byte_count
+            self._releases.notify_waiters()
+
+        async with self._lock:
+            while self._used_size and self._used_size + byte_count > self._capacity:
+                await self._releases.wait_for_notification(None)
+            self._used_size += byte_count
+        return release_bytes

@@ -3,11 +3,13 @@ import asyncio
 import numpy as np
 import pytest
 
+from dualgap.concurrency import SendWindow
 from dualgap.data.matrices import create_rows
 from dualgap.data.specification import FeatureSpecification
-from dualgap.errors import InvalidInputError
+from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.ingest import importer, segments
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
+from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import compute_digest
 from tests.storage.fakes import use_virtual_time
 
@@ -15,25 +17,32 @@ SEGMENT_COUNT = 10
 PLAN = PartitionPlan(SourceDescription("rows", "", FeatureSpecification(), 10, 0), "id", 1.0, 1, 0)
 
 
-class SlowBlobs:
+class SlowBlobs(BlobClient):
     """Every other put takes longer, so puts complete out of order."""
 
     def __init__(self, failing_index=None):
-        self.started_digests, self.stored_count, self.max_pending_count = [], 0, 0
+        super().__init__(self)
+        self.announcements = []
+        self.started_digests, self.stored_digests, self.max_pending_count = [], [], 0
         self.failing_index = failing_index
         self.blocks = None
 
     async def put_blob(self, content, stamp, timeout):
         index = len(self.started_digests)
         self.started_digests.append(compute_digest(content))
-        self.max_pending_count = max(self.max_pending_count, index + 1 - self.stored_count)
+        self.max_pending_count = max(self.max_pending_count, index + 1 - len(self.stored_digests))
         await asyncio.sleep(1 + 2 * (index % 2))
         if index == self.failing_index:
             raise InvalidInputError("expected failure")
-        self.stored_count += 1
+        self.stored_digests.append(self.started_digests[index])
+
+    async def call(self, address, request, timeout):
+        assert request.blocks[0].location.blob in self.stored_digests
+        self.announcements.append(request)
+        raise UnavailableError("expected failure")
 
     async def put_record(self, record, stamp, timeout):
-        assert self.stored_count == SEGMENT_COUNT
+        assert len(self.stored_digests) == SEGMENT_COUNT
         self.blocks = record.blocks
         return "digest"
 
@@ -42,6 +51,8 @@ async def write_rows(blobs, monkeypatch):
     monkeypatch.setattr(segments, "RUN_ROW_COUNT", 1)
     monkeypatch.setattr(segments, "MAX_SEGMENT_BYTES", 1)
     rows = create_rows(np.eye(SEGMENT_COUNT), np.ones(SEGMENT_COUNT))
+    size = max(len(segment.content) for segment in segments.encode_segments([rows], 1, 1))
+    blobs.import_window = SendWindow(4 * size)
     await importer.write_segments(blobs, segments.encode_segments([rows], 1, 1), PLAN)
 
 
@@ -49,8 +60,12 @@ async def write_rows(blobs, monkeypatch):
 async def test_puts_overlap_and_blocks_keep_their_order(monkeypatch):
     blobs = SlowBlobs()
     await write_rows(blobs, monkeypatch)
-    assert blobs.max_pending_count == importer.MAX_CONCURRENT_PUTS
+    assert blobs.max_pending_count == 4
     assert [block.location.blob for block in blobs.blocks] == blobs.started_digests
+    announced = {item.first_index: item for item in blobs.announcements}
+    for index, block in enumerate(blobs.blocks):
+        assert announced[index].blocks == (block,)
+        assert announced[index].summary.row_count == index + 1
 
 
 @pytest.mark.parametrize("failing_index", [0, SEGMENT_COUNT - 1])

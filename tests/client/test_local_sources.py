@@ -15,11 +15,16 @@ from dualgap.data.specification import ReadOptions
 from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.ingest.parser_pool import ListFiles, ParserPool
 from dualgap.protocol.import_planning import PartitionPlan
+from dualgap.storage.blob_client import BlobClient
+from dualgap.transport.tcp import TcpNetwork
 from tests.helpers import DUALGAP_COMMAND
 from tests.transport.echo_service import run_on_uvloop
 
 
-class RecordingBlobs:
+class RecordingBlobs(BlobClient):
+    def __init__(self):
+        super().__init__(TcpNetwork())
+
     async def put_blob(self, content, stamp, timeout):
         self.byte_count = len(content)
 

@@ -1,17 +1,18 @@
 import asyncio
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from dualgap.consensus.root_register import RootPointer
 from dualgap.errors import DiskFullError, InvalidInputError, NotFoundError, UnavailableError
-from dualgap.storage.blob_client import BlobRange
-from dualgap.storage.blob_messages import MAX_REPLY_SIZE, DeleteBlobs, PutBlob
+from dualgap.storage.blob_client import BlobClient, BlobRange
+from dualgap.storage.blob_messages import MAX_REPLY_SIZE, DeleteBlobs, PutBlob, RelayPutBlob
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE, SCRUB_PASS_INTERVAL
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.maintenance import maintain_blobs
-from dualgap.storage.placement import ServerInfo, rank_servers, select_servers
+from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
 
 
@@ -274,3 +275,60 @@ async def test_server_with_two_addresses_is_one_replica():
     cluster.routers["s1"] = cluster.routers["s0"]
     with pytest.raises(UnavailableError, match="stored on 1 of 2"):
         await cluster.create_client().put_blob(b"content", 1, 5.0)
+
+
+@use_virtual_time
+async def test_relayed_blob_is_sent_once_and_survives_power_loss():
+    cluster = MemoryCluster(5)
+    client, sent_requests = cluster.create_client(), []
+
+    async def record_call(address, request, timeout):
+        sent_requests.append(type(request))
+        return await cluster.call(address, request, timeout)
+
+    writer = BlobClient(SimpleNamespace(call=record_call))
+    writer.server_set = client.server_set
+    digest = await writer.relay_blob(b"content", 7, 5.0)
+    for address in cluster.servers:
+        cluster.start_server(address)
+    assert sent_requests == [RelayPutBlob]
+    expected_addresses = rank_addresses(cluster, b"content")[:3]
+    assert await cluster.list_stamps(digest) == dict.fromkeys(expected_addresses, 7)
+
+
+@pytest.mark.parametrize("fault", ["pause", "stop", "full_disk", "no_server_set"])
+@pytest.mark.parametrize("rank", [0, 1])
+@use_virtual_time
+async def test_relayed_blob_bypasses_a_faulty_server(fault, rank):
+    cluster = MemoryCluster(5)
+    address = rank_addresses(cluster, b"content")[rank]
+    if fault == "pause":
+        cluster.paused.add(address)
+    elif fault == "stop":
+        cluster.stop_server(address)
+    elif fault == "full_disk":
+        cluster.disks[address].capacity = 0
+    else:
+        cluster.clients[int(address[1:])].server_set = ServerSet((), 1)
+    assert await measure_duration(cluster.create_client().relay_blob(b"content", 1, 5.0)) < 0.5
+    assert len(await cluster.list_stamps(compute_digest(b"content"))) == 3
+
+
+@use_virtual_time
+async def test_relayed_blob_requires_a_majority():
+    cluster = MemoryCluster(3)
+    for address in rank_addresses(cluster, b"content")[1:]:
+        cluster.stop_server(address)
+    with pytest.raises(UnavailableError, match="1 of 2"):
+        await cluster.create_client().relay_blob(b"content", 1, 5.0)
+
+
+@use_virtual_time
+async def test_slow_network_does_not_prevent_relays():
+    cluster = MemoryCluster(12)
+    client = cluster.create_client()
+    cluster.latency = 0.5
+    for index in range(200):
+        await client.relay_blob(b"%d" % index, 1, 60.0)
+    assert cluster.call_counts["RelayPutBlob"] == 200
+    assert cluster.call_counts["PutBlob"] < 1.2 * 3 * 200

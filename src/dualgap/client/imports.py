@@ -18,7 +18,6 @@ from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
 from dualgap.protocol.api import (
     IMPORT_LEASE_SECONDS,
     AddPartitions,
-    AnnouncePartition,
     CloseImport,
     DeleteDataset,
     GetDataset,
@@ -86,13 +85,6 @@ async def import_sources(
         raise InvalidInputError("there are no files to import")
     descriptions = [source.description for source in sources]
 
-    async def write_partition(source: Source, plan: PartitionPlan) -> Partition:
-        partition = await source.write_partition(plan)
-        if partition.workers is None:
-            partition = replace(partition, volume_id=None)
-        await _send_hint(connection, AnnouncePartition(partition))
-        return partition
-
     async def write_and_commit(lease: ImportLease) -> ImportResult:
         stored = await _get_compatible_dataset(connection, dataset, descriptions)
         plans = plan_partitions(
@@ -101,8 +93,9 @@ async def import_sources(
             negative_sampling_rate,
             expected_partitions,
             lease.stamp,
+            lease.leader_address,
         )
-        writes = (write_partition(sources[index], plan) for index, plan in plans.items())
+        writes = (sources[index].write_partition(plan) for index, plan in plans.items())
         identities = set(compute_identities(descriptions, negative_sampling_rate))
         known = [part for part in stored.partitions if part.identity in identities]
         written = number_copies(await gather_results(writes), known)
@@ -187,11 +180,6 @@ async def delete_if_present(connection: Connection, request: DeleteDataset) -> N
         await connection.send_write(request)
 
 
-async def _send_hint(connection: Connection, request: AnnouncePartition | CloseImport) -> None:
-    with suppress(UnavailableError):
-        await connection.network.call(connection.address, request, HINT_TIMEOUT)
-
-
 async def _get_compatible_dataset(
     connection: Connection, name: str, sources: Sequence[SourceDescription]
 ) -> Dataset:
@@ -235,5 +223,8 @@ async def run_with_lease(
             work.cancel()
             renewal.cancel()
             await asyncio.gather(work, renewal, return_exceptions=True)
-            await _send_hint(connection, CloseImport(lease_id))  # Otherwise the lease expires.
+            with suppress(UnavailableError):  # Otherwise the lease expires.
+                await connection.network.call(
+                    connection.address, CloseImport(lease_id), HINT_TIMEOUT
+                )
     raise UnavailableError(f"the import's lease expired {MAX_LEASE_COUNT} times")

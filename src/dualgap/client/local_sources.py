@@ -100,7 +100,7 @@ class LocalFiles:
         self._pool.close()
 
     async def _write_file(self, blobs: BlobClient, index: int, plan: PartitionPlan) -> Partition:
-        partition = await self._write_segments(blobs, index, plan)
+        partition = await self._write_segments(blobs, index, replace(plan, traffic_share=1.0))
         return replace(partition, invalid_row_count=self._invalid_row_counts[index])
 
     async def _write_segments(

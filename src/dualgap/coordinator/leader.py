@@ -34,7 +34,7 @@ _CHANGE_HANDLERS: dict[type[Request[Any]], Callable[[Operations, Any], Awaitable
 }
 LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys([api.GetStatus, api.GetJob], Access.READER),
-    **dict.fromkeys([api.OpenImport, api.AnnouncePartition, api.CloseImport], Access.OPERATOR),
+    **dict.fromkeys([api.OpenImport, api.AnnounceBlocks, api.CloseImport], Access.OPERATOR),
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
@@ -92,6 +92,8 @@ class Leader:
         writer = self._term.writer
         if isinstance(request, api.GetStatus):
             return await self._get_status()
+        if isinstance(request, api.AnnounceBlocks):
+            return self._preloader.queue_blocks(request)
         await writer.confirm_root(await self._term.reader.read_root())
         match request:
             case api.GetJob():
@@ -99,9 +101,7 @@ class Leader:
             case api.OpenImport():
                 self._update_server_set()
                 stamp = writer.renew_import_lease(request.lease_id, request.stamp)
-                return api.ImportLease(stamp, self._server_set)
-            case api.AnnouncePartition():
-                return await self._preloader.preload_partition(request.partition)
+                return api.ImportLease(stamp, self._server_set, self._term.context.address)
             case api.CloseImport():
                 return writer.release_import_lease(request.lease_id)
         assert isinstance(request, api.Change)

@@ -1,19 +1,20 @@
-"""Sends workers their blocks of each imported partition, so that a job finds them in memory."""
+"""Sends workers their blocks of a running import, so that a job finds them in memory."""
 
 import asyncio
 import logging
+from dataclasses import dataclass
 
 import numpy as np
 
 from dualgap.concurrency import get_loop_time
 from dualgap.coordinator.term import Term
-from dualgap.data.summary import merge_summaries
+from dualgap.data.summary import RowSummary, merge_summaries
 from dualgap.errors import DualgapError
-from dualgap.node.committed_state import read_partition_blocks
+from dualgap.protocol.api import AnnounceBlocks
 from dualgap.protocol.heartbeats import NodeIdentity
-from dualgap.protocol.manifest import Block
+from dualgap.protocol.import_planning import MAX_BLOCKS_PER_PARTITION
+from dualgap.protocol.manifest import Block, compute_block_key
 from dualgap.protocol.messages import PreloadBlocks
-from dualgap.protocol.records import Partition
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.scheduling.stripes import GOLDEN_RATIO, cut_stripes, interleave_indices
 from dualgap.solver.problem import choose_dense_features
@@ -21,8 +22,17 @@ from dualgap.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
 PRELOAD_TIMEOUT = 300.0
-# Partitions that arrive within this time of each other are assumed to form one dataset.
+# Blocks that arrive within this time of each other are assumed to form one dataset.
 IMPORT_GAP_SECONDS = 60.0
+MAX_MERGED_SUMMARY_COUNT = 1000
+
+
+@dataclass
+class _ImportedPartition:
+    """stripe_offset differs by partition, so that narrow stripes cover different partitions."""
+
+    stripe_offset: float
+    summary: RowSummary
 
 
 class Preloader:
@@ -31,48 +41,67 @@ class Preloader:
     def __init__(self, term: Term, history: WorkerHistory) -> None:
         self._term = term
         self._history = history
+        self._partitions: dict[str, _ImportedPartition] = {}
         self._partition_count = 0
-        self._summary, self._last_time = merge_summaries([]), 0.0
+        self._last_time = 0.0
+        self._shares: dict[NodeIdentity, float] = {}  # Recomputed after each interval.
         self._queues: dict[NodeIdentity, list[Block]] = {}
+        self._calls: dict[NodeIdentity, asyncio.Task[None]] = {}
+        self._sender: asyncio.Task[None] | None = None
         self._tasks = TaskSet()
 
-    async def preload_partition(self, partition: Partition) -> None:
-        """Queue a stripe of the partition for each worker. It need not be committed yet."""
-        (blocks,) = await read_partition_blocks(self._term.blobs, [partition])
-        workers = self._term.membership.list_available_nodes("worker")
-        if not workers:
-            return
-        shares = self._history.throughput.compute_shares(sorted(workers))
-        self._partition_count += 1
-        # A column can be dense in one partition, such as its hour, and sparse in the dataset.
-        earlier = [self._summary] if get_loop_time() < self._last_time + IMPORT_GAP_SECONDS else []
-        self._summary, self._last_time = (
-            merge_summaries([*earlier, partition.summary]),
-            get_loop_time(),
-        )
-        offset, weights = self._partition_count * GOLDEN_RATIO % 1, np.array([*shares.values()])
-        ranks = np.argsort(interleave_indices(len(blocks)))
-        indices, worker_ids = cut_stripes((ranks + offset) / len(blocks), weights), list(shares)
-        keys = np.array([block.key for block in blocks], np.uint64)
-        for index in np.unique(indices).tolist():
-            worker, block_ids = workers[worker_ids[index]], np.flatnonzero(indices == index)
-            self._history.record_blocks(worker, keys[block_ids])
-            if worker not in self._queues:
-                self._tasks.start_task(self._send_queue(worker))
-            self._queues.setdefault(worker, []).extend(blocks[item] for item in block_ids.tolist())
+    def queue_blocks(self, request: AnnounceBlocks) -> None:
+        """Queue each block for the worker in whose stripe it is."""
+        if not self._shares:
+            workers = self._term.membership.list_available_nodes("worker")
+            if not workers:
+                return
+            shares = self._history.throughput.compute_shares(sorted(workers))
+            self._shares = {workers[node_id]: share for node_id, share in shares.items()}
+        partition = self._record_partition(request)
+        count = min(max(1, request.estimated_block_count), MAX_BLOCKS_PER_PARTITION)
+        indices = range(request.first_index, request.first_index + len(request.blocks))
+        ranks = np.argsort(interleave_indices(count)).take(indices, mode="wrap")
+        positions, owners = (ranks + partition.stripe_offset) / count, list(self._shares)
+        stripes = cut_stripes(positions, np.array([*self._shares.values()]))
+        for index, reference, stripe in zip(indices, request.blocks, stripes.tolist(), strict=True):
+            key = compute_block_key(request.identity, index, reference)
+            self._history.record_blocks(owners[stripe], np.array([key], np.uint64))
+            block = Block(index, key, reference, request.negative_sampling_rate)
+            self._queues.setdefault(owners[stripe], []).append(block)
+        if self._sender is None or self._sender.done():
+            self._sender = self._tasks.start_task(self._send_queues())
 
-    async def _send_queue(self, worker: NodeIdentity) -> None:
-        membership, throughput = self._term.membership, self._history.throughput
-        network = self._term.context.network
+    def _record_partition(self, request: AnnounceBlocks) -> _ImportedPartition:
+        if get_loop_time() > self._last_time + IMPORT_GAP_SECONDS:
+            self._partitions = {}
+        self._last_time = get_loop_time()
+        if request.identity not in self._partitions:
+            self._partition_count += 1
+            offset = self._partition_count * GOLDEN_RATIO % 1
+            self._partitions[request.identity] = _ImportedPartition(offset, request.summary)
+        partition = self._partitions[request.identity]
+        partition.summary = max(partition.summary, request.summary, key=lambda item: item.row_count)
+        return partition
+
+    async def _send_queues(self) -> None:
+        while self._queues:
+            # A column can be dense in one partition, such as its hour, and sparse in the dataset.
+            summaries = [partition.summary for partition in self._partitions.values()]
+            stride = 1 + len(summaries) // MAX_MERGED_SUMMARY_COUNT
+            dense_features = choose_dense_features(merge_summaries(summaries[::stride]))
+            self._calls = {worker: call for worker, call in self._calls.items() if not call.done()}
+            for worker in [worker for worker in self._queues if worker not in self._calls]:
+                request = PreloadBlocks(tuple(self._queues.pop(worker)), dense_features)
+                self._calls[worker] = self._tasks.start_task(self._send_blocks(worker, request))
+            # This limits the leader's calls per second like its heartbeats.
+            await asyncio.sleep(self._term.membership.get_heartbeat_seconds())
+            self._shares = {}
+
+    async def _send_blocks(self, worker: NodeIdentity, request: PreloadBlocks) -> None:
         try:
-            while blocks := self._queues[worker]:
-                self._queues[worker] = []
-                request = PreloadBlocks(tuple(blocks), choose_dense_features(self._summary))
-                report = await network.call(worker.address, request, PRELOAD_TIMEOUT)
-                throughput.record_load(worker.node_id, report.byte_count, report.seconds)
-                # This limits the leader's calls per second like its heartbeats.
-                await asyncio.sleep(membership.get_heartbeat_seconds())
+            report = await self._term.context.network.call(worker.address, request, PRELOAD_TIMEOUT)
         except DualgapError as error:
             logger.warning("preload_failed worker=%s error=%r", worker.node_id, str(error))
-        finally:
-            del self._queues[worker]
+        else:
+            self._history.throughput.record_load(worker.node_id, report.byte_count, report.seconds)

@@ -1,12 +1,17 @@
 """Stores the segments of a file or matrix as a partition."""
 
+import contextlib
+import math
 from collections.abc import Awaitable, Callable, Generator
+from functools import partial
 
 import msgspec
 
-from dualgap.concurrency import PrioritySemaphore, run_blocking
+from dualgap.concurrency import run_blocking
 from dualgap.data.summary import RowSummary, merge_summaries
+from dualgap.errors import DualgapError
 from dualgap.node.retries import retry_unavailable
+from dualgap.protocol.api import AnnounceBlocks
 from dualgap.protocol.import_planning import PartitionPlan
 from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.storage.blob_client import BlobClient
@@ -14,8 +19,9 @@ from dualgap.tasks import CompletionQueue, TaskSet
 
 PUT_TIMEOUT = 120.0
 PUT_RETRY_SECONDS = 30.0
-# With one, the network would be idle during each fsync, and behind each momentarily busy server.
-MAX_CONCURRENT_PUTS = 4
+ANNOUNCEMENT_TIMEOUT = 1.0
+# Each announcement merges all summaries, and merging fewer at a time can lose a dense column.
+MAX_SUMMARY_COUNT = 128
 
 
 class Segment(msgspec.Struct, frozen=True):
@@ -34,39 +40,49 @@ Segments = Generator[Segment, None, None]
 
 
 async def write_partition(
-    blobs: BlobClient,
-    read_segment: Callable[[], Awaitable[Segment | None]],
-    plan: PartitionPlan,
-    put_semaphore: PrioritySemaphore | None = None,
+    blobs: BlobClient, read_segment: Callable[[], Awaitable[Segment | None]], plan: PartitionPlan
 ) -> Partition:
     """Store segments until read_segment returns None, reading each while earlier ones are written.
 
-    The blobs are garbage unless AddPartitions commits the result. Concurrent calls can share
-    their limit on puts through put_semaphore.
+    The blobs are garbage unless AddPartitions commits the result.
     """
-    semaphore = put_semaphore or PrioritySemaphore(MAX_CONCURRENT_PUTS)
+    is_relayed = blobs.server_set.is_relay_faster(plan.traffic_share)
+    put_blob = blobs.relay_blob if is_relayed else blobs.put_blob
+    copy_count = 1 if is_relayed else blobs.server_set.replica_count
     blocks: list[BlockReference] = []
     summaries = []
     rows_digest = ""
 
-    async def put_segment(segment: Segment) -> None:
-        # Workers preload each complete partition, so only small ones should end with the import.
-        async with semaphore.acquire_permit(plan.source.estimated_row_count):
-            await retry_unavailable(
-                lambda: blobs.put_blob(segment.content, plan.stamp, PUT_TIMEOUT), PUT_RETRY_SECONDS
-            )
+    async def announce_blocks(put: Awaitable[object], announcement: AnnounceBlocks) -> None:
+        await put
+        with contextlib.suppress(DualgapError):  # Preloading only saves time.
+            await blobs.network.call(plan.leader_address, announcement, ANNOUNCEMENT_TIMEOUT)
 
     with TaskSet() as tasks:
-        puts = CompletionQueue[None](tasks)
+        writes = CompletionQueue[None](tasks)
         while (segment := await read_segment()) is not None:
-            rows_digest = segment.rows_digest
-            blocks.extend(segment.blocks)
             summaries.append(segment.summary)
-            if puts.pending_count > MAX_CONCURRENT_PUTS:  # One more waits for the next permit.
-                await (await puts.pop_task())
-            puts.start_task(put_segment(segment))
-        while puts.pending_count:
-            await (await puts.pop_task())
+            if len(summaries) == MAX_SUMMARY_COUNT:
+                summaries = [merge_summaries(summaries)]
+            announcement = AnnounceBlocks(
+                plan.identity,
+                plan.negative_sampling_rate,
+                math.ceil(plan.source.estimated_row_count / plan.rows_per_block),
+                len(blocks),
+                segment.blocks,
+                merge_summaries(summaries),
+            )
+            blocks.extend(segment.blocks)
+            rows_digest = segment.rows_digest
+            put_segment = partial(put_blob, segment.content, plan.stamp, PUT_TIMEOUT)
+            release = await blobs.import_window.acquire_bytes(copy_count * len(segment.content))
+            put = tasks.start_task(retry_unavailable(put_segment, PUT_RETRY_SECONDS))
+            put.add_done_callback(release)
+            writes.start_task(announce_blocks(put, announcement))
+            while write := await writes.poll_task(0):
+                write.result()
+        while writes.pending_count:
+            (await writes.pop_task()).result()
     block_list = BlockList(tuple(blocks))
     digest = await retry_unavailable(
         lambda: blobs.put_record(block_list, plan.stamp, PUT_TIMEOUT), PUT_RETRY_SECONDS

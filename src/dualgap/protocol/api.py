@@ -5,7 +5,16 @@ from typing import Literal
 import msgspec
 
 from dualgap.data.specification import FeatureSpecification
-from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, RoundRecord, Version
+from dualgap.data.summary import RowSummary
+from dualgap.protocol.records import (
+    BlockReference,
+    Dataset,
+    Job,
+    JobOptions,
+    Partition,
+    RoundRecord,
+    Version,
+)
 from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Reply, Request
 
@@ -90,6 +99,7 @@ class DeclareServerLost(Request[None], frozen=True):
 class ImportLease(msgspec.Struct, frozen=True):
     stamp: int
     server_set: ServerSet
+    leader_address: str
 
 
 class OpenImport(Request[ImportLease], frozen=True):
@@ -103,10 +113,18 @@ class OpenImport(Request[ImportLease], frozen=True):
     stamp: int | None = None
 
 
-class AnnouncePartition(Request[None], frozen=True):
-    """Let workers load a partition that an import has stored, before it is committed."""
+class AnnounceBlocks(Request[None], frozen=True):
+    """Let workers load consecutive blocks that an import has stored, before they are committed.
 
-    partition: Partition
+    The other fields describe their partition. summary covers its rows up to the last of blocks.
+    """
+
+    identity: str
+    negative_sampling_rate: float
+    estimated_block_count: int
+    first_index: int
+    blocks: tuple[BlockReference, ...]
+    summary: RowSummary
 
 
 class CloseImport(Request[None], frozen=True):

@@ -42,13 +42,18 @@ class SourceDescription(msgspec.Struct, frozen=True):
 
 
 class PartitionPlan(msgspec.Struct, frozen=True):
-    """How to store one source. Its blobs are put with stamp."""
+    """How to store one source. Its blobs are put with stamp, and announced to leader_address.
+
+    traffic_share is a lower bound on the share of the import's rows that its writer sends.
+    """
 
     source: SourceDescription
     identity: str
     negative_sampling_rate: float
     rows_per_block: int
     stamp: int
+    leader_address: str = ""
+    traffic_share: float = 0.0
 
 
 def compute_identities(
@@ -75,6 +80,7 @@ def plan_partitions(
     negative_sampling_rate: float,
     expected_partitions: int | None,
     stamp: int,
+    leader_address: str = "",
 ) -> dict[int, PartitionPlan]:
     """Return a plan for each source that is not among the stored partitions, by source index."""
     stored_by_content = {partition.identity.rpartition("-")[0]: partition for partition in stored}
@@ -89,6 +95,7 @@ def plan_partitions(
         return {}
     row_counts = [partition.summary.row_count for partition in stored]
     row_counts += [sources[index].estimated_row_count for index in new_identities]
+    new_row_count = max(1, sum(row_counts[len(stored) :]))
     growth = max(1.0, (expected_partitions or 0) / len(row_counts))
     block_count = min(MAX_BLOCKS_PER_PARTITION, MAX_BLOCKS_PER_DATASET / (len(row_counts) * growth))
     min_row_count = MIN_BLOCK_SIZE_FACTOR * math.cbrt(sum(row_counts) * growth)
@@ -99,6 +106,8 @@ def plan_partitions(
             float(negative_sampling_rate),
             _choose_rows_per_block(sources[index].estimated_row_count, block_count, min_row_count),
             stamp,
+            leader_address,
+            sources[index].estimated_row_count / new_row_count,
         )
         for index, identity in new_identities.items()
     }

@@ -116,14 +116,17 @@ def create_weight_index(plan: Plan, manifest: Manifest) -> WeightIndex:
     )
 
 
+def compute_block_key(identity: str, index: int, reference: BlockReference) -> int:
+    return xxhash.xxh3_64_intdigest(f"{identity}/{index}/{reference.location.digest}".encode())
+
+
 def enumerate_blocks(
     partitions: Iterable[Partition], block_lists: Iterable[BlockList], first_block_id: int = 0
 ) -> list[Block]:
     blocks: list[Block] = []
     for partition, block_list in zip(partitions, block_lists, strict=True):
         for index, reference in enumerate(block_list.blocks):
-            name = f"{partition.identity}/{index}/{reference.location.digest}"
-            key = xxhash.xxh3_64_intdigest(name.encode())
+            key = compute_block_key(partition.identity, index, reference)
             block_id = first_block_id + len(blocks)
             blocks.append(Block(block_id, key, reference, partition.negative_sampling_rate))
     return blocks

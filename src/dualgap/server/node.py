@@ -36,7 +36,7 @@ class Server:
         self.binding = self._link.binding
         self.blobs = self._link.blobs
         self._blob_service = BlobService(
-            context.node_id, blob_disk, context.router, context.network, self.binding.admit_write
+            context.node_id, blob_disk, context.router, self.blobs, self.binding.admit_write
         )
         self._witness_service = WitnessService(
             context.node_id, mark_disk, context.router, context.metadata, self._link.blobs

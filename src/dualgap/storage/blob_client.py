@@ -1,14 +1,17 @@
 """Replicated, verified reads and writes of blobs."""
 
+import contextlib
 from collections.abc import Sequence
 
 import msgspec
 
-from dualgap.storage.blob_messages import BlobRange, PutBlob
+from dualgap.concurrency import SendWindow, get_loop_time
+from dualgap.errors import UnavailableError
+from dualgap.storage.blob_messages import MAX_RELAY_TIMEOUT, BlobRange, PutBlob, RelayPutBlob
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.hedged_read import HedgedRead
-from dualgap.storage.placement import ServerSet
-from dualgap.storage.quorum_write import QuorumWrite
+from dualgap.storage.placement import ServerSet, rank_servers
+from dualgap.storage.quorum_write import QuorumWrite, compute_size_factor
 from dualgap.storage.range_stream import create_whole_range
 from dualgap.storage.records import EncodedRecord, Record, decode_record
 from dualgap.storage.server_health import HedgeTimer, ServerHealth
@@ -18,6 +21,10 @@ __all__ = ["BlobClient", "BlobRange"]
 
 MIN_READ_HEDGE_DELAY = 0.1
 MIN_WRITE_HEDGE_DELAY = 0.2
+# A relay has time to hedge its own write.
+MIN_RELAY_HEDGE_DELAY = 2 * MIN_WRITE_HEDGE_DELAY
+# With less, the network would be idle during each fsync, and behind each momentarily busy server.
+IMPORT_WINDOW_SIZE = 192 << 20
 
 
 class BlobClient:
@@ -30,21 +37,50 @@ class BlobClient:
     def __init__(self, network: Network) -> None:
         self.network = network
         self.server_set = ServerSet((), 1)
+        self.import_window = SendWindow(IMPORT_WINDOW_SIZE)
         self._health = ServerHealth(network)
         self._read_timer = HedgeTimer(MIN_READ_HEDGE_DELAY)
         self._write_timer = HedgeTimer(MIN_WRITE_HEDGE_DELAY)
+        self._relay_timer = HedgeTimer(MIN_RELAY_HEDGE_DELAY)
 
     async def put_blob(self, content: Buffer, stamp: int, timeout: float) -> Digest:
         """Return the digest of content once it is durable on a majority of replica_count."""
-        digest = compute_digest(content)
-        return await self._put_content(content, digest, stamp, timeout, may_use_reserve=False)
+        request = PutBlob(compute_digest(content), stamp, False, memoryview(content))
+        return await self.send_put(request, timeout)
+
+    async def relay_blob(self, content: Buffer, stamp: int, timeout: float) -> Digest:
+        """Like put_blob, but send content once, unless the relaying server fails or is late."""
+        request = PutBlob(compute_digest(content), stamp, False, memoryview(content))
+        size_factor, start_time = compute_size_factor(request), get_loop_time()
+        relay_timeout = min(self._relay_timer.delay * size_factor, timeout / 2, MAX_RELAY_TIMEOUT)
+        self._health.probe_suspects(self.server_set.servers)
+        ranked = rank_servers(self.server_set.servers, request.digest)
+        usable = (
+            item for item in ranked if item.accepts_blobs and self._health.is_responsive(item)
+        )
+        if relay := next(usable, None):
+            with contextlib.suppress(UnavailableError):
+                try:
+                    relayed = RelayPutBlob(request, relay_timeout)
+                    await self._health.call_server(relay.address, relayed, relay_timeout)
+                    return request.digest
+                finally:  # Timeouts count too, or a slow link would never complete a relay.
+                    self._relay_timer.record_latency((get_loop_time() - start_time) / size_factor)
+        return await self.send_put(request, start_time + timeout - get_loop_time())
 
     async def put_record(self, record: msgspec.Struct, stamp: int, timeout: float) -> Digest:
         """Like put_blob, but full servers still accept it, so that deletions can be committed."""
         return await self.put_encoded_record(EncodedRecord.create(record), stamp, timeout)
 
     async def put_encoded_record(self, record: EncodedRecord, stamp: int, timeout: float) -> Digest:
-        return await self._put_content(*record, stamp, timeout, may_use_reserve=True)
+        request = PutBlob(record.digest, stamp, True, memoryview(record.content))
+        return await self.send_put(request, timeout)
+
+    async def send_put(self, request: PutBlob, timeout: float) -> Digest:
+        self._health.probe_suspects(self.server_set.servers)
+        write = QuorumWrite(self._health, self._write_timer, self.server_set, request, timeout)
+        await write.write_blob()
+        return request.digest
 
     async def get_blob(self, digest: Digest, timeout: float) -> Buffer:
         """Raises NotFoundError only if every server reports that it lacks the blob."""
@@ -58,12 +94,3 @@ class BlobClient:
         self._health.probe_suspects(self.server_set.servers)
         read = HedgedRead(self._health, self._read_timer, self.server_set, timeout)
         return await read.read_ranges(ranges)
-
-    async def _put_content(
-        self, content: Buffer, digest: Digest, stamp: int, timeout: float, may_use_reserve: bool
-    ) -> Digest:
-        self._health.probe_suspects(self.server_set.servers)
-        request = PutBlob(digest, stamp, may_use_reserve, memoryview(content))
-        write = QuorumWrite(self._health, self._write_timer, self.server_set, request, timeout)
-        await write.write_blob()
-        return request.digest

@@ -9,6 +9,7 @@ from dualgap.transport.calls import Request
 
 MAX_REPLY_SIZE = 4 << 20
 UNKNOWN_LENGTH = 1 << 62
+MAX_RELAY_TIMEOUT = 120.0
 
 Unsigned = Annotated[int, msgspec.Meta(ge=0, le=UNKNOWN_LENGTH)]
 
@@ -29,6 +30,13 @@ class PutBlob(Request[str], frozen=True):
     stamp: Unsigned
     may_use_reserve: bool
     content: memoryview
+
+
+class RelayPutBlob(Request[None], frozen=True):
+    """Send put to the blob's servers, and return when BlobClient.put_blob would."""
+
+    put: PutBlob
+    timeout: Annotated[float, msgspec.Meta(gt=0, le=MAX_RELAY_TIMEOUT)]
 
 
 class ReadExtents(Request[list[memoryview | None]], frozen=True):

@@ -9,6 +9,7 @@ from typing import Any
 
 from dualgap.concurrency import run_disk_operation
 from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
+from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
     DeleteBlobs,
@@ -16,6 +17,7 @@ from dualgap.storage.blob_messages import (
     ListBlobs,
     PutBlob,
     ReadExtents,
+    RelayPutBlob,
     ReplicateBlobs,
     VerifyBlob,
 )
@@ -24,7 +26,7 @@ from dualgap.storage.disk import Disk
 from dualgap.storage.pack_store import LARGE_WRITE_SIZE, PackStore, StampedBlob
 from dualgap.storage.range_stream import create_whole_range, stream_ranges
 from dualgap.storage.weights import HEADER_SIZE, is_weight_blob
-from dualgap.transport.calls import Access, AnyRequest, Network, Router
+from dualgap.transport.calls import Access, AnyRequest, Router
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +42,7 @@ MAX_BULK_OPERATION_COUNT = 4
 
 
 class BlobService:
-    """Requests wait until run has loaded the index. network is used to copy from other servers.
+    """Requests wait until run has loaded the index. blobs is used to call other servers.
 
     admit_write receives the stamp of each write first, and raises to refuse it.
     """
@@ -50,19 +52,20 @@ class BlobService:
         node_id: str,
         disk: Disk,
         router: Router,
-        network: Network,
+        blobs: BlobClient,
         admit_write: Callable[[int], None],
     ) -> None:
         self._node_id = node_id
         self._disk = disk
         self._router = router
-        self._network = network
+        self._blobs = blobs
         self._admit_write = admit_write
         self._store = PackStore(disk, is_durable=True)
         self._index_loaded = asyncio.Event()
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
         self._bulk_writes = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
         self._add_handler(PutBlob, self._put_blob, Access.OPERATOR)
+        self._add_handler(RelayPutBlob, self._relay_blob, Access.OPERATOR)
         self._add_handler(ReadExtents, self._read_extents, Access.OPERATOR)
         self._add_handler(ReadExtents, self._read_weight_extents, Access.READER)
         self._add_handler(FindBlobs, self._find_blobs, Access.READER)
@@ -123,6 +126,9 @@ class BlobService:
             await self._store.write_blobs([blob])
         return self._node_id
 
+    async def _relay_blob(self, request: RelayPutBlob) -> None:
+        await self._blobs.send_put(request.put, request.timeout)
+
     async def _read_extents(self, request: ReadExtents) -> list[bytes | None]:
         extents = []
         remaining_size = MAX_REPLY_SIZE
@@ -181,9 +187,9 @@ class BlobService:
         self._admit_write(request.stamp)
         local_blobs = await self._store.read_blobs(request.digests)
         contents: dict[Digest, Buffer] = {blob.digest: blob.content for blob in local_blobs}
-        address = request.source_address
+        address, network = request.source_address, self._blobs.network
         corrupt_ranges = await stream_ranges(
-            lambda read: self._network.call(address, read, REPLICATION_READ_TIMEOUT),
+            lambda read: network.call(address, read, REPLICATION_READ_TIMEOUT),
             [create_whole_range(digest) for digest in request.digests if digest not in contents],
             contents,
         )
@@ -192,7 +198,7 @@ class BlobService:
             [StampedBlob(digest, request.stamp, content) for digest, content in contents.items()]
         )
         for item in corrupt_ranges:
-            await self._network.call(address, VerifyBlob(item.blob), REPLICATION_READ_TIMEOUT)
+            await network.call(address, VerifyBlob(item.blob), REPLICATION_READ_TIMEOUT)
         return list(contents)
 
 

@@ -40,6 +40,14 @@ class ServerSet(msgspec.Struct, frozen=True):
         usable_count = len({server.address for server in self.servers if server.accepts_blobs})
         return self.replica_count if usable_count > self.replica_count else self.majority_count
 
+    def is_relay_faster(self, traffic_share: float) -> bool:
+        """Return whether servers should copy the blobs of a writer with this share of an import.
+
+        A direct writer sends replica_count copies. With relays, the servers together receive that
+        many, and send as many again to each other and to the workers.
+        """
+        return self.replica_count > 1 and traffic_share * len(self.servers) > 2
+
 
 class GetServerSet(Request[ServerSet], frozen=True):
     """Return the servers that a coordinator knows. Needs no leader."""

@@ -13,6 +13,10 @@ from dualgap.tasks import CompletionQueue
 HEDGE_UNIT_SIZE = 2 << 20
 
 
+def compute_size_factor(request: PutBlob) -> float:
+    return 1 + len(request.content) / HEDGE_UNIT_SIZE
+
+
 class QuorumWrite:
     """Sends to replica_count servers, and to one more for each failure and each hedge delay."""
 
@@ -29,7 +33,7 @@ class QuorumWrite:
         self._server_set = server_set
         self._request = request
         self._deadline = get_loop_time() + timeout
-        self._size_factor = 1 + len(request.content) / HEDGE_UNIT_SIZE
+        self._size_factor = compute_size_factor(request)
         self._unused = rank_servers(server_set.servers, request.digest)
         self._calls: CompletionQueue[str] = CompletionQueue(health.background_tasks)
         self._pending: dict[asyncio.Task[str], tuple[ServerInfo, float]] = {}

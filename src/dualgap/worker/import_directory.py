@@ -9,7 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import PrioritySemaphore, run_blocking
+from dualgap.concurrency import run_blocking
 from dualgap.data.listing import list_partition_files, translate_errors
 from dualgap.data.locations import (
     Location,
@@ -18,7 +18,7 @@ from dualgap.data.locations import (
     parse_location,
 )
 from dualgap.errors import InvalidInputError, PermissionDeniedError
-from dualgap.ingest.importer import MAX_CONCURRENT_PUTS, write_partition
+from dualgap.ingest.importer import write_partition
 from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParserPool
 from dualgap.ingest.source_files import inspect_file
 from dualgap.node.context import NodeContext
@@ -44,7 +44,6 @@ class ImportDirectory:
         self._directory = None if directory is None else parse_location(directory)
         self._context = context
         self._blobs = blobs
-        self._put_semaphore = PrioritySemaphore(MAX_CONCURRENT_PUTS)
         self._pool: ParserPool | None = None
         self._operation_count = 0
 
@@ -67,9 +66,7 @@ class ImportDirectory:
         parsing = ParseFile(file, request.options, plan.rows_per_block, self._context.thread_count)
         with self._use_pool() as pool:
             async with aclosing(pool.parse_file(parsing, invalid_counts.append)) as segments:
-                partition = await write_partition(
-                    self._blobs, lambda: anext(segments, None), plan, self._put_semaphore
-                )
+                partition = await write_partition(self._blobs, lambda: anext(segments, None), plan)
         return replace(partition, invalid_row_count=sum(invalid_counts))
 
     @contextmanager
