@@ -12,7 +12,7 @@ import pytest
 
 from dualgap.data.formats import delimited
 from dualgap.data.formats.hashing import hash_keys
-from dualgap.data.readers import describe_source
+from dualgap.data.readers import describe_source, open_source, read_source
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError
 from tests.data.comparison import assert_rows_equal, hash_key, list_entries, read_file, write_file
@@ -217,3 +217,26 @@ def test_criteo_reads_as_csv_parquet_and_raw_tsv(tmp_path):
         default_rows = read_file(path)
         assert (default_rows.row_count, default_rows.labels.sum()) == (200, 49)
         assert default_rows.nonzero_count == 200 * 39 - 1101
+
+
+@pytest.mark.parametrize(
+    "date", ["04/01/2024", "1/4/24 3:04 PM", "04.01.2024", "2024/01/04", "4-Jan-24", "Jan 4, 2024"]
+)
+def test_local_dates_are_refused_unless_stated(path, date):
+    model_specification = describe_source(
+        write_file(path, "label;day\n1;2024-01-04\n"), ReadOptions()
+    ).specification
+    write_file(path, f"label;day\n1;{date}\n0;\n")
+    for specification in None, model_specification:
+        with pytest.raises(InvalidInputError, match=r"dates in a local format.*'day'"):
+            list(read_source(open_source(path, ReadOptions(), specification), 1))
+    for options in ReadOptions(categorical_columns=("day",)), ReadOptions(hashing_version=1):
+        (rows,) = read_source(open_source(path, options), 1)
+        assert list_entries(rows) == [{hash_key(f"day={date}"): 1}, {}]
+
+
+@pytest.mark.parametrize("cells", [("1.2.24", "2024.1.2"), ("1/2/24", "news/sport")])
+def test_versions_and_paths_are_not_dates(path, cells):
+    write_file(path, "label,tag\n" + "".join(f"1,{cell}\n" for cell in cells))
+    (rows,) = read_source(open_source(path, ReadOptions()), 1)
+    assert list_entries(rows) == [{hash_key(f"tag={cell}"): 1} for cell in cells]

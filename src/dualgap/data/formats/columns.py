@@ -146,12 +146,19 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
         raise InvalidInputError(
             f"--cross needs categorical columns, but these are numeric: {_list_names(names)}"
         )
-    if not request.infers_roles:
-        return []
     stated = schema.find_columns(request.options.categorical_columns, "--categorical-columns")
-    stated.update(list_crossed_columns(hashing))
     kinds = dict(zip(schema.names, schema.kinds, strict=True))
     inferred = [name for name in hashing.categorical_columns if name not in stated]
+    dates = [name for name in inferred if kinds[name] == "local_date"]
+    if hashing.version > 1 and (names := [name for name in dates if name not in schema.constants]):
+        raise InvalidInputError(
+            "these columns have dates in a local format, which would be other features than the "
+            f"same dates in ISO 8601: {_list_names(names)}; write them like 2024-01-31, or list "
+            "the columns in --categorical-columns to hash their text"
+        )
+    if not request.infers_roles:
+        return []
+    inferred = [name for name in inferred if name not in list_crossed_columns(hashing)]
     if not request.options.dataset_specification:
         if names := [name for name in inferred if kinds[name] == "whole_float"]:
             raise InvalidInputError(

@@ -8,7 +8,7 @@ from typing import Literal
 from dualgap.data.formats.cells import MISSING_NUMBERS
 
 # whole_float is a floating-point type without a fraction in any cell.
-ColumnKind = Literal["real", "whole_float", "integer", "empty", "other"]
+ColumnKind = Literal["real", "whole_float", "integer", "local_date", "empty", "other"]
 
 NUMBER = re.compile(r"[-+]?(\d[\d.,]*|[.,]\d+)(e[-+]?\d{1,3})?", re.IGNORECASE)
 # Units and digit grouping match too: such a column is refused, not silently read as categories.
@@ -19,6 +19,13 @@ REAL_NUMBER = re.compile(
     re.IGNORECASE,
 )
 MAX_NUMBER_LENGTH = 64
+# Dates as spreadsheets save them. 1.2.24 and 2024.1.2 are more likely version numbers.
+MONTH_NAME = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+LOCAL_DATE = re.compile(
+    r"(\d\d?[-/.]\d\d?[-/.](19|20)\d\d|\d\d?/\d\d?/\d\d|(19|20)\d\d/\d\d?/\d\d?"
+    rf"|\d\d?[- ]{MONTH_NAME}[- ](19|20)?\d\d|{MONTH_NAME} \d\d?, (19|20)\d\d)(,? \d\d?:.*)?",
+    re.IGNORECASE,
+)
 
 
 def is_fractional(cell: str) -> bool:
@@ -32,6 +39,9 @@ def is_fractional(cell: str) -> bool:
 
 def infer_text_kind(column: Sequence[str]) -> ColumnKind:
     """Decide by majority, so that one malformed number is an error instead of a change of kind."""
+    cells = (cell for cell in column if cell.lower() not in MISSING_NUMBERS)
+    if LOCAL_DATE.fullmatch(next(cells, "")) and all(map(LOCAL_DATE.fullmatch, cells)):
+        return "local_date"
     number_count = other_count = 0
     has_fraction = False
     text = "".join(column)
