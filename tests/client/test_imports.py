@@ -241,7 +241,9 @@ def test_replacement_keeps_the_partitions_of_a_lost_disk(worker_files, tmp_path)
     assert sorted(count_rows(client, "logs")) == [50, 61, 100, 101]
 
 
-def test_replacement_moves_a_window_on_workers(shared_client, shared_import_directory, unique_name):
+def test_replacement_moves_a_window_on_workers(
+    shared_client, shared_import_directory, tmp_path, unique_name
+):
     paths = write_partitions(shared_import_directory / unique_name, 5)
 
     def replace_with(window):
@@ -249,7 +251,8 @@ def test_replacement_moves_a_window_on_workers(shared_client, shared_import_dire
         return [part.name.rpartition("/")[2] for part in result.deleted]
 
     shared_client.import_matrix(unique_name, [[1, 0]], [1])
-    assert replace_with(paths[0]) == ["matrix"]
+    shared_client.import_files(unique_name, write_partitions(tmp_path, 6)[-1])
+    assert replace_with(paths[0]) == ["matrix", "part-5.libsvm"]
     for path in paths[1:3]:
         shared_client.import_files(unique_name, path, on_workers=True)
     paths[0].unlink()

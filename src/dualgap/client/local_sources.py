@@ -101,7 +101,7 @@ class LocalFiles:
 
     async def _write_file(self, blobs: BlobClient, index: int, plan: PartitionPlan) -> Partition:
         partition = await self._write_segments(blobs, index, replace(plan, traffic_share=1.0))
-        return replace(partition, invalid_row_count=self._invalid_row_counts[index])
+        return replace(partition, invalid_row_count=self._invalid_row_counts[index], volume_id=None)
 
     async def _write_segments(
         self, blobs: BlobClient, index: int, plan: PartitionPlan

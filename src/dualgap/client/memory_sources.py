@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from dualgap.client.imports import Source
 from dualgap.data.parallel import count_cores
 from dualgap.data.row_digest import RowHasher
@@ -28,7 +30,7 @@ def open_rows(
         async def write_rows(plan: PartitionPlan) -> Partition:
             async with semaphore:
                 segments = encode_segments([rows], plan.rows_per_block, count_cores())
-                return await write_segments(blobs, segments, plan)
+                return replace(await write_segments(blobs, segments, plan), volume_id=None)
 
         return Source(_describe_rows(rows, name, feature_count), write_rows)
 
