@@ -93,8 +93,9 @@ class Workload:
             blobs.server_set, stamp = lease.server_set, lease.stamp
             request = api.AddPartitions(dataset, FeatureSpecification(), partitions, stamp)
             try:
+                write_segment = self._random.choice([blobs.put_blob, blobs.relay_blob])
                 await gather_results(
-                    [blobs.put_blob(item.segment, stamp, CALL_TIMEOUT) for item in encoded]
+                    [write_segment(item.segment, stamp, CALL_TIMEOUT) for item in encoded]
                     + [blobs.put_record(item.block_list, stamp, CALL_TIMEOUT) for item in encoded]
                 )
                 await client.send_change(request, is_repeated=False)
