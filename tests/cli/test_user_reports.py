@@ -73,12 +73,12 @@ def test_years_prices_and_timestamps_certify(train_model, tmp_path, options):
     assert (model.intercept == 0) == bool(options)
 
 
-@pytest.mark.parametrize(("scale", "max_rounds"), [(1, 300), (10, 300), (1000, 5000)])
-def test_separable_rows_give_finite_weights(train_model, tmp_path, scale, max_rounds):
+@pytest.mark.parametrize("scale", [1, 10, 1000])
+def test_separable_rows_give_finite_weights(train_model, tmp_path, scale):
     matrix = create_problem()[0] * scale
     labels = (matrix @ np.arange(20.0) > 0) * 1.0
     write_libsvm(tmp_path / "rows", matrix, labels)
-    model = train_model(f"rows --max-rounds {max_rounds}")
+    model = train_model("rows --max-rounds 300")
     assert np.isfinite(model.weights).all()
     assert_optimal_for(model, matrix, labels)
 

@@ -28,6 +28,10 @@ LARGE_INPUTS = (
     "999999999 in the same rows",
     "-9999 in the same rows",
     "60 large columns",
+    "150 large columns",
+    "two timestamps in microseconds",
+    "999999999 in one class",
+    "-9999 in overlapping rows of one class",
 )
 
 
@@ -49,7 +53,7 @@ def list_hard_cases():
             is_single_pass=index % 2 == 0,
         )
         for index, (name, loss) in enumerate(pairs)
-        if "separable" not in name
+        if "separable" not in name or loss != "hinge"
     ]
 
 
@@ -143,6 +147,17 @@ def test_repair_certifies_timestamps(loss):
     records = list(job.run_rounds(500))
     assert records[-1].is_certified
     assert StepKind.REPAIR in {record.parameters.kind for record in records}
+
+
+@pytest.mark.parametrize("name", ["separable rows scaled by 1000", "999999999 in one class"])
+def test_dense_metric_follows_a_vanishing_curvature(name):
+    assert hard_inputs.count_rounds(Case(name, "logistic", "l2"), 150) <= 150
+
+
+@pytest.mark.parametrize("loss", ["logistic", "squared"])
+def test_microsecond_timestamps_certify_without_an_intercept(loss):
+    case = Case("two timestamps in microseconds", loss, "l2", fit_intercept=False)
+    assert hard_inputs.count_rounds(case, 500) <= 500
 
 
 def test_constant_column_converges_like_an_intercept():

@@ -52,3 +52,13 @@ def test_one_delayed_worker_in_each_early_round_costs_few_rounds(fault):
     for worker in range(4):
         job.run_round(**{fault: [worker]})
     assert 5 + count_rounds(job, MAX_ROUND_COUNT) <= case.target_round_count
+
+
+@pytest.mark.parametrize("fault", ["absent", "slow"])
+def test_worker_that_misses_the_first_pass_catches_up(fault):
+    case = CASES[1]
+    partitions = generate_windows(case)[0]
+    job = create_case_job(case, partitions, WORKER_COUNT, block_row_count=1)
+    job.run_round()
+    job.run_round(**{fault: [0]})
+    assert 2 + count_rounds(job, MAX_ROUND_COUNT) <= train_job(case, partitions)[1] + 2

@@ -13,7 +13,7 @@ if TYPE_CHECKING:  # Messages contain summaries, and importing them must not imp
     from dualgap.data.rows import Rows
 
 MAX_LABEL_COUNT = 3
-MAX_LISTED_COLUMN_COUNT = 128
+MAX_LISTED_COLUMN_COUNT = 256
 MIN_LARGE_VALUE = 64.0
 _SAMPLE_ROW_COUNT = 64
 _MIN_VALUED_DENSITY, _MIN_BINARY_DENSITY = 0.1, 0.95

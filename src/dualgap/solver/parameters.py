@@ -96,7 +96,7 @@ class PassParameters(msgspec.Struct, frozen=True):
 
 
 class StepParameters(msgspec.Struct, frozen=True):
-    """With measures_gram, reports include the Gram matrix that a REPAIR step needs."""
+    """With measures_gram, reports include the dense Gram matrix, weighted by the duals' slack."""
 
     kind: StepKind
     proximal: ProximalParameters
@@ -127,7 +127,8 @@ class WorkerReport(msgspec.Struct, frozen=True):
 
     weight_sum covers all assigned rows. thread_count is the number of threads of a pass over them.
     dense_sums is the exact change of the dense block's sums. dense_matrix is the triangular factor
-    of the added rows after STATISTICS, and otherwise that of measures_gram.
+    of the added rows after STATISTICS, and otherwise that of measures_gram. slope_share is the
+    share of its slopes that the pass added.
     """
 
     row_count: int
@@ -138,6 +139,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     thread_count: int = 1
     dense_sums: bytes = b""
     dense_matrix: bytes = b""
+    slope_share: float = 1.0
 
 
 class ShardReduction(NamedTuple):
@@ -159,7 +161,7 @@ class ShardStep(msgspec.Struct, frozen=True):
     """How the shards and the dense block get from the base to the next state.
 
     proximal is that of the next step, or None while the statistics are incomplete. absent_share is
-    the share of the row weight whose workers were not included. resets_weights makes the step that
+    the share of the row weight whose slopes were not added. resets_weights makes the step that
     completes the statistics start from the constant model. intercept_change calibrates the model.
     """
 

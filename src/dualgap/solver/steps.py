@@ -34,15 +34,18 @@ from dualgap.solver.controller.rules import (
     update_controller,
 )
 from dualgap.solver.controller.signals import Residuals, Signals
+from dualgap.solver.dense.algebra import compute_factor
 from dualgap.solver.dense.block import (
     DenseBlock,
     DenseRepair,
     DenseState,
     choose_dense_repair,
     create_dense_state,
+    decode_matrix,
     decode_vector,
     summarize_block,
 )
+from dualgap.solver.dense.metric import MetricSchedule, update_metric
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.parameters import (
     ColumnSummary,
@@ -63,8 +66,10 @@ from dualgap.solver.problem import Problem
 _MAX_CALIBRATION_ERROR = 0.004
 # Workers prepare a REPAIR step once the rest of the gap is below this multiple of its target.
 _REPAIR_PREPARATION_RATIO = 8.0
+# A smaller residual of the dense block is left to SOLVE steps, which also reduce the rest.
+_MIN_REPAIR_RATIO = 1.0
 # A REPAIR step is repeated, which removes its rounding errors, if its cost fell to this share.
-_MIN_REPAIR_PROGRESS = 1e-3
+_MIN_REPAIR_PROGRESS = 0.1
 # After a repair that did not certify, the next waits for this fraction of the steps so far.
 _REPAIR_INTERVAL_RATIO = 10
 # Starting weights whose loss on the new rows exceeds this multiple of a constant's are discarded.
@@ -93,6 +98,7 @@ class SolverState(msgspec.Struct, frozen=True):
     thread_count: int = 1
     repair: DenseRepair = DenseRepair()
     next_repair_step: int = 0
+    metric: MetricSchedule = MetricSchedule()
 
     @property
     def is_model(self) -> bool:
@@ -161,7 +167,8 @@ def plan_step(problem: Problem, state: SolverState) -> StepParameters:
         problem, replace(state, repair=DenseRepair())
     )
     is_near = row + feature < _REPAIR_PREPARATION_RATIO * problem.target_gap
-    measures_gram = is_near and dense_residual > problem.target_gap
+    measures_gram = is_near and dense_residual > _MIN_REPAIR_RATIO * problem.target_gap
+    measures_gram |= state.metric.is_due(problem, state.controller.safeguard)
     return StepParameters(state.kind, state.proximal, dense, state.passes, repair, measures_gram)
 
 
@@ -193,9 +200,12 @@ def estimate_gap(problem: Problem, state: SolverState, row_sums: Sequence[float]
 def compute_absent_share(
     problem: Problem, parameters: StepParameters, reports: Sequence[WorkerReport]
 ) -> float:
-    if parameters.is_statistics or sum(report.row_count for report in reports) == problem.row_count:
+    if parameters.is_statistics or (
+        sum(report.row_count * report.slope_share for report in reports) == problem.row_count
+    ):
         return 0.0
-    return max(0.0, 1 - math.fsum(report.weight_sum for report in reports) / problem.weight_sum)
+    weight_sum = math.fsum(report.weight_sum * report.slope_share for report in reports)
+    return max(0.0, 1 - weight_sum / problem.weight_sum)
 
 
 def decide_step(
@@ -212,12 +222,7 @@ def decide_step(
         compute_absent_share(problem, parameters, reports),
     )
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
-    step = ShardStep(
-        state.kind,
-        state.proximal,
-        absent_share=absent_share,
-        repair=choose_dense_repair(problem, dense),
-    )
+    step = ShardStep(state.kind, state.proximal, absent_share=absent_share)
     if not np.isfinite(row_sums).all():
         raise NotCertifiedError(
             f"the objective is not finite (row sums={row_sums.tolist()}); "
@@ -238,7 +243,7 @@ def decide_step(
         columns = _sum_reductions(
             [*reductions, block.reduce_updates(block.solve_block(dense, absent_share)[0])]
         )
-        signals = _create_signals(problem, state, reports, columns, row_sums)
+        signals = _create_signals(problem, state, reports, columns, row_sums, absent_share)
         choice = update_controller(
             problem, state.controller, signals, sum(report.thread_count for report in reports)
         )
@@ -252,15 +257,20 @@ def decide_step(
             state, proximal=choice.proximal, passes=choice.passes, controller=choice.controller
         )
     dense = block.apply_step(dense, step)
+    step = replace(step, repair=choose_dense_repair(problem, dense))
+    state = replace(state, dense=dense)
     if state.kind == StepKind.STATISTICS:
-        return Decision(replace(state, dense=dense), step)
-    has_gram = parameters.measures_gram and not absent_share
-    repair = block.find_repair(dense, reports if has_gram else ())
+        return Decision(state, step)
+    factor = None
+    if parameters.measures_gram and sum(item.row_count for item in reports) == problem.row_count:
+        factor = compute_factor(*(decode_matrix(report.dense_matrix) for report in reports))
+        if state.metric.is_due(problem, state.controller.safeguard):
+            state = _update_metric(problem, state, row_sums, factor)
+    repair, step_count = block.find_repair(dense, factor), state.controller.safeguard.step_count
     if state.kind == StepKind.REPAIR and repair.cost >= _MIN_REPAIR_PROGRESS * state.repair.cost:
         repair = replace(repair, direction=b"")
-        step_count = state.controller.safeguard.step_count
         state = replace(state, next_repair_step=step_count + step_count // _REPAIR_INTERVAL_RATIO)
-    return Decision(replace(state, dense=dense, repair=repair), step)
+    return Decision(replace(state, repair=repair), step)
 
 
 def complete_step(
@@ -308,6 +318,20 @@ def _compute_intercept_change(problem: Problem, row_sums: Sequence[float]) -> fl
     return change * prediction * (1 - prediction) * problem.weight_sum / row_sums[CURVATURE_SUM]
 
 
+def _update_metric(
+    problem: Problem, state: SolverState, row_sums: Floats, slack_factor: Floats
+) -> SolverState:
+    penalty = summarize_model(problem, state)[0].penalty / problem.weight_sum
+    metric, factor = update_metric(
+        state.metric,
+        state.controller.safeguard.step_count,
+        float(row_sums[LOSS_SUM] / row_sums[WEIGHT_SUM]) + penalty,
+        decode_matrix(state.dense.factor),
+        slack_factor / math.sqrt(problem.curvature),
+    )
+    return replace(state, metric=metric, dense=replace(state.dense, factor=factor.tobytes()))
+
+
 def _sum_reductions(reductions: Sequence[ShardReduction]) -> ShardReduction:
     return ShardReduction(*map(math.fsum, zip(*reductions, strict=True)))
 
@@ -325,6 +349,7 @@ def _create_signals(
     reports: Sequence[WorkerReport],
     columns: ShardReduction,
     row_sums: Floats,
+    absent_share: float,
 ) -> Signals:
     measures = PassMeasures(*map(math.fsum, zip(*(item.measures for item in reports), strict=True)))
     row_count = sum(report.processed_row_count for report in reports)
@@ -338,6 +363,7 @@ def _create_signals(
         max(0.0, measures.rounding_residual) / problem.weight_sum,
         _MIN_SIGNAL_SHARE + measures.row_curvature / (max(1, row_count) * count_passes(problem)),
         row_count / problem.row_count,
+        absent_share,
         columns.margin_norm,
         columns.slack_cost / problem.weight_sum if problem.l1 and not conjugate else math.inf,
     )

@@ -26,6 +26,8 @@ _MIN_NONZEROS_PER_ROUND, _ROW_COST_IN_NONZEROS, _MAX_PASS_COUNT = 1_000_000, 20,
 _DENSE_PEAK_SHARE, _MIN_DENSE_ACCELERATION = 0.12, 0.3
 # The local momentum has half of its value after this many steps, and the anchor's at this share.
 _MOMENTUM_DELAY, _MOMENTUM_HESSIAN_SHARE = 1.5, 0.1
+# The first pass may omit this share of the target gap. At this absent_share, the momentum is 0.
+_MAX_OMITTED_GAP_SHARE, _MAX_ABSENT_SHARE = 0.03, 0.2
 # Slack is held once it costs about this share of the target gap, and F is this much larger at most.
 _SLACK_SHARE, _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 0.55, 6.0, 10.0
 # The running average of the weights moves by _AVERAGE_SCALE / t.
@@ -39,6 +41,7 @@ class Controller(msgspec.Struct, frozen=True):
     hessian_share: float = 0.0
     min_error: float = math.inf
     margin_norm: float = 0.0
+    local_momentum: float = 0.0
     precision: Precision = Precision()
     safeguard: Safeguard = Safeguard()
 
@@ -92,6 +95,7 @@ def update_controller(
         rho.choose_hessian_share(problem, safeguard.step_count, min_error, signals),
         min_error,
         signals.margin_norm,
+        _choose_local_momentum(problem, controller, safeguard, signals),
         refine_precision(problem, controller.precision, gap, error, signals.rounding_residual),
         safeguard,
     )
@@ -101,6 +105,24 @@ def update_controller(
 def count_passes(problem: Problem) -> int:
     cost = problem.nonzero_count + _ROW_COST_IN_NONZEROS * problem.row_count
     return min(_MAX_PASS_COUNT, max(1, _MIN_NONZEROS_PER_ROUND // cost))
+
+
+def _choose_local_momentum(
+    problem: Problem, controller: Controller, safeguard: Safeguard, signals: Signals
+) -> float:
+    """The first pass moves each worker's share of v the most, and an omitted part would remain as
+    that worker's error. A momentum of -1 equalizes the changes, so the worker catches up.
+
+    Any other momentum would continue an absence or that correction as if it were a disagreement.
+    """
+    step = safeguard.step_count
+    omitted = signals.absent_share * signals.dual_movement
+    if step == 1 and omitted > _MAX_OMITTED_GAP_SHARE * problem.target_gap:
+        return -1.0
+    share = max(0.0, 1 - signals.absent_share / _MAX_ABSENT_SHARE) * (
+        controller.local_momentum >= 0
+    )
+    return share * get_tuning(problem).local_momentum * step / (step + _MOMENTUM_DELAY)
 
 
 def _choose_settings(
@@ -146,7 +168,7 @@ def _choose_anchored_settings(
         hessian_share=hessian_share,
         dense_share=tuning.dense_rho * dense_scale + _DENSE_PEAK_SHARE * hessian_share,
         gain_factor=1 + acceleration * ((tuning.gain_factor if step else tuning.first_gain) - 1),
-        local_momentum=acceleration * tuning.local_momentum * step / (step + _MOMENTUM_DELAY),
+        local_momentum=acceleration * controller.local_momentum,
         momentum_damping=tuning.momentum_damping,
     )
     # A large rho would turn the anchor's momentum into a large change of v.

@@ -16,7 +16,7 @@ class Signals(NamedTuple):
 
     row_curvature is the mean curvature of a row's step relative to that of its loss, per pass.
     processed_share is the share of all rows that took a step. slack_cost is infinite unless the
-    bound scales the duals. See PassMeasures and ShardReduction for it and the other fields.
+    bound scales the duals. See PassMeasures, ShardReduction and ShardStep for the other fields.
     """
 
     residuals: Residuals
@@ -25,5 +25,6 @@ class Signals(NamedTuple):
     rounding_residual: float
     row_curvature: float
     processed_share: float
+    absent_share: float
     margin_norm: float
     slack_cost: float

@@ -54,7 +54,9 @@ from dualgap.solver.problem import Problem
 # Relative to a column's norm, this makes rho definite if columns are linearly dependent.
 _RIDGE, _MIN_NORM = 2.0**-36, 1e-100
 # Relative to the metric, a repair omits directions in which the duals move v by less than this.
-_REPAIR_RIDGE = 1e-7
+_MIN_REPAIR_RATIO = 1e-7
+# An error of v_j below this share of its range is due to the rounding of the duals.
+_MAX_ROUNDING_SHARE = 2.0**-40
 
 
 class DenseState(msgspec.Struct, frozen=True):
@@ -207,20 +209,19 @@ class DenseBlock:
             updated, weights=weights.tobytes(), anchor=anchor.tobytes(), change=change.tobytes()
         )
 
-    def find_repair(self, updated: DenseState, reports: Sequence[WorkerReport]) -> DenseRepair:
-        """reports have the Gram matrices, in this block's coordinates, of the duals of updated.
+    def find_repair(self, updated: DenseState, factor: Floats | None) -> DenseRepair:
+        """factor is the slack-weighted one of the duals of updated.
 
-        Without reports there is no direction, and the metric gives the cost.
+        Without factor there is no direction, and the metric gives the cost.
         """
         shared = decode_sums(self.problem, updated).compute_shared()
         transform, share = invert_factor(self._factor), self.proximal.dense_share or 1.0
         error = transform @ (decode_vector(updated.subgradient) - shared)
         step, direction = share * error, b""
-        if reports:
-            gram = np.sum([decode_matrix(report.dense_matrix) for report in reports], axis=0)
-            values, vectors = np.linalg.eigh(gram, "U")
-            inverses = values.clip(0) / (values**2 + (_REPAIR_RIDGE / share) ** 2)
-            step = vectors @ (inverses * (error @ vectors))
+        if factor is not None:
+            _, roots, vectors = np.linalg.svd(factor @ transform.T)
+            inverses = np.where(share * roots**2 > _MIN_REPAIR_RATIO, roots, np.inf) ** -2
+            step = (inverses * (vectors @ error)) @ vectors
             direction = (transform.T @ step).tobytes()
         return DenseRepair(direction, float(error @ step) / (2 * self.problem.weight_sum))
 
@@ -237,11 +238,25 @@ class DenseBlock:
 
 
 def choose_dense_repair(problem: Problem, state: DenseState) -> DualRepair:
-    """Return the first repair step of certificate/bounds.py."""
-    if not problem.objective.fit_intercept:
+    """Return the first repair step of certificate/bounds.py.
+
+    Without an intercept it cancels the largest error of a v_j, if that is only from rounding: with
+    values such as timestamps, one unit of a dual changes v_j by more than g* tolerates.
+    """
+    if not problem.dense_count:
         return DualRepair()
-    high_limbs = decode_sums(problem, state).valued.limbs[0:6:2]
-    return choose_intercept_repair(problem, *(float(limb[0]) for limb in high_limbs))
+    sums = decode_sums(problem, state)
+    if problem.objective.fit_intercept:
+        high_limbs = sums.valued.limbs[0:6:2]
+        return choose_intercept_repair(problem, *(float(limb[0]) for limb in high_limbs))
+    channels = np.array([sums.repair_shared(DualRepair(*row))[0] for row in np.diag([1, 1, -1.0])])
+    channels[0] -= decode_vector(state.subgradient)
+    column = channels[:, abs(channels[0]).argmax()]
+    dual_sum, upper_sum, lower_sum = (column * np.sign(column[1])).tolist()
+    limit_sum = upper_sum if problem.class_labels is None else min(upper_sum, lower_sum)
+    if abs(dual_sum) >= _MAX_ROUNDING_SHARE * limit_sum:
+        return DualRepair()
+    return choose_intercept_repair(problem, dual_sum, upper_sum, lower_sum)
 
 
 @functools.lru_cache(2)

@@ -10,14 +10,14 @@ from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import compute_factor
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import VALUED_LIMB_COUNT
-from dualgap.solver.local.batches import RUN_SHIFT, RowSettings, transpose_transform
+from dualgap.solver.local.batches import RUN_SHIFT, RowSettings
 from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
 from dualgap.solver.local.pass_runner import Clock, choose_call_size, list_runs
 from dualgap.solver.local.scans import (
     Scan,
     SparseSums,
     StatisticsSettings,
-    add_slack_gram,
+    add_slack_factor,
     add_square_sums,
     add_statistics,
     evaluate_rows,
@@ -87,17 +87,13 @@ class BlockScanner:
         )
         return count, np.sum(sums, axis=0)
 
-    def compute_slack_gram(self, transform: Floats, duals: Integers) -> Floats:
-        grams, transposed = (
-            np.zeros((self._thread_count, *transform.shape)),
-            transpose_transform(transform),
-        )
+    def compute_slack_factor(self, duals: Integers) -> Floats:
+        size = len(self._scan.dense_weights)
+        factors = np.zeros((self._thread_count, size, size))
         self._scan_blocks(
-            lambda thread, scan, _: add_slack_gram(scan, transposed, duals, grams[thread]),
-            never_expire,
+            lambda thread, scan, _: add_slack_factor(scan, duals, factors[thread]), never_expire
         )
-        gram: Floats = np.triu(grams.sum(axis=0))
-        return gram
+        return compute_factor(*factors)
 
     def add_square_sums(self, square_sums: Floats) -> float:
         """Add S_kj by number, or subtract that of retired blocks. Return the change of weight."""

@@ -87,6 +87,7 @@ _SLOPE, _OFFSET, _GAIN = 1, 2, 3
     SCRATCH, SCRATCH + 5 * BATCH_SIZE, BATCH_SIZE
 )
 MEASURE_COUNT = 3
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 class PassSettings(NamedTuple):
@@ -245,7 +246,9 @@ def _take_steps(
         )
         if settings.is_repair:
             slope = sum_products(transformed, index * width, model.slopes, 0, width)
-            step = slope * compute_dual_slack(loss, dual, label)
+            # With this dither, steps below the quantum are rounded without bias.
+            dither = ((start + index) * _GOLDEN_RATIO % 1.0 - 0.5) * batch[DUAL_SCALE + index]
+            step = slope * compute_dual_slack(loss, dual, label) + dither * settings.quantum
         else:
             step = compute_coordinate_step(
                 loss, dual, label, matching_margin, local_margin, curvature

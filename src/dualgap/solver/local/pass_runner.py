@@ -30,8 +30,8 @@ Clock = Callable[[], float]
 _MAX_RUN_LENGTH, _MIN_RUN_COUNT = 64, 8192
 # A kernel call processes at least this many rows, which repays the call, and at most this many.
 MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 512, 65_536, 32
-# However late a pass is, it spreads the rest of its slopes over this share of the rows.
-_MIN_VISITED_SHARE = 0.04
+# A late pass adds its slopes at most this many times faster, or duals would reach their limits.
+_MAX_SLOPE_RATE = 2.0
 # A worker whose rows lag its clock ends earlier, because it also sends its update more slowly.
 _LAG_FACTOR = 1.5
 _MAX_REVISIT_COUNT = 16
@@ -81,15 +81,15 @@ class PassRunner:
         )
         self._states = [self._create_state(thread_count) for _ in range(thread_count)]
         self._private_progress = [0.0] * thread_count
-        self._progress = 0.0
+        self.progress = 0.0
 
     def visit_rows(self, runs: Integers, run_length: int, clock: Clock) -> tuple[int, int]:
         """Visit runs until all are done or the time is up. Return the numbers of runs and rows.
 
         The slopes of all workers cancel only if each is added completely. So in the first pass, the
-        progress follows the rows or the time, whichever is further.
+        progress follows the rows or the time, whichever is further, up to _MAX_SLOPE_RATE.
         """
-        is_first_visit, thread_count = self._progress == 0, len(self._states)
+        is_first_visit, thread_count = self.progress == 0, len(self._states)
         call_size = choose_call_size(len(runs) * run_length, thread_count) // run_length
         settings, lock, run_count = (
             self._settings._replace(run_length=run_length),
@@ -97,18 +97,19 @@ class PassRunner:
             0,
         )
 
+        elapsed = 0.0
+
         def take_runs(thread: int) -> tuple[Integers, Progress] | None:
-            nonlocal run_count
-            start, before, private = run_count, self._progress, self._private_progress[thread]
-            if start == len(runs) or (before == 1 and (is_first_visit or clock() >= 1)):
+            nonlocal run_count, elapsed
+            start, before, private = run_count, self.progress, self._private_progress[thread]
+            if start == len(runs) or elapsed >= 1:
                 return None
             run_count = min(len(runs), start + call_size)
+            share, elapsed = run_count / len(runs), clock()
             if is_first_visit:
-                max_progress = before + (run_count - start) / (_MIN_VISITED_SHARE * len(runs))
-                share, elapsed = run_count / len(runs), clock()
                 elapsed += _LAG_FACTOR * max(0.0, elapsed - share)
-                self._progress = min(1.0, max(before, share, min(max_progress, elapsed)))
-            increase = self._progress - before
+                self.progress = min(1.0, max(before, share, min(_MAX_SLOPE_RATE * share, elapsed)))
+            increase = self.progress - before
             self._private_progress[thread] += thread_count * increase
             return runs[start:run_count], Progress(
                 before, increase, private, thread_count * increase

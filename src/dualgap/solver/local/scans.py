@@ -39,7 +39,6 @@ from dualgap.solver.local.batches import (
     prefetch_rows,
     read_entries,
     sum_dense_products,
-    transform_dense,
 )
 from dualgap.solver.local.matrix import RowTable
 from dualgap.solver.method.losses import SQUARED, compute_derivatives, compute_dual_slack
@@ -126,21 +125,18 @@ def evaluate_rows(scan: Scan, repair: DualRepair, duals: Integers, row_sums: Flo
 
 
 @compile_kernel()
-def add_slack_gram(scan: Scan, transposed: Floats, duals: Integers, gram: Floats) -> None:
-    """Add weight_i * slack_i * (T x_i)(T x_i)' for the dense values x_i."""
+def add_slack_factor(scan: Scan, duals: Integers, factor: Floats) -> None:
+    """Add the rows sqrt(weight_i * slack_i) * x_i of the dense values to the triangular factor."""
     rows, row_count, batch, dense = _start_scan(scan)
-    transformed = np.empty((BATCH_SIZE, transposed.shape[1]))
     for start in range(0, row_count, BATCH_SIZE):
         size = min(BATCH_SIZE, row_count - start)
         _load_margins(scan, rows, start, size, duals, batch, dense)
-        transform_dense(transposed, dense, size, transformed)
         for index in range(size):
             dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
             slack = compute_dual_slack(scan.settings.loss, dual, batch[LABEL + index])
-            for row in range(len(gram)):
-                factor = batch[WEIGHT + index] * slack * transformed[index, row]
-                for column in range(len(gram)):
-                    gram[row, column] += factor * transformed[index, column]
+            batch[SCRATCH + index] = np.sqrt(batch[WEIGHT + index] * slack)
+        _scale_dense_rows(batch, size, dense)
+        add_factor_rows(factor, dense, size)
 
 
 @compile_inline_kernel

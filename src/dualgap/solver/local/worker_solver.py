@@ -66,7 +66,6 @@ class WorkerSolver:
         self._summed: set[BlockSelection] = set()
         self._summed_labels = 0.0, 1.0
         self._last_selection: list[BlockSelection] = []
-        self._unfinished_pass: tuple[Sequence[BlockSelection], Integers] | None = None
 
     def add_groups(
         self,
@@ -175,23 +174,16 @@ class WorkerSolver:
         runner = PassRunner(
             self.matrix.threads, thread_count, settings, table, duals, model, shared
         )
-        unfinished, self._unfinished_pass = self._unfinished_pass, None
-        if unfinished is not None and unfinished[0] == step.selection:
-            runs = unfinished[1]
-        else:
-            runs = generator.permutation(list_runs(table.first_rows, run_length))
+        runs = generator.permutation(list_runs(table.first_rows, run_length))
         run_count, row_count = runner.visit_rows(runs, run_length, clock)
-        if run_count < len(runs):
-            self._unfinished_pass = step.selection, np.roll(runs, -run_count)
         for _ in range(1, passes.pass_count):
             if clock() < 1 and run_count == len(runs):
                 runner.visit_rows(generator.permutation(runs), run_length, clock)
         if passes.revisit_share and clock() < 1:
             runner.revisit_rows(duals != step.duals, passes.revisit_share, generator, clock)
-        totals, gram = runner.merge_threads(), b""
+        totals, factor = runner.merge_threads(), b""
         if parameters.measures_gram:
-            transform = decode_matrix(parameters.dense.transform)
-            gram = self._create_scanner(step, False).compute_slack_gram(transform, duals).tobytes()
+            factor = self._create_scanner(step, False).compute_slack_factor(duals).tobytes()
         report = WorkerReport(
             len(duals),
             row_count,
@@ -200,7 +192,8 @@ class WorkerSolver:
             PassMeasures(*totals.measures.tolist()),
             thread_count,
             totals.dense_sums.tobytes(),
-            gram,
+            factor,
+            runner.progress,
         )
         updates = self._model.encode_updates(shared.valued_sums)
         completed_count = len(step.selection) * (row_count == len(duals))

@@ -1,0 +1,49 @@
+"""Adapts the dense block's metric to the present curvature of the logistic loss.
+
+The statistics give every row the curvature of the constant model. Rows with a large margin have
+almost none, so separable rows or a sentinel of one class make that metric far too large.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+
+from dualgap.solver.controller.safeguard import Safeguard
+from dualgap.solver.dense.algebra import compute_factor
+from dualgap.solver.kernels.arrays import Floats
+from dualgap.solver.problem import Problem
+
+# A measurement scans all rows, so jobs that certify within a few steps omit it.
+_FIRST_STEP, _INTERVAL = 6, 2
+# The share of the old metric that an update keeps, unless the objective exceeds this multiple of
+# its minimum. Such a model has overshot, and its curvature says little about the solution's.
+_KEPT_SHARE, _MAX_OBJECTIVE_RATIO = 0.03, 1.005
+# If an update changes no diagonal entry of the factor by this ratio, the next waits much longer.
+_MIN_CHANGE_RATIO = 1.3
+
+
+class MetricSchedule(msgspec.Struct, frozen=True):
+    """min_objective is the smallest objective at an update, in mean-loss units."""
+
+    next_step: int = _FIRST_STEP
+    min_objective: float = math.inf
+
+    def is_due(self, problem: Problem, safeguard: Safeguard) -> bool:
+        """The fallback needs a constant metric, and textbook CoCoA+ has none."""
+        is_variable = (problem.objective.loss, problem.method) == ("logistic", "anchored")
+        is_variable &= bool(problem.dense_features) and safeguard.step_share == 1
+        return is_variable and safeguard.step_count >= self.next_step
+
+
+def update_metric(
+    schedule: MetricSchedule, step_count: int, objective: float, factor: Floats, measured: Floats
+) -> tuple[MetricSchedule, Floats]:
+    """Return the next schedule and factor, given the factor of the present curvature."""
+    is_trusted = objective < _MAX_OBJECTIVE_RATIO * schedule.min_objective
+    kept = math.sqrt(_KEPT_SHARE if is_trusted else 1.0) * factor
+    updated = compute_factor(kept, math.sqrt(1 - _KEPT_SHARE) * measured)
+    old, new = abs(np.diag(factor)), abs(np.diag(updated))
+    has_changed = (np.maximum(old, new) > _MIN_CHANGE_RATIO * np.minimum(old, new)).any()
+    next_step = step_count + (_INTERVAL if has_changed else step_count)
+    return MetricSchedule(next_step, min(objective, schedule.min_objective)), updated
