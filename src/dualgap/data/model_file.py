@@ -7,7 +7,7 @@ import zipfile
 import zlib
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, BinaryIO
+from typing import Any, BinaryIO
 
 import msgspec
 import numpy as np
@@ -15,11 +15,9 @@ from numpy.typing import NDArray
 
 from dualgap.data.objective import Objective
 from dualgap.data.output_files import open_output
+from dualgap.data.rows import Rows, compute_margins
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import FormatVersionError, InvalidInputError
-
-if TYPE_CHECKING:
-    from dualgap.data.rows import Rows
 
 FORMAT_VERSIONS = 1, 2
 
@@ -60,12 +58,10 @@ class Model:
     intercept: float
     metadata: ModelMetadata
 
-    def compute_margins(self, rows: "Rows") -> NDArray[np.float64]:
-        from dualgap.data.rows import compute_margins  # Loading a model must not import Numba.
-
+    def compute_margins(self, rows: Rows) -> NDArray[np.float64]:
         return compute_margins(rows, self.weights, self.intercept)
 
-    def predict(self, rows: "Rows") -> NDArray[np.float64]:
+    def predict(self, rows: Rows) -> NDArray[np.float64]:
         return self.convert_margins(self.compute_margins(rows))
 
     def convert_margins(self, margins: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -1,17 +1,14 @@
 """Corrects for downsampled negatives: a negative kept with probability r has weight 1/r."""
 
 import dataclasses
-from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.rows import Rows
 from dualgap.data.summary import RowSummary
 from dualgap.errors import InvalidInputError
-
-if TYPE_CHECKING:
-    from dualgap.data.rows import Rows
 
 MIN_SAMPLING_RATE = 1e-9
 ClassLabels = tuple[float, float]
@@ -43,7 +40,7 @@ def correct_labels_and_weights(
     return np.where(is_rate, labels * (weights / corrected), labels), corrected
 
 
-def correct_rows(rows: "Rows", class_labels: ClassLabels, negative_sampling_rate: float) -> "Rows":
+def correct_rows(rows: Rows, class_labels: ClassLabels, negative_sampling_rate: float) -> Rows:
     labels, weights = correct_labels_and_weights(
         rows.labels, rows.weights, class_labels, negative_sampling_rate
     )

@@ -1,6 +1,7 @@
 """Applies a model with hashed columns to a table in memory."""
 
 from collections.abc import Iterable, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -11,10 +12,13 @@ from dualgap.data.formats.cells import combine_chunks
 from dualgap.data.formats.columns import list_used_columns, normalize_name
 from dualgap.data.formats.hashing import hash_columns
 from dualgap.data.model_file import Model
+from dualgap.data.parallel import count_cores, run_in_order
 from dualgap.data.specification import ColumnHashing, FeatureSpecification
 from dualgap.errors import InvalidInputError, InvalidRowError
 
 BATCH_CELL_COUNT = 2**20
+# Each thread holds a batch, and the GIL limits the gain of more threads.
+MAX_THREAD_COUNT = 8
 
 
 def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
@@ -22,17 +26,19 @@ def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
     specification = model.metadata.specification
     get_hashing(specification)
     columns = _select_columns(table, list_used_columns(specification, needs_labels=False))
-    predictions = np.empty(len(next(iter(columns.values()))))
-    batch_row_count = BATCH_CELL_COUNT // len(columns)
-    for start in range(0, len(predictions), batch_row_count):
-        batch = slice(start, start + batch_row_count)
+    row_count, batch_row_count = len(next(iter(columns.values()))), BATCH_CELL_COUNT // len(columns)
+
+    def predict_batch(start: int) -> NDArray[np.float64]:
+        batch = slice(start, min(start + batch_row_count, row_count))
         cells = {name: combine_chunks(column[batch]) for name, column in columns.items()}
         try:
-            labels = np.zeros_like(predictions[batch])
-            predictions[batch] = model.predict(hash_columns(cells, specification, labels))
+            return model.predict(hash_columns(cells, specification, np.zeros(batch.stop - start)))
         except InvalidRowError as error:
             raise InvalidInputError(f"row index {start + error.row_index}: {error}") from None
-    return predictions
+
+    tasks = [partial(predict_batch, start) for start in range(0, row_count, batch_row_count)]
+    thread_count = min(len(tasks), count_cores(), MAX_THREAD_COUNT)
+    return np.concatenate([np.empty(0), *run_in_order(iter(tasks), thread_count)])
 
 
 def get_hashing(specification: FeatureSpecification) -> ColumnHashing:
