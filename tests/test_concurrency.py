@@ -2,13 +2,18 @@ import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from dualgap.concurrency import (
     SLICE_WORK,
     SendWindow,
+    get_loop_time,
     run_blocking,
     run_disk_operation,
     run_in_slices,
 )
+from dualgap.tasks import Batcher
+from tests.storage.fakes import use_virtual_time
 
 
 def test_other_callbacks_run_between_slices():
@@ -60,3 +65,25 @@ def test_send_window_admits_in_order_and_survives_cancellation():
 
     asyncio.run(run_tasks())
     assert admissions == [[8], [25], [1]]
+
+
+@pytest.mark.parametrize(("overlap_seconds", "expected_start"), [(None, 5.0), (0.25, 1.25)])
+@use_virtual_time
+async def test_batch_waits_for_the_previous_one_up_to_overlap_seconds(
+    overlap_seconds, expected_start
+):
+    origin = get_loop_time()
+
+    async def process_batch(items):
+        start_time = get_loop_time() - origin
+        await asyncio.sleep(5.0)
+        return items, start_time
+
+    async def submit_item(item, delay):
+        await asyncio.sleep(delay)
+        return await batcher.submit_item(item)
+
+    batcher = Batcher(process_batch, overlap_seconds)
+    results = await asyncio.gather(*map(submit_item, "abc", [0.0, 1.0, 1.1]))
+    assert [items for items, _ in results] == [["a"], ["b", "c"], ["b", "c"]]
+    assert results[1][1] == pytest.approx(expected_start, abs=0.01)

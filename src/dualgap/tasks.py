@@ -74,34 +74,35 @@ class CompletionQueue(Generic[Result]):
 
 
 class Batcher(Generic[Item, Result]):
-    """Runs one batch at a time. An item joins a batch that starts after it was submitted."""
+    """An item joins a batch that starts after it was submitted.
 
-    def __init__(self, process_batch: Callable[[list[Item]], Awaitable[Result]]) -> None:
+    A batch starts when the previous one has ended, or has run for overlap_seconds if that is set.
+    """
+
+    def __init__(
+        self,
+        process_batch: Callable[[list[Item]], Awaitable[Result]],
+        overlap_seconds: float | None = None,
+    ) -> None:
         self._process_batch = process_batch
-        self._queue: list[tuple[Item, asyncio.Future[Result]]] = []
-        self._task: asyncio.Task[None] | None = None
+        self._overlap_seconds = overlap_seconds
+        self._tasks = TaskSet()
+        self._items: list[Item] = []
+        self._last_batch: asyncio.Task[Result] | None = None
 
     async def submit_item(self, item: Item) -> Result:
         """Return the result of item's batch. Cancelling the caller does not cancel the batch."""
-        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
-        self._queue.append((item, future))
-        if self._task is None or self._task.done():
-            self._task = asyncio.create_task(self._drain_queue())
-        return await future
+        if self._last_batch is None or not self._items:
+            self._last_batch = self._tasks.start_task(self._run_batch(self._last_batch))
+        self._items.append(item)
+        return await asyncio.shield(self._last_batch)
 
-    async def _drain_queue(self) -> None:
-        while self._queue:
-            batch, self._queue = self._queue, []
-            try:
-                result = await self._process_batch([item for item, _ in batch])
-            except Exception as error:
-                for _, future in batch:
-                    if not future.done():
-                        future.set_exception(error)
-            else:
-                for _, future in batch:
-                    if not future.done():
-                        future.set_result(result)
+    async def _run_batch(self, previous: asyncio.Task[Result] | None) -> Result:
+        if previous is not None and not previous.done():
+            await asyncio.wait([previous], timeout=self._overlap_seconds)
+        del previous  # Its result may be an exception, whose traceback would refer to all batches.
+        items, self._items = self._items, []
+        return await self._process_batch(items)
 
 
 class TaskCache(Generic[Item, Result]):

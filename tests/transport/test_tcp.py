@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import gc
 import random
 import tracemalloc
@@ -10,6 +11,7 @@ from dualgap import errors
 from dualgap.errors import FormatVersionError, InvalidInputError, UnavailableError
 from dualgap.transport import frames, listener, tcp
 from dualgap.transport.addresses import parse_address
+from dualgap.transport.connection import BULK_FRAMES_PER_ITERATION
 from dualgap.transport.frames import CHUNK_SIZE, HEADER, MAGIC, REQUEST, encode_header
 from dualgap.transport.listener import bind_socket
 from tests.transport.echo_service import (
@@ -96,6 +98,25 @@ async def test_small_call_overtakes_a_partly_sent_large_call():
         await network.call(service.address, Echo(b"a"), TIMEOUT)
         await large_call
         assert service.echoed_sizes == [1, 64 << 20]
+
+
+@run_on_uvloop
+async def test_one_loop_iteration_transfers_a_bounded_part_of_large_messages():
+    connection_count, content = 2 * BULK_FRAMES_PER_ITERATION, bytes(30 * CHUNK_SIZE)
+    async with open_service() as service, contextlib.AsyncExitStack() as stack:
+        networks = [
+            await stack.enter_async_context(open_network()) for _ in range(connection_count)
+        ]
+        request, endpoint = Echo(memoryview(content)), service.network
+        calls = asyncio.gather(*(item.call(service.address, request, TIMEOUT) for item in networks))
+        while not calls.done():
+            received_count, sent_count = endpoint.received_byte_count, endpoint.sent_byte_count
+            await asyncio.sleep(0)
+            assert (
+                endpoint.received_byte_count - received_count <= 2 * connection_count * CHUNK_SIZE
+            )
+            assert endpoint.sent_byte_count - sent_count <= connection_count * CHUNK_SIZE
+        assert calls.result() == [content] * connection_count
 
 
 @run_on_uvloop

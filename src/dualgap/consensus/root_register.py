@@ -29,6 +29,9 @@ logger = logging.getLogger(__name__)
 ROOT_KEY = "root"
 RETRY_TIMEOUT = 5.0
 RETRY_INTERVAL = 0.05
+# A read does not wait for an earlier one that busy witnesses delay.
+READ_OVERLAP_SECONDS = 0.01
+Prefetch = Callable[[RootPointer], object]
 
 
 def _decode_value(value: bytes | None) -> RootRecord:
@@ -69,7 +72,7 @@ class RootRegister:
         self._has_marks = metadata.replica_count > 1
         self._marks = WitnessClient(blobs)
         self._selector = WitnessSelector()
-        self._reads: Batcher[None, RootPointer] = Batcher(lambda _: self._read_marked_pointer())
+        self._reads = Batcher(self._read_marked_pointer, READ_OVERLAP_SECONDS)
         self._write_lock = asyncio.Lock()
         self._marked_record: RootRecord | None = None  # None while the stored one is unknown.
         self._newest_marked = INITIAL_RECORD
@@ -79,9 +82,12 @@ class RootRegister:
         """The committed cluster id, or empty until a marked record with one was seen."""
         return self._newest_marked.cluster_id
 
-    async def read_pointer(self) -> RootPointer:
-        """Return the committed pointer. Concurrent calls share a read that starts after them."""
-        return await self._reads.submit_item(None)
+    async def read_pointer(self, prefetch: Prefetch = lambda _: None) -> RootPointer:
+        """Return the committed pointer. Concurrent calls share a read that starts after them.
+
+        prefetch may receive the likely result, while the witnesses have not confirmed it yet.
+        """
+        return await self._reads.submit_item(prefetch)
 
     async def recover_pointer(self) -> RootPointer:
         """Return the committed pointer, after restoring a rolled-back store from the mark.
@@ -169,8 +175,9 @@ class RootRegister:
         author = await self._blobs.get_record(base.pointer.digest, RootAuthor, RETRY_TIMEOUT)
         return author.derive_cluster_id()
 
-    async def _read_marked_pointer(self) -> RootPointer:
+    async def _read_marked_pointer(self, prefetches: list[Prefetch]) -> RootPointer:
         record = await read_root_record(self._metadata)
+        prefetches[0](record.pointer)
         mark = await self._raise_marks(record)
         if mark == record:
             return record.pointer

@@ -28,7 +28,7 @@ from dualgap.protocol.records import (
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
-from dualgap.tasks import TaskCache
+from dualgap.tasks import TaskCache, TaskSet
 
 Record = TypeVar("Record", bound=msgspec.Struct)
 READ_TIMEOUT = 2.0
@@ -40,6 +40,7 @@ class StateReader:
     def __init__(self, register: RootRegister, blobs: BlobClient) -> None:
         self._register = register
         self._blobs = blobs
+        self._prefetches = TaskSet()
         self._records = {
             kind: TaskCache[Digest, Any](count) for kind, count in CACHED_RECORD_COUNTS.items()
         }
@@ -59,7 +60,10 @@ class StateReader:
 
     async def read_root(self) -> Root:
         """Return a root that was the latest at some time during this call."""
-        return await self.read_root_at(await self._register.read_pointer())
+        pointer = await self._register.read_pointer(
+            lambda candidate: self._prefetches.start_task(self.read_root_at(candidate))
+        )
+        return await self.read_root_at(pointer)
 
     async def read_dataset(self, root: Root, name: str) -> Dataset:
         if name not in root.datasets:

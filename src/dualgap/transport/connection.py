@@ -4,6 +4,7 @@ import asyncio
 import logging
 import socket
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import cast
 
@@ -20,6 +21,7 @@ from dualgap.transport.frames import (
 
 logger = logging.getLogger(__name__)
 
+BULK_FRAMES_PER_ITERATION = 8
 _TCP_OPTIONS = {
     # Keepalive only reclaims idle connections, of which one machine can have 250,000.
     "TCP_KEEPIDLE": 60,
@@ -48,6 +50,25 @@ class Endpoint:
         self.sent_byte_count = 0
         self.received_byte_count = 0
         self.read_buffer = allocate_buffer(READ_BUFFER_SIZE)
+        self._bulk_callbacks: deque[Callable[[], None]] = deque()
+
+    def schedule_bulk_frame(self, callback: Callable[[], None]) -> None:
+        """Queue callback, which transfers one frame of a large message.
+
+        Otherwise one iteration of the event loop would transfer megabytes on every connection, and
+        on a saturated server, heartbeats and small calls would wait for seconds.
+        """
+        if not self._bulk_callbacks:
+            asyncio.get_running_loop().call_soon(self._run_bulk_callbacks)
+        self._bulk_callbacks.append(callback)
+
+    def _run_bulk_callbacks(self) -> None:
+        count = min(BULK_FRAMES_PER_ITERATION, len(self._bulk_callbacks))
+        callbacks = [self._bulk_callbacks.popleft() for _ in range(count)]
+        if self._bulk_callbacks:
+            asyncio.get_running_loop().call_soon(self._run_bulk_callbacks)
+        for callback in callbacks:
+            callback()
 
 
 @dataclass(slots=True)
@@ -85,7 +106,9 @@ class Connection(asyncio.BufferedProtocol):
         self._decoder = FrameDecoder(self._handle_message, endpoint.read_buffer, max_message_size)
         self._transport: asyncio.Transport | None = None
         self._is_writable = False
-        # Both queues are keyed by call id, and are empty whenever the transport is writable.
+        self._is_write_scheduled = False
+        self._unpaused_byte_count = 0
+        # Both queues are keyed by call id.
         self._small_messages: dict[int, _QueuedMessage] = {}
         self._large_messages: dict[int, _QueuedMessage] = {}
         self._queued_byte_count = 0
@@ -130,6 +153,15 @@ class Connection(asyncio.BufferedProtocol):
             peer = self._transport and self._transport.get_extra_info("peername")
             logger.warning("frame_rejected peer=%s error=%s", peer, error)
             self._reject_stream(error)
+        self._unpaused_byte_count += nbytes
+        if self._unpaused_byte_count >= CHUNK_SIZE and self._transport is not None:
+            self._unpaused_byte_count = 0
+            self._transport.pause_reading()
+            self._endpoint.schedule_bulk_frame(self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        if self._transport is not None:
+            self._transport.resume_reading()
 
     def pause_writing(self) -> None:
         self._is_writable = False
@@ -138,7 +170,7 @@ class Connection(asyncio.BufferedProtocol):
         self._is_writable = True
         self._flush_messages()
 
-    def _send_message(self, kind: int, call_id: int, *parts: bytes) -> None:
+    def _send_message(self, kind: int, call_id: int, *parts: bytes | memoryview) -> None:
         if not self.is_closed:
             size = sum(map(len, parts))
             queue = self._small_messages if size <= CHUNK_SIZE else self._large_messages
@@ -154,18 +186,30 @@ class Connection(asyncio.BufferedProtocol):
         return message is not None
 
     def _flush_messages(self) -> None:
-        while self._is_writable and (queue := self._small_messages or self._large_messages):
-            if self._transport is None or self._transport.is_closing():
-                return
-            call_id = next(iter(queue))
-            message = queue[call_id]
-            offset = message.offset
-            frame = encode_header(message.kind, call_id, message.size, offset), *message.pop_chunk()
-            if message.offset == message.size:
-                self._discard_message(call_id)
-            frame_size = HEADER.size + message.offset - offset
-            self._endpoint.sent_byte_count += frame_size
-            if frame_size < READ_BUFFER_SIZE:
-                self._transport.write(b"".join(frame))
-            else:
-                self._transport.writelines(frame)
+        while self._write_frame(self._small_messages):
+            pass
+        if self._is_writable and self._large_messages and not self._is_write_scheduled:
+            self._is_write_scheduled = True
+            self._endpoint.schedule_bulk_frame(self._write_bulk_frame)
+
+    def _write_bulk_frame(self) -> None:
+        self._is_write_scheduled = False
+        if self._write_frame(self._large_messages):
+            self._flush_messages()
+
+    def _write_frame(self, queue: dict[int, _QueuedMessage]) -> bool:
+        """Return whether the next frame of queue was written."""
+        if not (queue and self._is_writable and self._transport) or self._transport.is_closing():
+            return False
+        call_id, message = next(iter(queue.items()))
+        offset = message.offset
+        frame = encode_header(message.kind, call_id, message.size, offset), *message.pop_chunk()
+        if message.offset == message.size:
+            self._discard_message(call_id)
+        frame_size = HEADER.size + message.offset - offset
+        self._endpoint.sent_byte_count += frame_size
+        if frame_size < READ_BUFFER_SIZE:
+            self._transport.write(b"".join(frame))
+        else:
+            self._transport.writelines(frame)
+        return True

@@ -37,13 +37,13 @@ def _encode_body(value: object, name: str) -> bytes:
     return body
 
 
-def _encode_reply(reply: object, name: str) -> list[bytes]:
+def _encode_reply(reply: object, name: str) -> list[bytes | memoryview]:
     """Return the parts of the body. The members of a list of byte strings are not copied."""
-    if not (isinstance(reply, list) and all(type(item) is bytes for item in reply)):
+    if not (isinstance(reply, list) and all(type(item) in (bytes, memoryview) for item in reply)):
         return [_encode_body(reply, name)]
-    parts = [_LENGTH_HEADER.pack(_ARRAY_TYPE, len(reply))]
+    parts: list[bytes | memoryview] = [_LENGTH_HEADER.pack(_ARRAY_TYPE, len(reply))]
     for item in reply:
-        parts += _LENGTH_HEADER.pack(_BINARY_TYPE, len(item)), item
+        parts += _LENGTH_HEADER.pack(_BINARY_TYPE, len(view := memoryview(item).cast("B"))), view
     return parts
 
 
@@ -74,7 +74,7 @@ async def serve_request(
 
 async def serve_request_in_parts(
     router: Router, body: bytes | memoryview, access: Access
-) -> tuple[int, list[bytes]]:
+) -> tuple[int, list[bytes | memoryview]]:
     name = "request"
     try:
         name, cluster_tag, request_body = decode_message(_REQUEST_DECODER, body, name)
