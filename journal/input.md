@@ -82,3 +82,18 @@ Rounds of the prototype solver (logistic, `l2*n = 10`, 1M rows, 12,500 features,
 
 With `positive_rate=0.2, signal=3`, a rescaled logistic model has a held-out hinge loss of 0.296, against 0.397 for
 the constant classifier. With the defaults it has 0.081 against 0.060.
+
+## Variants, judged again for 0.2.0
+
+Of 70 variants of a CSV file, 8 gave other rows without a message, and the same 8 in TSV. The earlier verdict, that another
+spelling only renames features, overlooked scoring: a file that a spreadsheet has saved again loses its date features silently.
+
+| Variant | Verdict |
+|---|---|
+| Five local date formats | A fault. Refused with the column's name, unless it is in `--categorical-columns`. Converting needs a guess between day and month, and every server in another language would have to repeat it |
+| Dates as serial numbers | Cannot be told from numbers |
+| Curly quotes, or another letter case, in a category | Another value: identifiers in logs are case-sensitive |
+| An extra column | A feature of a new dataset. An existing dataset refuses it, and scoring skips it |
+
+Two siblings were faults too. `\N`, the null of Hive's and MySQL's text exports, was a category, while the same null in Parquet was no
+feature. And a sparse Parquet file's identity ignored its label and weight columns, so `--replace` with another label kept the old labels.

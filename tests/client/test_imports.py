@@ -6,6 +6,8 @@ from contextlib import ExitStack
 from itertools import chain
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -64,6 +66,19 @@ def test_known_files_are_skipped_without_parsing(shared_client, tmp_path, unique
     with pytest.raises(InvalidInputError, match="index_base"):
         shared_client.import_files(unique_name, first, ReadOptions(index_base=1))
     assert count_rows(shared_client, unique_name) == [200] * 3
+
+
+@pytest.mark.parametrize("option", ["label_column", "weight_column"])
+def test_sparse_file_with_another_target_column_is_new(
+    shared_client, tmp_path, unique_name, option
+):
+    table = pa.table({"indices": [[0], [1]], "label": [0, 1], "other": [3, 1]})
+    pq.write_table(table, tmp_path / "rows.parquet")
+    (first,) = shared_client.import_files(unique_name, tmp_path).added
+    options = ReadOptions(**{option: "other"})
+    result = shared_client.import_files(unique_name, tmp_path, options, replace=True)
+    assert result.deleted == (first,) and result.added[0].summary != first.summary
+    assert shared_client.import_files(unique_name, tmp_path, options).skipped == result.added
 
 
 def test_invalid_file_changes_nothing(shared_client, tmp_path, unique_name):

@@ -106,7 +106,7 @@ def test_timestamp_key_depends_only_on_the_instant(path, unit, zone, is_int96):
     assert list_entries(read_file(path)) == [{hash_key(f"a={text}"): 1} for text in instants]
 
 
-@pytest.mark.parametrize("cell", [None, "", " ", np.nan, pd.NA, pd.NaT])
+@pytest.mark.parametrize("cell", [None, "", " ", r"\N", np.nan, pd.NA, pd.NaT])
 def test_missing_cells_add_no_feature(path, cell):
     model = create_table_model(path, "label,a,b\n1,x,0.5\n")
     assert predict_row({"a": cell, "b": cell}, model) == model.intercept

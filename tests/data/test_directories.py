@@ -224,8 +224,8 @@ def test_both_escapings_give_the_same_cell(monkeypatch, cell, dialect, chunk_byt
     monkeypatch.setattr(delimited, "CHUNK_BYTE_COUNT", chunk_byte_count)
     escaped = cell.replace("\\", "\\\\").replace('"', '\\"')
     quoted = escaped if dialect == "spark" else cell.replace('"', '""')
-    write_files({"a.csv": "label,a,b\n" + f'1,"{quoted}",c:\\d\n0,"",\\N\n' * 3})
-    assert read_directory() == [hash_row(f"a={cell}", "b=c:\\d"), hash_row("b=\\N")] * 3
+    write_files({"a.csv": "label,a,b\n" + f'1,"{quoted}",c:\\d\n0,"",\\M\n' * 3})
+    assert read_directory() == [hash_row(f"a={cell}", "b=c:\\d"), hash_row("b=\\M")] * 3
 
 
 def test_backslash_before_a_closing_quote_is_text():

@@ -9,13 +9,15 @@ from decimal import Decimal
 # such as 12e4 are hexadecimal.
 TYPED_TEXT = re.compile(
     r"(?P<boolean>(?i:true|false))"
+    r"|\\N"
     r"|(?P<number>-?\d+\.\d+(?:[eE][-+]?\d{1,3})?|-?\d[eE][-+]\d{1,3}|-0)"
     r"|(?:(?P<date>\d{4}-\d\d-\d\d)[T ])?(?P<time>\d\d:\d\d(?::\d\d)?)(?P<fraction>\.\d+)?"
     r" ?(?:Z|UTC|(?P<zone>[-+]\d\d(?::?\d\d)?))?",
     re.ASCII,
 )
 # In lower case, every match of TYPED_TEXT contains one of these.
-TYPED_PARTS = (b"true", b"false", b".", b"-", b"+", b":")
+TYPED_PARTS = (b"true", b"false", b".", b"-", b"+", b":", b"\\n")
+NULL_TEXT = r"\N"  # As Hive, MySQL and PostgreSQL export a null.
 CROSS_SEPARATOR = "\x1f"
 
 
@@ -24,6 +26,8 @@ def format_category(text: str) -> str:
     match = TYPED_TEXT.fullmatch(text)
     if match is None:
         return unicodedata.normalize("NFC", text)
+    if text == NULL_TEXT:
+        return ""
     boolean, number, date, time, fraction, zone = match.groups("")
     if boolean:
         return text.lower()

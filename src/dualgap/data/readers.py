@@ -33,13 +33,13 @@ class SourceProperties(NamedTuple):
     """row_count is extrapolated from the first megabytes of a text file.
 
     feature_count is as declared: --features, the hash modulus, the stored shape, or 0.
-    partition_values are the cells of the used columns that come from the file's path.
+    row_parameters are what determines the rows apart from the content and the specification.
     """
 
     specification: FeatureSpecification
     row_count: int
     feature_count: int
-    partition_values: dict[str, str]
+    row_parameters: dict[str, str]
 
 
 def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties:
@@ -47,7 +47,7 @@ def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties
     with translate_errors(source.request.path):
         row_count = source.estimate_row_count()
     feature_count = options.feature_count or source.feature_count
-    return SourceProperties(source.specification, row_count, feature_count, source.partition_values)
+    return SourceProperties(source.specification, row_count, feature_count, source.row_parameters)
 
 
 def import_reader(location: AnyLocation) -> bool:

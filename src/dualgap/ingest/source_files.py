@@ -42,11 +42,11 @@ def inspect_file(path: Location, name: str) -> SourceFile:
 
 
 def describe_file(path: Location, name: str, options: ReadOptions) -> SourceDescription:
-    """The digest covers the columns that come from the path, because they are part of the rows."""
-    specification, row_count, feature_count, partition_values = describe_source(path, options)
+    """The digest covers row_parameters, because other values of them give other rows."""
+    specification, row_count, feature_count, row_parameters = describe_source(path, options)
     hasher = xxhash.xxh3_128()
-    if partition_values:
-        hasher.update(msgspec.json.encode(partition_values, order="sorted"))
+    if row_parameters:
+        hasher.update(msgspec.json.encode(row_parameters, order="sorted"))
     with translate_errors(path), path.open("rb") as file:
         buffer = memoryview(bytearray(HASH_CHUNK_BYTES))
         while byte_count := file.readinto(buffer):

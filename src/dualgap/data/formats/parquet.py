@@ -230,6 +230,10 @@ class SparseParquetSource(ParquetSource, IndexedSource):
             names.get("--weight-column"),
             offset_column,
         )
+        # The specification has neither, because a model scores rows with any such columns.
+        self.row_parameters = {
+            key: name for key, name in names.items() if name != DEFAULT_LABEL_COLUMN
+        }
         entry_columns = (vector_column,) if vector_column else (INDEX_COLUMN, VALUE_COLUMN)
         used = *entry_columns, *self._number_columns, self._group_column
         self._used_names = [name for name in self._names if name in used]

@@ -107,7 +107,8 @@ class Source(ABC):
 
     def __init__(self, request: ReadRequest) -> None:
         self.request = request
-        self.partition_values: dict[str, str] = {}
+        # The used Hive columns of a table, or the label and weight columns of sparse rows.
+        self.row_parameters: dict[str, str] = {}
         self.invalid_row_count = 0
 
     @abstractmethod

@@ -31,7 +31,7 @@ class TableSource(Source):
         if request.group_column is not None:
             self._group_column = schema.find_column(request.group_column, "--group-by")
             self.used_names = list(dict.fromkeys([*self.used_names, self._group_column]))
-        self.partition_values = {
+        self.row_parameters = {
             name: text for name, text in schema.constants.items() if name in self.used_names
         }
 
@@ -40,9 +40,7 @@ class TableSource(Source):
 
     def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
         row_count = len(next(iter(columns.values())))
-        constants = {
-            name: pa.repeat(text, row_count) for name, text in self.partition_values.items()
-        }
+        constants = {name: pa.repeat(text, row_count) for name, text in self.row_parameters.items()}
         columns = {**columns, **constants}
         labels, weights = np.zeros(row_count), None
         if self.request.needs_labels:
