@@ -150,22 +150,19 @@ async def submit_with_sources(
     dataset = prefix + compute_digest(identities.encode())[:16]
     options = replace(options, datasets=(*options.datasets, dataset))
 
-    async def import_and_submit() -> Job:
-        # Before any file is parsed, this attaches to a known job or refuses invalid options.
-        with suppress(NotFoundError):
-            return await connection.send_write(SubmitJob(options))
-        await import_sources(
-            connection,
-            dataset,
-            sources,
-            negative_sampling_rate,
-            options.expected_partitions,
-            max_invalid_rows=max_invalid_rows,
-        )
-        return await connection.send_write(SubmitJob(options))
-
     try:
-        job = await import_and_submit()
+        try:  # Before any file is parsed, this attaches to a known job or refuses invalid options.
+            job = await connection.send_write(SubmitJob(options))
+        except NotFoundError:
+            await import_sources(
+                connection,
+                dataset,
+                sources,
+                negative_sampling_rate,
+                options.expected_partitions,
+                max_invalid_rows=max_invalid_rows,
+            )
+            job = await connection.send_write(SubmitJob(options))
     except InvalidInputError:
         await delete_if_present(connection, DeleteDataset(dataset))
         raise
@@ -180,13 +177,18 @@ async def delete_if_present(connection: Connection, request: DeleteDataset) -> N
         await connection.send_write(request)
 
 
+async def find_dataset(connection: Connection, name: str) -> Dataset | None:
+    with suppress(NotFoundError):
+        return await connection.send_read(GetDataset(name))
+    return None
+
+
 async def _get_compatible_dataset(
     connection: Connection, name: str, sources: Sequence[SourceDescription]
 ) -> Dataset:
-    try:
-        dataset, owner = await connection.send_read(GetDataset(name)), f"dataset {name!r}"
-    except NotFoundError:
-        dataset, owner = Dataset(sources[0].specification, ()), sources[0].name
+    stored = await find_dataset(connection, name)
+    dataset = stored or Dataset(sources[0].specification, ())
+    owner = f"dataset {name!r}" if stored else sources[0].name
     for source in sources:
         require_same_specification(source.specification, dataset.specification, source.name, owner)
     return dataset

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -26,15 +27,15 @@ def open_rows(
 ) -> list[Source]:
     semaphore = asyncio.Semaphore(CONCURRENT_PARTITION_COUNT)
 
-    def open_partition(name: str, rows: Rows) -> Source:
-        async def write_rows(plan: PartitionPlan) -> Partition:
-            async with semaphore:
-                segments = encode_segments([rows], plan.rows_per_block, count_cores())
-                return replace(await write_segments(blobs, segments, plan), volume_id=None)
+    async def write_rows(rows: Rows, plan: PartitionPlan) -> Partition:
+        async with semaphore:
+            segments = encode_segments([rows], plan.rows_per_block, count_cores())
+            return replace(await write_segments(blobs, segments, plan), volume_id=None)
 
-        return Source(_describe_rows(rows, name, feature_count), write_rows)
-
-    return [open_partition(name, rows) for name, rows in partitions.items()]
+    return [
+        Source(_describe_rows(rows, name, feature_count), partial(write_rows, rows))
+        for name, rows in partitions.items()
+    ]
 
 
 def _describe_rows(rows: Rows, name: str, feature_count: int) -> SourceDescription:

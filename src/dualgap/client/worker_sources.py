@@ -3,19 +3,21 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from functools import partial
+from typing import Any
 
 from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
-from dualgap.client.imports import PartitionFilter, Source
+from dualgap.client.imports import PartitionFilter, Source, find_dataset
 from dualgap.client.worker_volumes import WorkerVolumes, list_stored_names
 from dualgap.concurrency import gather_results
 from dualgap.data.locations import AnyLocation, format_location, sort_naturally
 from dualgap.data.specification import ReadOptions
-from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
+from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.node.worker_calls import create_operation_id, run_operation
-from dualgap.protocol.api import GetDataset, NodeStatus
+from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.import_planning import PartitionPlan, SourceFile
 from dualgap.protocol.records import Partition
 from dualgap.protocol.worker_operations import (
@@ -39,10 +41,8 @@ async def open_worker_files(
 
     Files with equal name and content on several workers are copies, and count once.
     """
-    try:
-        stored = (await connection.send_read(GetDataset(dataset))).partitions
-    except NotFoundError:
-        stored = ()
+    dataset_record = await find_dataset(connection, dataset)
+    stored = dataset_record.partitions if dataset_record else ()
     known = [node for node in (await connection.get_status()).nodes if node.role == "worker"]
     listed = [node for node in known if node.is_live or not node.is_draining]
     listings = {node.node_id: FileListing() for node in known}
@@ -58,39 +58,30 @@ async def open_worker_files(
         workers.sort(key=lambda worker: file_counts[worker.node_id])
         file_counts[workers[0].node_id] += 1
 
-    async def open_file(file: SourceFile, workers: list[NodeStatus]) -> Source:
-        semaphore = semaphores[workers[0].node_id]
-
-        async def write_partition(plan: PartitionPlan) -> Partition:
-            async with semaphore:
-                request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
-                partition: Partition = await run_operation(
-                    connection.network, workers, request, connection.retry_timeout
-                )
-            node_ids = sorted(worker.node_id for worker in workers)
-            return replace(
-                partition,
-                workers=tuple(node_ids) if len(node_ids) <= MAX_RECORDED_WORKERS else (),
-                fingerprint=file.fingerprint,
-                volume_id=volumes.assign_volume_id(file, node_ids[0]),
+    async def send_request(request: DescribeWorkerFile | ImportWorkerFile) -> Any:
+        workers = locations[request.file]
+        async with semaphores[workers[0].node_id]:
+            return await run_operation(
+                connection.network, workers, request, connection.retry_timeout
             )
 
-        async with semaphore:
-            request = DescribeWorkerFile(create_operation_id(), file, options)
-            return Source(
-                await run_operation(connection.network, workers, request, connection.retry_timeout),
-                write_partition,
-            )
+    async def write_partition(file: SourceFile, plan: PartitionPlan) -> Partition:
+        request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
+        partition: Partition = await send_request(request)
+        node_ids = tuple(sorted(worker.node_id for worker in locations[file]))
+        return replace(
+            partition,
+            workers=node_ids if len(node_ids) <= MAX_RECORDED_WORKERS else (),
+            fingerprint=file.fingerprint,
+            volume_id=volumes.assign_volume_id(file, node_ids[0]),
+        )
 
-    sources = await gather_results(open_file(*item) for item in locations.items())
-    unique = {(item.description.name, item.description.content_digest): item for item in sources}
-    sources = sort_naturally(
-        map(unique.__getitem__, sorted(unique)), lambda item: item.description.name
-    )
-    descriptions, unified_options = unify_descriptions(
-        [item.description for item in sources], options
-    )
-    writers = [item.write_partition for item in sources]
+    requests = (DescribeWorkerFile(create_operation_id(), file, options) for file in locations)
+    described = dict(zip(locations, await gather_results(map(send_request, requests)), strict=True))
+    unique = {(file.name, described[file].content_digest): file for file in locations}
+    files = sort_naturally((unique[key] for key in sorted(unique)), lambda file: file.name)
+    descriptions, unified_options = unify_descriptions([described[file] for file in files], options)
+    writers = (partial(write_partition, file) for file in files)
     return list(map(Source, descriptions, writers)), volumes.is_replaceable
 
 

@@ -34,10 +34,10 @@ async def write_initial_manifest(
     stamp: int,
 ) -> tuple[Digest, float]:
     """Return the manifest and the target gap. source is the version of a warm start."""
-    blobs, datasets = term.blobs, {name: datasets[name] for name in options.datasets}
-    servers, workers = (
-        term.membership.list_available_nodes(role).values() for role in ("server", "worker")
-    )
+    blobs = term.blobs
+    datasets = {name: datasets[name] for name in options.datasets}
+    servers = term.membership.list_available_nodes("server").values()
+    workers = term.membership.list_available_nodes("worker").values()
     start, previous, previous_plan = None, None, None
     if source is not None:
         if source.weights is None:
@@ -45,11 +45,8 @@ async def write_initial_manifest(
                 f"version {source.version} of model {source.model!r} is not migrated yet"
             )
         previous, previous_plan = await find_manifest(blobs, source.manifest) or (None, None)
-        start = WarmStart(
-            source.weights,
-            await blobs.get_record(source.weights, WeightIndex, RECORD_TIMEOUT),
-            previous_plan,
-        )
+        index = await blobs.get_record(source.weights, WeightIndex, RECORD_TIMEOUT)
+        start = WarmStart(source.weights, index, previous_plan)
     plan = await run_blocking(create_plan, options, datasets, len(servers), start)
     problem, table = plan.problem, await term.read_block_table(plan)
     admit_job(problem, servers, workers)
@@ -80,14 +77,10 @@ async def restart_job(term: Term, job: Job) -> Job:
     """Plan a job that release 0.1.0 left active again, on the same rows."""
     blobs, options = term.blobs, job.options
     manifest = await blobs.get_record(job.head, ManifestVersion, RECORD_TIMEOUT)
-    dataset = await blobs.get_record(
-        manifest.plan, Dataset, RECORD_TIMEOUT
-    )  # A plan has its fields.
-    source = (
-        transitions.find_certified_version(term.writer.root, options.model)
-        if job.warm_start_version
-        else None
-    )
+    # A plan has the fields of a dataset.
+    dataset = await blobs.get_record(manifest.plan, Dataset, RECORD_TIMEOUT)
+    certified = transitions.find_certified_version(term.writer.root, options.model)
+    source = certified if job.warm_start_version else None
     with term.writer.hold_stamp() as stamp:
         head, _ = await write_initial_manifest(
             term, options, dict.fromkeys(options.datasets, dataset), source, stamp
@@ -95,13 +88,10 @@ async def restart_job(term: Term, job: Job) -> Job:
 
         def replace_head(root: Root) -> Root:
             current = transitions.get_job_at(root, options.job_id, job.head)
-            rounds = {
-                "round_count": 0,
-                "evaluated_version": None,
-                "history": None,
-                "recent_rounds": (),
-            }
-            return transitions.replace_job(root, replace(current, head=head, **rounds))
+            current = replace(current, round_count=0, history=None, recent_rounds=())
+            return transitions.replace_job(
+                root, replace(current, head=head, evaluated_version=None)
+            )
 
         root = await term.writer.commit_change(replace_head, stamp)
     return transitions.get_job_at(root, options.job_id, head)
@@ -111,13 +101,10 @@ async def _read_dense_weights(
     term: Term, plan: Plan, index: WeightIndex, previous: Plan | None
 ) -> Floats:
     """The weights of a job's own dense features are in its index, so no part is read for them."""
-    needs_parts = previous is None or not {*plan.problem.dense_features} <= {
-        *previous.problem.dense_features
-    }
+    dense_features = plan.problem.dense_features
+    is_in_index = previous and set(dense_features) <= set(previous.problem.dense_features)
+    parts = () if is_in_index else index.parts
     features, weights = await read_sparse_weights(
-        term.blobs,
-        index,
-        index.parts if needs_parts else (),
-        lambda features: np.isin(features, plan.problem.dense_features),
+        term.blobs, index, parts, lambda features: np.isin(features, dense_features)
     )
     return select_dense_weights(plan.problem, index.intercept, features, weights)

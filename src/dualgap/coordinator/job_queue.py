@@ -56,11 +56,10 @@ class JobQueue:
     async def _supervise_job(self, job: Job) -> None:
         """Run one stage of job: until a commit ends the stage, or suspends the job."""
         task = asyncio.create_task(self._run_job(job))
-        writer, head, suspension_time = self._term.writer, job.head, math.inf
+        writer, job_id, stage = self._term.writer, job.options.job_id, _get_stage(job)
+        head, suspension_time = job.head, math.inf
         try:
-            while (current := find_job(writer.root, job.options.job_id)) and _get_stage(
-                current
-            ) == _get_stage(job):
+            while (current := find_job(writer.root, job_id)) and _get_stage(current) == stage:
                 if task.done():
                     return task.result()
                 if self.list_active_jobs()[0] is current:

@@ -32,9 +32,8 @@ def record_holdout_loss(job: Job, holdout_loss: float) -> Job:
         candidates[index], holdout_loss=holdout_loss, gap=version.gap, rounds=version.round
     )
     job = replace(job, candidates=tuple(candidates), evaluated_version=None, is_validating=False)
-    return (
-        replace(job, best_version=version) if get_best_candidate(job) is candidates[index] else job
-    )
+    is_best = get_best_candidate(job) is candidates[index]
+    return replace(job, best_version=version) if is_best else job
 
 
 def get_best_candidate(job: Job) -> Candidate:

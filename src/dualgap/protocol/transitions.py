@@ -6,12 +6,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import asdict, replace
 
-from dualgap.errors import (
-    CollectedError,
-    ConflictError,
-    NotFoundError,
-    UnavailableError,
-)
+from dualgap.errors import CollectedError, ConflictError, NotFoundError, UnavailableError
 from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.protocol.records import (
     Job,

@@ -11,12 +11,7 @@ from msgspec.structs import replace
 
 from dualgap.concurrency import run_blocking
 from dualgap.data.listing import list_partition_files, translate_errors
-from dualgap.data.locations import (
-    Location,
-    RemotePath,
-    format_location,
-    parse_location,
-)
+from dualgap.data.locations import Location, RemotePath, format_location, parse_location
 from dualgap.errors import InvalidInputError, PermissionDeniedError
 from dualgap.ingest.importer import write_partition
 from dualgap.ingest.parser_pool import DescribeFiles, ParseFile, ParserPool

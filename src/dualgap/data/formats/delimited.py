@@ -133,10 +133,9 @@ class DelimitedSource(TableSource):
 
 def _refuse_fractions(cells: Any, name: str) -> None:
     content = (cells.buffers()[2] or pa.py_buffer(b"")).to_pybytes()
-    if b"." in content or b"," in content or b"e-" in content:
-        for cell in filter(
-            is_fractional, convert_text(cells.unique(), name).drop_null().to_pylist()
-        ):
+    if any(mark in content for mark in (b".", b",", b"e-", b"E-")):
+        texts = convert_text(cells.unique(), name).drop_null().to_pylist()
+        if cell := next(filter(is_fractional, texts), None):
             raise InvalidInputError(
                 f"column {quote_text(name)} has {quote_text(cell)}, but its first rows have no "
                 f"fraction; {ROLE_ADVICE}"

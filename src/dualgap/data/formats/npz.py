@@ -103,9 +103,8 @@ class NpzSource(IndexedSource):
             indptr = ArrayReader(archive, "indptr", INTEGER_KINDS, self._row_count + 1)
             indices = ArrayReader(archive, "indices", INTEGER_KINDS)
             values = ArrayReader(archive, "data", NUMBER_KINDS, indices.length)
-            used = (
-                self._names | {"labels"} if self.request.needs_labels else self._names & {"offsets"}
-            )
+            needs_labels = self.request.needs_labels
+            used = self._names | {"labels"} if needs_labels else self._names & {"offsets"}
             row_readers = [
                 ArrayReader(archive, name, NUMBER_KINDS, self._row_count) if name in used else None
                 for name in ROW_ARRAYS

@@ -225,11 +225,8 @@ class SparseParquetSource(ParquetSource, IndexedSource):
             references["--weight-column"] = options.weight_column
         names = {key: schema.find_column(name, key) for key, name in references.items() if name}
         self._group_column = names.get("--group-by")
-        self._number_columns = (
-            names.get("--label-column"),
-            names.get("--weight-column"),
-            offset_column,
-        )
+        label_column, weight_column = names.get("--label-column"), names.get("--weight-column")
+        self._number_columns = label_column, weight_column, offset_column
         # The specification has neither, because a model scores rows with any such columns.
         self.row_parameters = {
             key: name for key, name in names.items() if name != DEFAULT_LABEL_COLUMN
