@@ -18,6 +18,7 @@ POLICIES = {
     "wait": [
         patch.object(Throughput, "compute_shares", lambda _, ids: dict.fromkeys(ids, 1.0)),
         patch.object(attempt_runner, "compute_time_limit", lambda *_: math.inf),
+        patch.object(attempt_runner, "compute_final_limit", lambda *_: math.inf),
         patch("dualgap.scheduling.timing.ROUNDS_PER_DEADLINE", 30),
     ],
 }

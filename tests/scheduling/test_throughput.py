@@ -5,7 +5,7 @@ import pytest
 
 from dualgap.scheduling.assignment import BALANCE_TOLERANCE
 from dualgap.scheduling.throughput import MAX_SAMPLE_COUNT, SAMPLE_COUNT, Throughput
-from dualgap.scheduling.timing import compute_time_limit
+from dualgap.scheduling.timing import compute_final_limit, compute_time_limit
 
 NORMAL = dict.fromkeys("abcde", 3.0)
 
@@ -88,3 +88,9 @@ def test_time_limit_needs_two_thirds_and_spares_workers_that_queue():
     assert 1 < compute_time_limit("pass", [1.0] * 7, 10) < 1.3
     assert 1 < compute_time_limit("pass", [1.0] * 7 + [5.0] * 3, 10) < 1.3
     assert compute_time_limit("pass", range(1, 68), 100) > 100
+
+
+def test_final_limit_interrupts_only_the_slowest_fifth():
+    assert compute_final_limit([1.0] * 79, 100) == math.inf
+    assert 1.2 < compute_final_limit([1.0] * 79 + [1.2], 100) < 1.4
+    assert compute_final_limit([1.0] * 3, 4) == math.inf

@@ -24,7 +24,14 @@ from dualgap.protocol.messages import (
     TransferFailure,
     WorkerResult,
 )
-from dualgap.scheduling.timing import Timing, compute_time_limit, count_quorum, extrapolate_seconds
+from dualgap.scheduling.timing import (
+    Timing,
+    compute_final_limit,
+    compute_time_limit,
+    count_awaited_workers,
+    count_quorum,
+    extrapolate_seconds,
+)
 from dualgap.solver.parameters import StepParameters
 from dualgap.storage.digests import Digest
 from dualgap.tasks import TaskSet
@@ -32,6 +39,8 @@ from dualgap.tasks import TaskSet
 # An attempt waits this many time limits for a worker's partial work. Other workers can complete a
 # statistics pass or an evaluation in its place.
 WAIT_TIME_LIMITS: dict[Phase, float] = {"pass": 1.5, "statistics": 1.2, "evaluation": 1.2}
+# A worker that completes less of its rows is very slow.
+MIN_FRACTION = 0.5
 # The leader serves other requests after calling this many workers.
 CALLS_PER_SLICE = 32
 BlockIds = Mapping[str, tuple[int, ...]]
@@ -97,9 +106,9 @@ class AttemptRunner:
         self._record_failures(attempt, start_time)
         if is_whole and attempt.included:
             self._record_times(attempt, costs)
-        stragglers = attempt.groups.keys() - attempt.list_complete_workers()
+        stragglers = sorted(attempt.groups.keys() - attempt.complete_workers)
         if phase != "pass" and stragglers and attempt.included:
-            pool.lend_blocks(attempt.list_unfinished_blocks(sorted(stragglers)))
+            pool.lend_blocks(attempt.list_unfinished_blocks(stragglers), timing.get_round_seconds())
         else:
             pool.return_blocks()
         pool.rebalance_blocks()
@@ -108,14 +117,13 @@ class AttemptRunner:
         return attempt
 
     async def _wait_for_owners(self, phase: Phase) -> None:
-        """A pass may omit some blocks, and other phases need all. Each avoids very slow workers."""
+        """Rows that two passes in a row omit cost several rounds, and other phases need all."""
         pool, count_unowned = self._pool, self._pool.scheduler.count_unowned_blocks
         await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds())
         owned_blocks = pool.scheduler.owned_blocks
-        pool.lend_blocks(
-            {key: ids for key, ids in owned_blocks.items() if pool.shares.get(key) == 0}
-        )
-        await pool.wait_for_lent_blocks()
+        slow_blocks = {key: ids for key, ids in owned_blocks.items() if pool.shares.get(key) == 0}
+        pool.lend_blocks(slow_blocks, math.inf)
+        await pool.wait_for_lent_blocks(needs_all=bool(self._miss_times))
         max_count = pool.table.current_count // 2 if phase == "pass" else 0
         await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
 
@@ -157,8 +165,8 @@ class AttemptRunner:
             self._term.membership.record_sent_bytes(worker_id, reply.sent_byte_count)
             pool.record_success(worker_id)
         attempt.exclude_worker(worker_id)
-        finished_count = len(attempt.groups) - len(attempt.pending_workers)
-        if finished_count in (len(attempt.groups), count_quorum(len(attempt.groups))):
+        counts = count_quorum(len(attempt.groups)), count_awaited_workers(len(attempt.groups))
+        if not attempt.pending_workers or len(attempt.complete_workers) in counts:
             pool.changes.notify_waiters()
 
     async def _wait_for_reports(self, attempt: Attempt, owner_count: int, tasks: TaskSet) -> None:
@@ -176,8 +184,11 @@ class AttemptRunner:
             for worker_id in list(attempt.pending_workers):
                 if pool.workers.get(worker_id) is not workers[worker_id]:
                     attempt.exclude_worker(worker_id)
-            limit = self._compute_time_limit(attempt, attempt.list_complete_workers())
-            limit = limit if limit < 0.9 * sent.time_limit_seconds else sent.time_limit_seconds
+            times = [extrapolate_seconds(attempt.included[key]) for key in attempt.complete_workers]
+            limit = self._compute_time_limit(attempt, times)
+            if request.phase == "pass":
+                limit = min(limit, compute_final_limit(times, max(1, len(attempt.groups))))
+            limit = limit if limit < 0.95 * sent.time_limit_seconds else sent.time_limit_seconds
             seconds = self._term.membership.time - start_time
             has_quorum = owner_count - len(attempt.pending_workers) >= count_quorum(owner_count)
             if not has_quorum or self._shards.has_silent_server():
@@ -190,7 +201,9 @@ class AttemptRunner:
                 return
             if may_lend_blocks and seconds > max(late_seconds, round_seconds / 2):
                 may_lend_blocks = False
-                pool.lend_blocks(attempt.list_unfinished_blocks(attempt.pending_workers))
+                pool.lend_blocks(
+                    attempt.list_unfinished_blocks(attempt.pending_workers), round_seconds
+                )
             self._shards.replace_lost_servers()
             addresses = tuple(address for address, _ in self._shards.get_locations())
             if (limit, addresses) != (sent.time_limit_seconds, sent.shard_addresses):
@@ -199,8 +212,7 @@ class AttemptRunner:
                     tasks.start_task(call(workers[worker_id].address, sent, request.timeout))
             await pool.changes.wait_for_notification(self._term.get_tick_seconds())
 
-    def _compute_time_limit(self, attempt: Attempt, worker_ids: Iterable[str]) -> float:
-        seconds = (extrapolate_seconds(attempt.included[worker_id]) for worker_id in worker_ids)
+    def _compute_time_limit(self, attempt: Attempt, seconds: Iterable[float]) -> float:
         limit = compute_time_limit(attempt.request.phase, seconds, max(1, len(attempt.groups)))
         # Other phases need another attempt for the rest, which costs about a round.
         return max(limit, (attempt.request.phase != "pass") * self._timing.get_round_seconds())
@@ -225,14 +237,22 @@ class AttemptRunner:
                 pool.record_missed_deadline(worker_id, attempt.deadline_seconds)
 
     def _record_times(self, attempt: Attempt, costs: Mapping[str, float]) -> None:
-        limit = self._compute_time_limit(attempt, attempt.included)
+        limit = self._compute_time_limit(
+            attempt, map(extrapolate_seconds, attempt.included.values())
+        )
         self._timing.record_time_limit(attempt.request.phase, limit)
         mean_cost = statistics.fmean(costs[worker_id] for worker_id in attempt.groups)
+        throughput, results = self._term.worker_history.throughput, attempt.included
+        slow_ids = [key for key, item in results.items() if item.completed_fraction < MIN_FRACTION]
         # A worker with several groups has paid for moved blocks, which must not cause more moves.
         seconds = {
             worker_id: extrapolate_seconds(result, mean_cost / costs[worker_id])
-            for worker_id, result in attempt.included.items()
-            if len(attempt.groups[worker_id]) == 1
+            for worker_id, result in results.items()
+            if len(attempt.groups[worker_id]) == 1 or worker_id in slow_ids
         }
         if len(seconds) >= count_quorum(len(attempt.groups)):
-            self._term.worker_history.throughput.record_attempt(seconds)
+            throughput.record_attempt(seconds)
+        if attempt.request.phase == "statistics":
+            # Most of their blocks move now, and the first passes would suffer most from a return.
+            for worker_id in slow_ids:
+                throughput.record_miss(worker_id)

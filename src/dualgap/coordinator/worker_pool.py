@@ -5,6 +5,9 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
+
+import numpy as np
 
 from dualgap.concurrency import Notifier, start_shared_task
 from dualgap.coordinator.term import TICK_SECONDS, Term
@@ -107,8 +110,8 @@ class WorkerPool:
         self._needs_plan = True
         self.update_workers()
 
-    def lend_blocks(self, block_ids: Mapping[str, Iterable[int]]) -> None:
-        """Have others load these blocks of each worker, if that takes less than a round.
+    def lend_blocks(self, block_ids: Mapping[str, Iterable[int]], max_seconds: float) -> None:
+        """Have others load these blocks of each worker, unless that takes more than max_seconds.
 
         No block is then rebalanced until return_blocks.
         """
@@ -116,19 +119,24 @@ class WorkerPool:
         owned = self.scheduler.owned_blocks
         lent = {key: set(part).intersection(owned.get(key, ())) for key, part in block_ids.items()}
         ids = [block_id for part in lent.values() for block_id in part]
-        is_possible = ids and shares
-        if not is_possible or self._estimate_spread_seconds(ids) > self._timing.get_round_seconds():
+        if not (ids and shares) or self._estimate_spread_seconds(ids) > max_seconds:
             return
         for key, part in lent.items():
             self._lent_blocks[key] = sorted(part.union(self._lent_blocks.get(key, ())))
         self.scheduler.spread_blocks(ids, shares)
         self._start_loaders()
 
-    async def wait_for_lent_blocks(self) -> None:
+    async def wait_for_lent_blocks(self, needs_all: bool) -> None:
         """A block stays with its owner for the next attempt if its receiver is slow too."""
-        if ids := [block_id for part in self._lent_blocks.values() for block_id in part]:
-            timeout = 2 * self._estimate_spread_seconds(ids) + self._timing.get_round_seconds() / 2
-            await self.wait_until(lambda: not self.scheduler.count_moving_blocks(ids), timeout)
+        if not (ids := [block_id for part in self._lent_blocks.values() for block_id in part]):
+            return
+        count_moving = partial(self.scheduler.count_moving_blocks, np.array(ids))
+        timeout = 2 * self._estimate_spread_seconds(ids) + self._timing.get_round_seconds()
+        start_time = self._term.membership.time
+        await self.wait_until(lambda: count_moving() <= (not needs_all) * len(ids) / 3, timeout)
+        await self.wait_until(
+            lambda: not count_moving(), (self._term.membership.time - start_time) / 2
+        )
 
     def return_blocks(self) -> None:
         """Give the lent blocks back, except to workers without a share."""

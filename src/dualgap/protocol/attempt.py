@@ -30,6 +30,7 @@ class Attempt:
         self.deadline_seconds = self.wait_seconds = 0.0
         self.pending_workers = dict.fromkeys(groups)
         self.included: dict[str, WorkerResult] = {}
+        self.complete_workers: list[str] = []
         self.failures: dict[str, TransferFailure] = {}
 
     def accept_report(self, worker_id: str, result: WorkerResult) -> bool:
@@ -40,6 +41,8 @@ class Attempt:
             return False
         del self.pending_workers[worker_id]
         self.included[worker_id] = result
+        if result.completed_fraction == 1:
+            self.complete_workers.append(worker_id)
         return True
 
     def is_report_current(self, worker_id: str, result: WorkerResult) -> bool:
@@ -59,6 +62,3 @@ class Attempt:
             finished_ids = self.included[key].evaluated_block_ids if key in self.included else ()
             unfinished[key] = set(self.selected_ids.get(key, owned_ids)).difference(finished_ids)
         return unfinished
-
-    def list_complete_workers(self) -> list[str]:
-        return [key for key, result in self.included.items() if result.completed_fraction == 1]

@@ -10,8 +10,8 @@ NOISE_SECONDS, LOAD_NOISE_SECONDS = 0.05, 0.5
 # About a third of an attempt does not shrink with the rows, so shares differ more than times do.
 SHARE_EXPONENT = 1.5
 # An estimate is the median of the last MAX_SAMPLE_COUNT attempts, unless the last SAMPLE_COUNT all
-# lie on one side of it.
-SAMPLE_COUNT, MAX_SAMPLE_COUNT = 3, 9
+# lie far on one side of it.
+SAMPLE_COUNT, MAX_SAMPLE_COUNT = 2, 9
 # This many standard errors of a worker's deviation are attributed to chance.
 STANDARD_ERROR_COUNT = 1.5
 # The standard deviation of a sample, until consecutive attempts have been compared.
@@ -28,11 +28,10 @@ LOAD_NOISE_FACTOR = 3.0
 
 def estimate_speed(samples: Sequence[float], noise: float) -> float:
     """samples are logarithms of speeds, oldest first, with the standard deviation noise."""
-    recent = list(samples)[-SAMPLE_COUNT:]
     median = min(statistics.median_high(samples), max(statistics.median_low(samples), 0.0))
-    deviation = min(max(recent), max(min(recent), median))
-    error = STANDARD_ERROR_COUNT * noise / math.sqrt(len(samples))
-    return math.exp(deviation - min(error, max(-error, deviation)))
+    margin, recent = STANDARD_ERROR_COUNT * noise, list(samples)[-SAMPLE_COUNT:]
+    deviation = math.copysign(max(0.0, abs(median) - margin / math.sqrt(len(samples))), median)
+    return math.exp(min(max(recent) + margin, max(min(recent) - margin, deviation)))
 
 
 class Throughput:
@@ -106,7 +105,7 @@ class Throughput:
                 self._trial_counts[worker_id] += 1
 
     def record_miss(self, worker_id: str) -> None:
-        """Take the share of a worker that sent no report, because its rows lose whole rounds."""
+        """Take the share of a worker whose rows would lose whole rounds."""
         self._reset_speed(worker_id, MIN_SPEED)
 
     def forget_worker(self, worker_id: str) -> None:

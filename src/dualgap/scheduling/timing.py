@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
 from dualgap.protocol.messages import Phase, WorkerResult
-from dualgap.scheduling.throughput import NOISE_SECONDS, SAMPLE_COUNT
+from dualgap.scheduling.throughput import NOISE_SECONDS
 
 MIN_DEADLINE_SECONDS = 1.0
 ROUNDS_PER_DEADLINE = 3
@@ -16,11 +16,18 @@ RELOAD_FRACTION = 0.3 / 0.7
 TRANSFER_TIMEOUT_DEADLINES = 4
 # An interrupted pass costs only its remaining rows, but the other phases need another attempt.
 LIMIT_FACTORS: dict[Phase, float] = {"pass": 1.2, "statistics": 2.0, "evaluation": 2.0}
+# A pass ends shortly after this fraction of the workers has finished. The rows that the others omit
+# then cost less than the wait for them (journal/scheduling.md).
+FINISHED_FRACTION, FINISHED_LIMIT_FACTOR = 0.8, 1.08
 
 
 def count_quorum(worker_count: int) -> int:
     """Return two thirds of worker_count. A worker is slow only in comparison with that many."""
     return worker_count - (worker_count + 1) // 3
+
+
+def count_awaited_workers(worker_count: int) -> int:
+    return math.ceil(FINISHED_FRACTION * worker_count)
 
 
 def extrapolate_seconds(result: WorkerResult, row_factor: float = 1.0) -> float:
@@ -39,6 +46,14 @@ def compute_time_limit(phase: Phase, seconds: Iterable[float], worker_count: int
         return math.inf
     lower, upper = ordered[quorum // 2], ordered[quorum - 1]
     return LIMIT_FACTORS[phase] * upper + 2 * (upper - lower) + NOISE_SECONDS
+
+
+def compute_final_limit(seconds: Iterable[float], worker_count: int) -> float:
+    """Return the time limit of a pass that most workers have finished, or else infinity."""
+    ordered, count = sorted(seconds), count_awaited_workers(worker_count)
+    if len(ordered) < count:
+        return math.inf
+    return FINISHED_LIMIT_FACTOR * ordered[count - 1] + NOISE_SECONDS
 
 
 class Timing:
@@ -75,7 +90,7 @@ class Timing:
 
     def record_time_limit(self, phase: Phase, seconds: float) -> None:
         if seconds < math.inf:
-            self._limits.setdefault(phase, deque(maxlen=SAMPLE_COUNT)).append(seconds)
+            self._limits.setdefault(phase, deque(maxlen=2)).append(seconds)
 
     def record_round(self, seconds: float) -> None:
         """Clipping keeps a first round that a fault delayed from inflating every timeout."""
