@@ -84,10 +84,10 @@ def test_loads_set_the_share_until_the_first_attempt():
 
 
 def test_time_limit_needs_two_thirds_and_spares_workers_that_queue():
-    assert compute_time_limit("pass", [1.0] * 6, 10) == math.inf
-    assert 1 < compute_time_limit("pass", [1.0] * 7, 10) < 1.3
-    assert 1 < compute_time_limit("pass", [1.0] * 7 + [5.0] * 3, 10) < 1.3
-    assert compute_time_limit("pass", range(1, 68), 100) > 100
+    assert compute_time_limit(1.2, [1.0] * 6, 10) == math.inf
+    assert 1 < compute_time_limit(1.2, [1.0] * 7, 10) < 1.3
+    assert 1 < compute_time_limit(1.2, [1.0] * 7 + [5.0] * 3, 10) < 1.3
+    assert compute_time_limit(1.2, range(1, 68), 100) > 100
 
 
 def test_final_limit_interrupts_only_the_slowest_fifth():

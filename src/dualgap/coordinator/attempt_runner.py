@@ -32,13 +32,14 @@ from dualgap.scheduling.timing import (
     count_quorum,
     extrapolate_seconds,
 )
-from dualgap.solver.parameters import StepParameters
+from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.storage.digests import Digest
 from dualgap.tasks import TaskSet
 
-# An attempt waits this many time limits for a worker's partial work. Other workers can complete a
-# statistics pass or an evaluation in its place.
-WAIT_TIME_LIMITS: dict[Phase, float] = {"pass": 1.5, "statistics": 1.2, "evaluation": 1.2}
+# The time limit relative to the workers' usual time, with and without may_omit_rows.
+PASS_LIMIT_FACTOR, SCAN_LIMIT_FACTOR = 1.2, 2.0
+# An attempt waits at least this many time limits for a worker's partial work.
+WAIT_TIME_LIMITS = 1.2
 # A worker that completes less of its rows is very slow.
 MIN_FRACTION = 0.5
 # The leader serves other requests after calling this many workers.
@@ -48,6 +49,11 @@ BlockIds = Mapping[str, tuple[int, ...]]
 
 def select_blocks(owned_blocks: BlockIds, selected: set[int]) -> BlockIds:
     return {key: tuple(filter(selected.__contains__, ids)) for key, ids in owned_blocks.items()}
+
+
+def may_omit_rows(request: RunAttempt) -> bool:
+    """Any other step needs a further attempt for omitted rows, which costs about a round."""
+    return request.phase == "pass" and request.parameters.kind != StepKind.REPAIR
 
 
 class AttemptRunner:
@@ -79,7 +85,7 @@ class AttemptRunner:
         groups = await run_in_slices(self._select_groups(owned_blocks, selected_ids))
         # Workers first read the duals of blocks that have moved, so earlier times do not apply.
         has_moved = any(len(worker_groups) > 1 for worker_groups in groups.values())
-        time_limit = math.inf if has_moved else timing.predict_time_limit(phase)
+        time_limit = math.inf if has_moved else timing.predict_time_limit((phase, parameters.kind))
         if len(owned_blocks) - len(groups) >= count_quorum(len(owned_blocks)):
             # These few workers have no quorum of their own, from whose times a limit would follow.
             time_limit = min(time_limit, timing.get_round_seconds())
@@ -186,18 +192,19 @@ class AttemptRunner:
                     attempt.exclude_worker(worker_id)
             times = [extrapolate_seconds(attempt.included[key]) for key in attempt.complete_workers]
             limit = self._compute_time_limit(attempt, times)
-            if request.phase == "pass":
+            if may_omit_rows(request):
                 limit = min(limit, compute_final_limit(times, max(1, len(attempt.groups))))
             limit = limit if limit < 0.95 * sent.time_limit_seconds else sent.time_limit_seconds
             seconds = self._term.membership.time - start_time
             has_quorum = owner_count - len(attempt.pending_workers) >= count_quorum(owner_count)
             if not has_quorum or self._shards.has_silent_server():
                 quorum_seconds = seconds
-            timeout = WAIT_TIME_LIMITS[request.phase] * limit if limit < math.inf else 0
-            timeout = max(timeout, 2 * quorum_seconds)
+            timeout = max(2 * quorum_seconds, WAIT_TIME_LIMITS * limit if limit < math.inf else 0)
             attempt.deadline_seconds = max(self._timing.get_deadline_seconds(), 2 * timeout)
             late_seconds = max(2 * quorum_seconds, self._timing.get_stall_seconds())
-            if not attempt.pending_workers or seconds > max(timeout, late_seconds, round_seconds):
+            # A missing report costs about a round, so it is awaited for as long.
+            timeout = max(timeout, late_seconds, quorum_seconds + round_seconds)
+            if not attempt.pending_workers or seconds > timeout:
                 return
             if may_lend_blocks and seconds > max(late_seconds, round_seconds / 2):
                 may_lend_blocks = False
@@ -213,9 +220,11 @@ class AttemptRunner:
             await pool.changes.wait_for_notification(self._term.get_tick_seconds())
 
     def _compute_time_limit(self, attempt: Attempt, seconds: Iterable[float]) -> float:
-        limit = compute_time_limit(attempt.request.phase, seconds, max(1, len(attempt.groups)))
-        # Other phases need another attempt for the rest, which costs about a round.
-        return max(limit, (attempt.request.phase != "pass") * self._timing.get_round_seconds())
+        worker_count = max(1, len(attempt.groups))
+        if may_omit_rows(attempt.request):
+            return compute_time_limit(PASS_LIMIT_FACTOR, seconds, worker_count)
+        limit = compute_time_limit(SCAN_LIMIT_FACTOR, seconds, worker_count)
+        return max(limit, self._timing.get_round_seconds())
 
     def _record_failures(self, attempt: Attempt, start_time: float) -> None:
         """Blame a server that many workers cannot reach, and workers that fail alone."""
@@ -240,7 +249,9 @@ class AttemptRunner:
         limit = self._compute_time_limit(
             attempt, map(extrapolate_seconds, attempt.included.values())
         )
-        self._timing.record_time_limit(attempt.request.phase, limit)
+        self._timing.record_time_limit(
+            (attempt.request.phase, attempt.request.parameters.kind), limit
+        )
         mean_cost = statistics.fmean(costs[worker_id] for worker_id in attempt.groups)
         throughput, results = self._term.worker_history.throughput, attempt.included
         slow_ids = [key for key, item in results.items() if item.completed_fraction < MIN_FRACTION]

@@ -15,8 +15,9 @@ from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
 from dualgap.coordinator.reads import StateReader
 from dualgap.coordinator.root_writer import RootWriter
-from dualgap.coordinator.term import TICK_SECONDS, Term
-from dualgap.errors import UnavailableError
+from dualgap.coordinator.term import TICK_SECONDS, BlockTableCache, Term
+from dualgap.errors import DualgapError, UnavailableError
+from dualgap.node.committed_state import find_manifest
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
 from dualgap.protocol import api
@@ -50,6 +51,7 @@ class Coordinator:
         new_cluster_id = xxh3_64_hexdigest(f"{context.node_id}/{context.incarnation}".encode())
         self._register = RootRegister(context.metadata, self.blobs, new_cluster_id)
         self.reader = reader = StateReader(self._register, self.blobs)
+        self._block_tables = BlockTableCache(self.blobs)
         self._leader: Leader | None = None
         self._term_start_error = ""
         self._leader_router = Router()
@@ -78,7 +80,7 @@ class Coordinator:
         return self._leader.list_worker_addresses() if self._leader else []
 
     async def run(self) -> None:
-        await gather_results([self._link.run(), self._run_elections()])
+        await gather_results([self._link.run(), self._run_elections(), self._prefetch_tables()])
 
     async def get_cluster_tag(self) -> str:
         """Return the complete tag, which needs a quorum only while this node does not know it."""
@@ -150,6 +152,17 @@ class Coordinator:
                 await self._lease.release_lease()
             await asyncio.sleep(CANDIDACY_DELAY_SECONDS)
 
+    async def _prefetch_tables(self) -> None:
+        """Read the running job's block table while the lease of a failed leader expires."""
+        while True:
+            await self._link.leader_losses.wait_for_notification(None)
+            with contextlib.suppress(DualgapError):
+                for job in (await self.reader.read_root()).jobs:
+                    if job.state == "running" and (
+                        head := await find_manifest(self.blobs, job.head)
+                    ):
+                        await self._block_tables.read_table(head[1])
+
     async def _hold_lease(self) -> None:
         await self._lease.hold_lease()
         raise UnavailableError("the leader lease was lost")
@@ -186,7 +199,7 @@ class Coordinator:
         leader = f"{self.context.node_id}/{self.context.incarnation}"
         await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))
         await self.binding.adopt_cluster_id(self._register.cluster_id)
-        return Term(self.context, self.blobs, self.reader, writer, nodes)
+        return Term(self.context, self.blobs, self.reader, writer, nodes, self._block_tables)
 
     async def _maintain_witnesses(self) -> None:
         while True:

@@ -26,6 +26,25 @@ TICK_SECONDS = 0.05
 SERVER_DISCOVERY_SECONDS = 30.0
 
 
+class BlockTableCache:
+    def __init__(self, blobs: BlobClient) -> None:
+        self._blobs = blobs
+        self._tables = TaskCache[object, BlockTable](3)
+
+    async def read_table(self, plan: Plan) -> BlockTable:
+        async def create_table() -> BlockTable:
+            blocks = await read_plan_blocks(self._blobs, plan)
+            return await run_in_slices(create_block_table(blocks))
+
+        key = plan.partitions, plan.weight_scales
+        table = await self._tables.get_result(
+            (*key, plan.retired_partitions, plan.retired_weight_scales), create_table
+        )
+        if plan.retired_partitions:  # The next warm start needs this one.
+            self._tables.put_result((*key, (), ()), table.get_current_table())
+        return table
+
+
 class Term:
     def __init__(
         self,
@@ -34,17 +53,18 @@ class Term:
         reader: StateReader,
         writer: RootWriter,
         registered_nodes: list[NodeIdentity],
+        block_tables: BlockTableCache,
     ) -> None:
         self.context = context
         self.blobs = blobs
         self.reader = reader
         self.writer = writer
+        self.read_block_table = block_tables.read_table
         self.membership = Membership()
         self.worker_history = WorkerHistory()
         self.registry = NodeRegistry(context.metadata, self.membership, registered_nodes)
         self.submission_times: dict[str, float] = {}
         self._id_counter = 0
-        self._blocks = TaskCache[object, BlockTable](3)
 
     def create_id(self) -> tuple[int, int]:
         """Return an id that is larger than every id of this and of earlier leaders."""
@@ -65,19 +85,6 @@ class Term:
         """Return the time since submission. It excludes time without a leader."""
         now = self.context.get_monotonic_time()
         return now - self.submission_times.setdefault(job.options.job_id, now - job.elapsed_seconds)
-
-    async def read_block_table(self, plan: Plan) -> BlockTable:
-        async def read_table() -> BlockTable:
-            blocks = await read_plan_blocks(self.blobs, plan)
-            return await run_in_slices(create_block_table(blocks))
-
-        key = plan.partitions, plan.weight_scales
-        table = await self._blocks.get_result(
-            (*key, plan.retired_partitions, plan.retired_weight_scales), read_table
-        )
-        if plan.retired_partitions:  # The next warm start needs this one.
-            self._blocks.put_result((*key, (), ()), table.get_current_table())
-        return table
 
     async def finish_job(self, job: Job, state: JobState, reason: str) -> None:
         job_id, seconds = job.options.job_id, self.get_elapsed_seconds(job)

@@ -223,14 +223,13 @@ class WorkerPool:
         if len(self.workers) - len(self._loaders) < count_quorum(len(self.workers)):
             self._loading_time = time
         elif self._loaders:
-            seconds_per_byte = self._throughput.estimate_load_seconds(1)
+            seconds_per_byte, timing = self._throughput.estimate_load_seconds(1), self._timing
+            min_seconds = max(timing.get_stall_seconds(), timing.get_round_seconds() / 4)
             for worker_id in self.scheduler.list_loaders(of_unowned_blocks=True):
                 start_time, byte_count = self._batches.get(worker_id, (time, 0))
                 # A larger batch consists of blocks that the worker has cached.
-                seconds = 2 * seconds_per_byte * min(byte_count, MAX_BATCH_BYTES)
-                end_time = (
-                    max(self._loading_time, start_time) + seconds + self._timing.get_stall_seconds()
-                )
+                seconds = min_seconds + 2 * seconds_per_byte * min(byte_count, MAX_BATCH_BYTES)
+                end_time = max(self._loading_time, start_time) + seconds
                 if time > end_time and worker_id not in self._late_loaders:
                     self._late_loaders.add(worker_id)
                     self.scheduler.abandon_load(worker_id)

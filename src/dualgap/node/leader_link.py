@@ -9,7 +9,7 @@ from typing import TypeVar
 import msgspec
 from xxhash import xxh32_intdigest
 
-from dualgap.concurrency import gather_results, get_loop_time
+from dualgap.concurrency import Notifier, gather_results, get_loop_time
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.errors import ForeignClusterError, UnavailableError
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
@@ -87,6 +87,7 @@ class LeaderLink:
         self.blobs = BlobClient(context.network)
         self.binding = ClusterBinding(context, disks)
         self.joined = asyncio.Event()
+        self.leader_losses = Notifier()
         self.received_servers = asyncio.Event()
         self._context = context
         self._get_load = get_load
@@ -220,6 +221,7 @@ class LeaderLink:
                 await self._send_heartbeats(redirect_address)
             has_had_leader, self._has_leader = self._has_leader, False
             if has_had_leader:
+                self.leader_losses.notify_waiters()
                 return True
         return False
 

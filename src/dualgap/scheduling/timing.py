@@ -3,10 +3,10 @@
 import math
 import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 
 from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
-from dualgap.protocol.messages import Phase, WorkerResult
+from dualgap.protocol.messages import WorkerResult
 from dualgap.scheduling.throughput import NOISE_SECONDS
 
 MIN_DEADLINE_SECONDS = 1.0
@@ -14,8 +14,6 @@ ROUNDS_PER_DEADLINE = 3
 # The fraction of its own rows that each survivor loads when 30% of the workers fail.
 RELOAD_FRACTION = 0.3 / 0.7
 TRANSFER_TIMEOUT_DEADLINES = 4
-# An interrupted pass costs only its remaining rows, but the other phases need another attempt.
-LIMIT_FACTORS: dict[Phase, float] = {"pass": 1.2, "statistics": 2.0, "evaluation": 2.0}
 # A pass ends shortly after this fraction of the workers has finished. The rows that the others omit
 # then cost less than the wait for them (journal/scheduling.md).
 FINISHED_FRACTION, FINISHED_LIMIT_FACTOR = 0.8, 1.08
@@ -36,7 +34,7 @@ def extrapolate_seconds(result: WorkerResult, row_factor: float = 1.0) -> float:
     return sum(result.phase_seconds.values()) + (factor - 1) * result.phase_seconds["pass"]
 
 
-def compute_time_limit(phase: Phase, seconds: Iterable[float], worker_count: int) -> float:
+def compute_time_limit(factor: float, seconds: Iterable[float], worker_count: int) -> float:
     """Return the time beyond which a worker is an outlier. seconds may omit the slowest workers.
 
     It grows with the spread of the times, which is large when workers queue for a resource.
@@ -45,7 +43,7 @@ def compute_time_limit(phase: Phase, seconds: Iterable[float], worker_count: int
     if len(ordered) < quorum:
         return math.inf
     lower, upper = ordered[quorum // 2], ordered[quorum - 1]
-    return LIMIT_FACTORS[phase] * upper + 2 * (upper - lower) + NOISE_SECONDS
+    return factor * upper + 2 * (upper - lower) + NOISE_SECONDS
 
 
 def compute_final_limit(seconds: Iterable[float], worker_count: int) -> float:
@@ -66,7 +64,7 @@ class Timing:
         deadline_seconds = previous_deadline_seconds or 2 * IDLE_ABSENCE_SECONDS
         self._initial_seconds = max(deadline_seconds / ROUNDS_PER_DEADLINE, min_round_seconds)
         self._round_seconds = deque[float](maxlen=5)
-        self._limits: dict[Phase, deque[float]] = {}
+        self._limits: dict[Hashable, deque[float]] = {}
         self._backoff_factor = 1
 
     def get_round_seconds(self) -> float:
@@ -85,12 +83,12 @@ class Timing:
     def get_transfer_timeout(self) -> float:
         return TRANSFER_TIMEOUT_DEADLINES * self.get_deadline_seconds()
 
-    def predict_time_limit(self, phase: Phase) -> float:
-        return max(self._limits.get(phase, [math.inf]))
+    def predict_time_limit(self, attempt_kind: Hashable) -> float:
+        return max(self._limits.get(attempt_kind, [math.inf]))
 
-    def record_time_limit(self, phase: Phase, seconds: float) -> None:
+    def record_time_limit(self, attempt_kind: Hashable, seconds: float) -> None:
         if seconds < math.inf:
-            self._limits.setdefault(phase, deque(maxlen=2)).append(seconds)
+            self._limits.setdefault(attempt_kind, deque(maxlen=2)).append(seconds)
 
     def record_round(self, seconds: float) -> None:
         """Clipping keeps a first round that a fault delayed from inflating every timeout."""
