@@ -1,6 +1,7 @@
 """Errors that no retry clears, and replies from the wrong node, in the simulator."""
 
 import asyncio
+from functools import partialmethod
 
 import pytest
 
@@ -15,23 +16,22 @@ from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
 HANDLERS = [
-    (RowStore, "load_rows"),
-    (RowStore, "get_duals"),
-    (ShardHost, "pull_parts"),
-    (ShardHost, "push_update"),
-    (ShardHost, "apply_step"),
+    (RowStore, ["load_rows"]),
+    (RowStore, ["get_duals"]),
+    (ShardHost, ["pull_model", "pull_parts"]),
+    (ShardHost, ["push_update"]),
+    (ShardHost, ["apply_step"]),
 ]
 
 
-def run_job_with_failing_handler(monkeypatch, owner, name, node_prefixes):
-    original = getattr(owner, name)
-
-    async def raise_memory_error(*arguments):
+def run_job_with_failing_handler(monkeypatch, owner, names, node_prefixes):
+    async def raise_memory_error(self, original, *arguments):
         if asyncio.get_running_loop().name.startswith(node_prefixes):
             raise MemoryError
-        return await original(*arguments)
+        return await original(self, *arguments)
 
-    monkeypatch.setattr(owner, name, raise_memory_error)
+    for name in names:
+        monkeypatch.setattr(owner, name, partialmethod(raise_memory_error, getattr(owner, name)))
     # The simulator would report the injected exception and the failed job as violations.
     monkeypatch.setattr(messages.logger, "disabled", True)
     monkeypatch.setattr(loop, "EXPECTED_ERRORS", (*loop.EXPECTED_ERRORS, MemoryError))
@@ -42,16 +42,16 @@ def run_job_with_failing_handler(monkeypatch, owner, name, node_prefixes):
     return simulation.history.states[-1].jobs[0]
 
 
-@pytest.mark.parametrize(("owner", "name"), HANDLERS)
-def test_exception_on_every_node_fails_the_job(monkeypatch, owner, name):
-    job = run_job_with_failing_handler(monkeypatch, owner, name, ("worker", "server"))
+@pytest.mark.parametrize(("owner", "names"), HANDLERS)
+def test_exception_on_every_node_fails_the_job(monkeypatch, owner, names):
+    job = run_job_with_failing_handler(monkeypatch, owner, names, ("worker", "server"))
     assert job.state == "failed"
     assert "MemoryError" in job.reason
 
 
-@pytest.mark.parametrize(("owner", "name"), HANDLERS)
-def test_exception_on_one_node_does_not_fail_the_job(monkeypatch, owner, name):
-    job = run_job_with_failing_handler(monkeypatch, owner, name, ("worker-0", "server-0"))
+@pytest.mark.parametrize(("owner", "names"), HANDLERS)
+def test_exception_on_one_node_does_not_fail_the_job(monkeypatch, owner, names):
+    job = run_job_with_failing_handler(monkeypatch, owner, names, ("worker-0", "server-0"))
     assert job.state == "certified"
 
 

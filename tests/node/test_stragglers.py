@@ -141,7 +141,7 @@ def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
     assert not experiment.evicted_ids
 
 
-@pytest.mark.parametrize("message", ["PullParts", "PushUpdate", "SumUpdates", "ApplyStep"])
+@pytest.mark.parametrize("message", ["PullModel", "PushUpdate", "SumUpdates", "ApplyStep"])
 def test_shard_of_a_paused_server_moves_within_the_attempt(experiment, message):
     paused = []
 
@@ -160,6 +160,14 @@ def test_shard_of_a_paused_server_moves_within_the_attempt(experiment, message):
     experiment.cluster.bus.send_observers.append(pause_server)
     experiment.simulation.run_scenario(run_job)
     assert not experiment.evicted_ids
+
+
+def test_workers_pull_each_model_once_during_its_commit(experiment):
+    names = []
+    experiment.cluster.bus.send_observers.append(lambda source, target, name: names.append(name))
+    experiment.simulation.run_scenario(lambda: experiment.run_job("job"))
+    assert names.count("PullModel") == names.count("PushUpdate") > 0
+    assert "PullParts" not in names
 
 
 def test_worker_that_waits_for_a_paused_server_keeps_its_share(experiment):

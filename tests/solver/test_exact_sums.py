@@ -14,7 +14,7 @@ from dualgap.solver.local import block_scanner
 from dualgap.solver.local.matrix import BlockGroup
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.solver.parameters import DualRepair
-from dualgap.solver.shard.state import DUALS_PART, FORMAT_VERSION, decode_shard_state
+from dualgap.solver.shard.state import DUALS_PART, FORMAT_VERSION, PARTS, decode_shard_state
 from tests.solver.oracles import Reference
 from tests.solver.random_jobs import TRAITS, Job, create_data
 
@@ -112,17 +112,19 @@ def test_job_continues_identically_from_stored_shards(trait):
         for job in (first, second):
             job.run_round(slow=slow)
         shards = [
-            decode_shard_state(job.problem, item.index, item.parts) for item in job.head.shards
+            decode_shard_state(job.problem, item.index, list(map(item.encode_part, PARTS)))
+            for item in job.head.shards
         ]
         second.head = second.head._replace(shards=shards)
         for expected, actual in zip(first.head.shards, shards, strict=True):
-            assert (actual.parts, actual.summary) == (expected.parts, expected.summary)
+            assert actual.parts == tuple(map(expected.encode_part, PARTS))
+            assert actual.summary == expected.summary
             assert actual.weights.tobytes() == expected.weights.tobytes()
 
 
 def test_shard_with_another_format_version_is_refused():
     job = Job(create_data("logistic"), "logistic")
-    parts = list(job.head.shards[0].parts)
+    parts = list(map(job.head.shards[0].encode_part, PARTS))
     fields = msgspec.msgpack.decode(parts[DUALS_PART]) | {"format_version": FORMAT_VERSION + 1}
     parts[DUALS_PART] = msgspec.msgpack.encode(fields)
     with pytest.raises(FormatVersionError, match=f"format version {FORMAT_VERSION + 1}"):

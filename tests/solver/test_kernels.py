@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from scipy import linalg, optimize
 
+from dualgap.data.byte_planes import decode_planes, encode_planes
 from dualgap.errors import InvalidInputError
 from dualgap.solver.dense import algebra
 from dualgap.solver.kernels import codecs, limb_tables
@@ -58,9 +59,7 @@ def test_indices_and_floats_survive_encoding(random, count):
     assert np.array_equal(codecs.decode_indices(codecs.encode_indices(indices)), indices)
     for dtype in (np.float32, np.float64):
         values = np.frombuffer(random.bytes(8 * count), dtype)
-        assert (
-            codecs.decode_planes(codecs.encode_planes(values), dtype).tobytes() == values.tobytes()
-        )
+        assert decode_planes(encode_planes(values), dtype).tobytes() == values.tobytes()
 
 
 def test_features_are_numbered_by_first_occurrence(random):
@@ -95,9 +94,9 @@ def test_table_sum_equals_the_integer_sum_and_omits_zeros(random):
 
 
 def test_table_with_an_index_out_of_range_is_refused():
-    table = LimbTable(np.array([3], np.uint32), [np.ones(1, np.int64)])
+    indices, limb = np.array([3], np.uint32), np.ones(1, np.int64)
     with pytest.raises(ValueError, match="index 3"):
-        limb_tables.add_table(np.zeros((3, 1), np.int64), table, 1)
+        limb_tables.add_limb(np.zeros(3, np.int64), indices, limb, 1)
 
 
 @pytest.mark.parametrize(("count", "known_count"), [(0, 9), (9, 0), (40, 40), (90, 5)])

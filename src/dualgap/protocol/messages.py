@@ -153,6 +153,17 @@ class PushUpdate(Request[bool], frozen=True, array_like=True):
     payload: bytes
 
 
+class PullModel(Request[list[memoryview]], frozen=True, array_like=True):
+    """Worker to server: wait for the attempt's step, and return the model that it gives.
+
+    That model is not committed yet. The reply has its first parts, as far as they are new.
+    """
+
+    attempt_id: AttemptId
+    shard: ShardReference
+    timeout: float
+
+
 class SumUpdates(Request[ShardReduction], frozen=True):
     """Leader to server: close the attempt, and sum exactly the updates of included_workers."""
 

@@ -12,6 +12,7 @@ from dualgap.protocol.manifest import Plan
 from dualgap.protocol.memory import estimate_shard_bytes, require_memory
 from dualgap.protocol.messages import (
     ApplyStep,
+    PullModel,
     PullParts,
     PushUpdate,
     ShardReference,
@@ -48,6 +49,7 @@ class Server:
         self._hosts: dict[int, ShardHost] = {}
         self._last_bases: dict[int, StoredState | None] = {}
         context.router.add_handler(PullParts, self._pull_parts)
+        context.router.add_handler(PullModel, self._pull_model)
         context.router.add_handler(PushUpdate, self._push_update)
         context.router.add_handler(SumUpdates, self._sum_updates)
         context.router.add_handler(ApplyStep, self._apply_step)
@@ -72,6 +74,10 @@ class Server:
 
     async def _pull_parts(self, request: PullParts) -> list[memoryview]:
         return await (await self._get_host(request.attempt_id, request.shard)).pull_parts(request)
+
+    async def _pull_model(self, request: PullModel) -> list[memoryview]:
+        host = await self._get_host(request.attempt_id, request.shard)
+        return await host.pull_model(request)
 
     async def _push_update(self, request: PushUpdate) -> bool:
         return await (await self._get_host(request.attempt_id, request.shard)).push_update(request)

@@ -4,7 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import gather_results, run_blocking, start_shared_task
+from dualgap.concurrency import Notifier, gather_results, run_blocking, start_shared_task
 from dualgap.errors import UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT, read_shard, read_sparse_weights
 from dualgap.node.context import NodeContext
@@ -12,6 +12,7 @@ from dualgap.protocol.heartbeats import AttemptId
 from dualgap.protocol.manifest import Plan, ShardParts
 from dualgap.protocol.messages import (
     ApplyStep,
+    PullModel,
     PullParts,
     PushUpdate,
     ShardReference,
@@ -20,9 +21,16 @@ from dualgap.protocol.messages import (
 )
 from dualgap.server.staged_updates import StagedUpdates
 from dualgap.solver.parameters import ShardReduction
-from dualgap.solver.shard.state import ShardState, continue_shard_state, create_shard_state
+from dualgap.solver.shard.state import (
+    COLUMNS_PART,
+    LIMITS_PART,
+    PARTS,
+    ShardState,
+    continue_shard_state,
+    create_shard_state,
+)
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.digests import compute_digest
+from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.weights import WeightIndex
 from dualgap.tasks import TaskCache
 
@@ -51,10 +59,20 @@ class ShardHost:
         self._attempt_id: AttemptId = (0, 0)
         self._staged: StagedUpdates | None = None
         self._stored: asyncio.Task[StoredShard] | None = None
+        # The reply to PullModel, once the attempt has its step.
+        self._next_parts: list[memoryview] | None = None
+        self._changes = Notifier()
 
     async def pull_parts(self, request: PullParts) -> list[memoryview]:
+        if request.attempt_id < self._attempt_id:
+            raise UnavailableError(f"attempt {request.attempt_id} was superseded")
         state = await self._get_state(request.shard)
         return [memoryview(state.parts[part]) for part in request.parts]
+
+    async def pull_model(self, request: PullModel) -> list[memoryview]:
+        if request.attempt_id == self._attempt_id and self._next_parts is None:
+            await self._changes.wait_for_notification(request.timeout)
+        return (self._next_parts or []) if request.attempt_id == self._attempt_id else []
 
     async def push_update(self, request: PushUpdate) -> bool:
         staged = await self._open_attempt(request.attempt_id, request.shard)
@@ -78,7 +96,14 @@ class ShardHost:
             base = await self._get_state(shard)
             if attempt_id > self._attempt_id:
                 self._attempt_id, self._stored, self._staged = attempt_id, None, StagedUpdates(base)
+                self._states = TaskCache(2)  # Releases the previous base.
+                self._states.put_result(shard, base)
+                self._publish_parts(None)
         return self._staged if attempt_id == self._attempt_id else None
+
+    def _publish_parts(self, parts: list[memoryview] | None) -> None:
+        self._next_parts = parts
+        self._changes.notify_waiters()
 
     def _get_staged(self, attempt_id: AttemptId) -> StagedUpdates:
         if self._staged is None or attempt_id != self._attempt_id:
@@ -89,17 +114,24 @@ class ShardHost:
         if staged.reduction is None:
             raise UnavailableError(f"shard {self._shard_index} restarted during the attempt")
         _, sums, proximal = await staged.reduction
+        state = await run_blocking(staged.base.apply_step, sums, proximal, request.step)
+        is_statistics = staged.base.summary is None
+        if staged is self._staged:
+            new_parts = [] if state.summary is None else state.parts[: 1 + is_statistics]
+            self._publish_parts([memoryview(part) for part in new_parts])
 
-        def compute_state() -> StoredState:
-            state = staged.base.apply_step(sums, proximal, request.step)
-            return tuple(map(compute_digest, state.parts)), state
+        def encode_part(part: int) -> tuple[Digest, Buffer]:
+            if part in (COLUMNS_PART, LIMITS_PART) and not is_statistics:
+                return request.shard.parts[part], b""
+            return compute_digest(content := state.encode_part(part)), content
 
-        parts, state = await run_blocking(compute_state)
+        contents = await run_blocking(lambda: list(map(encode_part, PARTS)))
+        parts = tuple(digest for digest, _ in contents)
         start_time = self._context.get_monotonic_time()
         await gather_results(
             self._blobs.put_blob(content, request.stamp, request.timeout)
-            for content, part in zip(state.parts, parts, strict=True)
-            if part not in request.shard.parts
+            for digest, content in contents
+            if digest not in request.shard.parts
         )
         write_seconds = self._context.get_monotonic_time() - start_time
         self._states.put_result(replace(request.shard, parts=parts, is_initial=False), state)

@@ -11,7 +11,7 @@ from dualgap.solver.in_process import InProcessJob
 from dualgap.solver.local.block_scanner import never_expire
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.solver.problem import create_problem
-from dualgap.solver.shard.state import decode_shard_state
+from dualgap.solver.shard.state import PARTS, decode_shard_state
 from dualgap.solver.steps import plan_step
 
 
@@ -25,7 +25,7 @@ def load_kernels() -> None:
     job = InProcessJob(problem, blocks, [[0]])
     for _ in range(3):
         job.run_round()
-    decode_shard_state(problem, 0, job.head.shards[0].parts)
+    decode_shard_state(problem, 0, list(map(job.head.shards[0].encode_part, PARTS)))
     step = job.create_input(0, replace(plan_step(problem, job.head.state), measures_gram=True))
     solver: WorkerSolver = job.solvers[0]
     solver.evaluate_blocks(step, never_expire)

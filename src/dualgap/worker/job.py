@@ -26,6 +26,7 @@ from dualgap.solver.local.worker_solver import StepInput, StepResult
 from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
+from dualgap.tasks import TaskSet
 from dualgap.worker.attempt_control import AttemptControl, ShardUnavailableError
 from dualgap.worker.row_store import RowStore, Selection
 from dualgap.worker.shard_exchange import ShardExchange
@@ -53,6 +54,7 @@ class WorkerJob:
         # The result of a recent step, by the next round and the state of its staged duals.
         self._results: dict[tuple[int, Digest | None], StepResult] = {}
         self._sending_seconds = 0.0
+        self._preparation = TaskSet()
 
     async def load_blocks(self, request: LoadBlocks) -> int:
         """Return the stored size of the blocks that were not in memory."""
@@ -70,6 +72,7 @@ class WorkerJob:
         await self._exchange.push_update(*self._finished, request.shard_index, request.address)
 
     async def run_attempt(self, control: AttemptControl) -> WorkerResult | TransferFailure:
+        self._preparation.cancel_tasks()
         try:
             return await self._run_attempt(control, PhaseTimer(self._context.get_monotonic_time))
         except ShardUnavailableError as error:
@@ -84,9 +87,7 @@ class WorkerJob:
         if not self._blocks.keys() >= set(assigned_ids):
             raise UnavailableError("the attempt assigns blocks that this worker has not loaded")
         block_ids = sorted(request.selected_block_ids or assigned_ids)
-        if block_ids != self._selection.block_ids:
-            self._selection = Selection(block_ids, self._blocks)
-        selected = self._selection
+        selected = self._select_blocks(block_ids)
         await store.load_rows(selected.blocks, self._problem.class_labels)
         duals = await store.get_duals(request.groups, self._blocks, selected)
         timer.end_phase("load")
@@ -115,6 +116,9 @@ class WorkerJob:
             timer.end_phase("push")
             self._finished = request, result.updates
             self._sending_seconds = timer.phase_seconds["encode"] + timer.phase_seconds["push"]
+            self._preparation.start_task(
+                self._prepare_next_pass(request, assigned_ids, payloads, result.updates)
+            )
         return WorkerResult(
             attempt_id=request.attempt_id,
             base=request.base,
@@ -132,6 +136,30 @@ class WorkerJob:
             },
             sent_byte_count=self._context.network.sent_byte_count,
         )
+
+    def _select_blocks(self, block_ids: list[int]) -> Selection:
+        if block_ids != self._selection.block_ids:
+            self._selection = Selection(block_ids, self._blocks)
+        return self._selection
+
+    async def _prepare_next_pass(
+        self,
+        request: RunAttempt,
+        assigned_ids: list[int],
+        base: Sequence[ModelPayloads],
+        updates: Sequence[bytes],
+    ) -> None:
+        """Assume that request is committed, and that this worker keeps its blocks."""
+        if (payloads := await self._exchange.prefetch_model(request, base)) is None:
+            return
+        block_ids = [item for item in sorted(assigned_ids) if not self._blocks[item].is_retired]
+        selected, store = self._select_blocks(block_ids), self._store
+        last_updates = updates if request.phase == "pass" else None
+        async with store.lock:
+            if store.blocks.keys() >= set(selected.keys):
+                await run_blocking(
+                    store.solver.apply_model, self._problem, payloads, selected.items, last_updates
+                )
 
     def _compute_result(
         self, control: AttemptControl, step: StepInput, timer: PhaseTimer

@@ -1,48 +1,95 @@
 """A worker's transfers with the shards: pulling the model and pushing updates."""
 
+import asyncio
 from collections.abc import Hashable, Sequence
+from contextlib import suppress
 from functools import partial
 
 from dualgap.concurrency import gather_results
-from dualgap.errors import UnavailableError
+from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.context import NodeContext
-from dualgap.protocol.messages import PullParts, PushUpdate, RunAttempt
+from dualgap.protocol.messages import (
+    PullModel,
+    PullParts,
+    PushUpdate,
+    RunAttempt,
+    ShardReference,
+)
 from dualgap.solver.kernels.arrays import Buffer
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.shard.state import COLUMNS_PART, MODEL_PART
+from dualgap.storage.digests import compute_digest
+from dualgap.tasks import TaskSet
 from dualgap.worker.attempt_control import AttemptControl
 
 
 class ShardExchange:
-    """It keeps the last payloads, with which a warm start begins."""
+    """It keeps the last payloads, with which a warm start begins.
+
+    Payloads are cached under their digests, so an uncommitted one is never mistaken for another.
+    """
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._payloads: dict[Hashable, Buffer] = {}
+        self._tasks = TaskSet()
+        # By the plan and the round that they are for, and by server address and shard index.
+        self._prefetches: dict[Hashable, asyncio.Task[list[memoryview]]] = {}
+        self._byte_count = 0
 
     async def pull_model(self, control: AttemptControl) -> tuple[list[ModelPayloads], int]:
-        """Return the payloads of each shard, and the number of bytes that were transferred."""
-        request, network, cached = control.request, self._context.network, self._payloads
-        payloads: dict[Hashable, Buffer] = {}
+        """Return the payloads of each shard, and the bytes that arrived since the last call."""
+        request, cached = control.request, self._payloads
+        all_keys = [_list_keys(shard) for _, shard in request.shards]
 
-        async def pull_shard(index: int) -> ModelPayloads:
-            shard = request.shards[index][1]
-            keys = {
-                part: shard.parts[part] if shard.parts else (shard, part)
-                for part in (MODEL_PART, COLUMNS_PART)
-            }
-            payloads.update((key, cached[key]) for key in keys.values() if key in cached)
-            if parts := tuple(part for part, key in keys.items() if key not in cached):
-                call = PullParts(request.attempt_id, shard, parts)
-                reply = await control.call_shard(
-                    index, lambda address: network.call(address, call, request.timeout)
-                )
-                payloads.update(zip(map(keys.__getitem__, parts), reply, strict=True))
-            return ModelPayloads(*map(payloads.__getitem__, keys.values()))
+        async def pull_shard(index: int, address: str) -> None:
+            keys = all_keys[index]
+            prefetch = self._prefetches.get((request.plan, request.round, address, index))
+            if prefetch is not None and keys[MODEL_PART] not in cached:
+                await asyncio.wait([prefetch])
+            if parts := tuple(part for part, key in enumerate(keys) if key not in cached):
+                call = PullParts(request.attempt_id, request.shards[index][1], parts)
+                reply = await self._context.network.call(address, call, request.timeout)
+                cached.update(zip(map(keys.__getitem__, parts), reply, strict=True))
+                self._byte_count += sum(map(len, reply))
 
-        result = await gather_results(map(pull_shard, range(len(request.shards))))
-        self._payloads = payloads
-        return result, sum(len(payload) for key, payload in payloads.items() if key not in cached)
+        await gather_results(
+            control.call_shard(index, partial(pull_shard, index))
+            for index, keys in enumerate(all_keys)
+            if not cached.keys() >= set(keys)
+        )
+        self._tasks.cancel_tasks()
+        self._payloads = {key: cached[key] for keys in all_keys for key in keys}
+        byte_count, self._byte_count, self._prefetches = self._byte_count, 0, {}
+        return [ModelPayloads(*map(cached.__getitem__, keys)) for keys in all_keys], byte_count
+
+    async def prefetch_model(
+        self, request: RunAttempt, base: Sequence[ModelPayloads]
+    ) -> list[ModelPayloads] | None:
+        """Pull the model that follows from a finished attempt, while the leader commits it."""
+
+        async def pull_shard(address: str, shard: ShardReference) -> list[memoryview]:
+            with suppress(DualgapError):
+                call = PullModel(request.attempt_id, shard, request.timeout)
+                reply = await self._context.network.call(address, call, request.timeout)
+                self._payloads.update((compute_digest(payload), payload) for payload in reply)
+                self._byte_count += sum(map(len, reply))
+                return reply
+            return []
+
+        self._tasks.cancel_tasks()
+        tasks = [self._tasks.start_task(pull_shard(*location)) for location in request.shards]
+        self._prefetches = {
+            (request.plan, request.round + 1, address, shard.shard_index): task
+            for (address, shard), task in zip(request.shards, tasks, strict=True)
+        }
+        await asyncio.wait(tasks)
+        if not all(replies := [task.result() for task in tasks]):
+            return None
+        return [
+            ModelPayloads(*reply) if len(reply) > 1 else base[index]._replace(model=reply[0])
+            for index, reply in enumerate(replies)
+        ]
 
     async def push_updates(self, control: AttemptControl, updates: Sequence[bytes]) -> None:
         async def push_update(index: int) -> bool:
@@ -59,3 +106,9 @@ class ShardExchange:
             self._context.node_id, request.attempt_id, request.shards[index][1], updates[index]
         )
         return await self._context.network.call(address, call, request.timeout)
+
+
+def _list_keys(shard: ShardReference) -> list[Hashable]:
+    """The state with which a job begins may not be stored."""
+    parts = MODEL_PART, COLUMNS_PART
+    return [shard.parts[part] if shard.parts else (shard, part) for part in parts]

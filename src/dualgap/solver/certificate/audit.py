@@ -145,7 +145,7 @@ def audit_shard(
     """total covers every row. step derived shard from base, or from the job's starting weights."""
     problem = shard.sums.problem
     sums = create_shard_sums(problem, total.binary.get_table(), total.valued.get_table())
-    features, weights = decode_weight_part(shard.parts[WEIGHTS_PART])
+    features, weights = decode_weight_part(shard.encode_part(WEIGHTS_PART))
     positions = shard.columns.positions[shard.weights != 0].astype(np.int64)
     checks = {
         "the column sums differ from those of the rows and duals": all(

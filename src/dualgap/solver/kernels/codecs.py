@@ -1,17 +1,14 @@
-"""Lossless encodings of integer and float arrays.
+"""Lossless encodings of integer arrays.
 
 An integer sequence is one byte with the number of trailing zero bits that all values share,
 then each shifted value as a zigzag varint. Multiples of a quantum thus take about a byte each.
 """
 
 import struct
-import threading
-from typing import Any
 
 import numpy as np
-import zstandard
-from numpy.typing import NDArray
 
+from dualgap.data.byte_planes import compress_bytes, decompress_bytes
 from dualgap.errors import InvalidInputError
 from dualgap.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Bytes, Indices, Integers
@@ -19,35 +16,6 @@ from dualgap.solver.kernels.intrinsics import count_trailing_zeros
 
 _MAX_VARINT_SIZE = 10
 _COUNT = struct.Struct("<Q")
-# Short matches in these arrays are accidental, and finding them doubles the time.
-_COMPRESSION = zstandard.ZstdCompressionParameters.from_level(1, hash_log=10, min_match=7)
-
-
-class _Contexts(threading.local):
-    """zstd contexts are costly to create and not thread-safe."""
-
-    def __init__(self) -> None:
-        self.compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION)
-        self.decompressor = zstandard.ZstdDecompressor()
-
-
-_contexts = _Contexts()
-
-
-def compress_bytes(content: Bytes) -> bytes:
-    return _contexts.compressor.compress(content.data)
-
-
-def decompress_bytes(buffer: Buffer) -> Bytes:
-    try:
-        return view_bytes(_contexts.decompressor.decompress(buffer))
-    except zstandard.ZstdError as error:
-        raise InvalidInputError(f"malformed compressed array: {error}") from error
-
-
-def view_bytes(buffer: Buffer) -> Bytes:
-    """Return a view that is always read-only, so that each kernel has one specialization."""
-    return np.frombuffer(memoryview(buffer).toreadonly(), np.uint8)
 
 
 def encode_integers(values: Integers) -> bytes:
@@ -72,17 +40,6 @@ def encode_indices(indices: Indices) -> bytes:
 
 def decode_indices(buffer: Buffer) -> Indices:
     return np.cumsum(decode_integers(buffer)).astype(np.uint32)
-
-
-def encode_planes(values: NDArray[Any]) -> bytes:
-    """Encode numbers of any type as byte planes, so that zstd sees one distribution at a time."""
-    planes = np.ascontiguousarray(values).view(np.uint8).reshape(-1, values.itemsize).T
-    return compress_bytes(np.ascontiguousarray(planes).ravel())
-
-
-def decode_planes(buffer: Buffer, dtype: type[np.generic]) -> NDArray[Any]:
-    planes = decompress_bytes(buffer).reshape(np.dtype(dtype).itemsize, -1)
-    return np.stack(list(planes), axis=1).view(dtype).ravel()
 
 
 @compile_kernel(forceinline=True)

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from dualgap.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Buffer, Indices, Integers, extend_array
+from dualgap.solver.kernels.arrays import Buffer, Indices, Integers
 from dualgap.solver.kernels.codecs import (
     decode_indices,
     decode_integers,
@@ -15,7 +15,7 @@ from dualgap.solver.kernels.codecs import (
     encode_integers,
 )
 from dualgap.solver.kernels.intrinsics import prefetch_element
-from dualgap.solver.kernels.numbering import MISSING, FeatureNumbering
+from dualgap.solver.kernels.numbering import MISSING
 
 _LOOKAHEAD = 32
 
@@ -53,29 +53,28 @@ def gather_table(
 
 
 class TableSum:
-    """The sum of tables with any indices."""
+    """The sum of tables with any indices. It omits rows whose sum is zero."""
 
     def __init__(self, limb_count: int) -> None:
-        self._numbering = FeatureNumbering()
+        self._indices: Indices = np.zeros(0, np.uint32)
         self._sums: Integers = np.zeros((0, limb_count), np.int64)
 
     def add_table(self, table: LimbTable, sign: int = 1) -> None:
-        numbers = self._numbering.number_features(table.indices)
-        self._sums = extend_array(self._sums, self._numbering.count)
-        add_table(self._sums, LimbTable(numbers, table.limbs), sign)
+        limbs = np.array(table.limbs).reshape(self._sums.shape[1], len(table.indices))
+        capacity = len(self._indices) + len(table.indices)
+        indices, sums = np.empty(capacity, np.uint32), np.empty((capacity, len(limbs)), np.int64)
+        count = _merge_rows(self._indices, self._sums, table.indices, limbs, sign, indices, sums)
+        self._indices, self._sums = indices[:count], sums[:count]
 
     def get_table(self) -> LimbTable:
-        indices = self._numbering.get_features()
-        order = np.argsort(indices).astype(np.uint32)
-        return gather_table(self._sums, 0, self._sums.shape[1], order, indices[order])
+        return LimbTable(self._indices.copy(), [limb.copy() for limb in self._sums.T])
 
 
-def add_table(sums: Integers, table: LimbTable, sign: int) -> None:
-    """Add table to the rows of sums that its indices name. They need not ascend."""
-    if len(table.indices) and table.indices.max() >= len(sums):
-        raise ValueError(f"a table has index {table.indices.max()}, but {len(sums)} rows exist")
-    for column, limb in enumerate(table.limbs):
-        _add_column(sums, column, table.indices, limb.reshape(len(table.indices)), sign)
+def add_limb(sums: Integers, indices: Indices, limb: Integers, sign: int) -> None:
+    """Add sign * limb to sums[indices]."""
+    if len(indices) and indices.max() >= len(sums):
+        raise ValueError(f"a table has index {indices.max()}, but {len(sums)} rows exist")
+    _add_limb(sums, indices, limb.reshape(len(indices)), sign)
 
 
 @compile_kernel()
@@ -92,9 +91,51 @@ def find_ranks(indices: Indices, known: Indices) -> Indices:
 
 
 @compile_kernel()
-def _add_column(sums: Integers, column: int, rows: Indices, values: Integers, sign: int) -> None:
-    for index in range(len(rows)):
-        sums[rows[index], column] += sign * values[index]
+def _add_limb(sums: Integers, indices: Indices, limb: Integers, sign: int) -> None:
+    for index in range(len(indices)):
+        sums[indices[index]] += sign * limb[index]
+
+
+@compile_kernel()
+def _merge_rows(
+    left_indices: Indices,
+    left_rows: Integers,
+    right_indices: Indices,
+    right_limbs: Integers,
+    sign: int,
+    indices: Indices,
+    rows: Integers,
+) -> int:
+    """Fill indices and rows with left + sign * right, and return their count."""
+    left = right = count = 0
+    while left < len(left_indices) and right < len(right_indices):
+        # Multiplying by the comparisons avoids an unpredictable branch.
+        left_index, right_index = left_indices[np.uint64(left)], right_indices[np.uint64(right)]
+        has_left, has_right = int(left_index <= right_index), int(right_index <= left_index)
+        union = 0
+        for limb in range(len(right_limbs)):
+            value = has_left * left_rows[np.uint64(left), limb]
+            value += has_right * sign * right_limbs[limb, np.uint64(right)]
+            rows[np.uint64(count), limb] = value
+            union |= value
+        indices[np.uint64(count)] = min(left_index, right_index)
+        left, right, count = left + has_left, right + has_right, count + (union != 0)
+    count = _append_rows(left_indices[left:], left_rows[left:], 1, indices, rows, count)
+    return _append_rows(right_indices[right:], right_limbs.T[right:], sign, indices, rows, count)
+
+
+@compile_kernel()
+def _append_rows(
+    added_indices: Indices, added: Integers, sign: int, indices: Indices, rows: Integers, count: int
+) -> int:
+    for row in range(len(added_indices)):
+        union = 0
+        for limb in range(rows.shape[1]):
+            rows[count, limb] = sign * added[row, limb]
+            union |= added[row, limb]
+        indices[count] = added_indices[row]
+        count += union != 0
+    return count
 
 
 @compile_kernel()

@@ -36,7 +36,8 @@ _LOOKAHEAD = 24
 # Subtracting blocks leaves rounding errors in S_kj, which must not make a share 0 or negative.
 _MIN_SHARE = 2.0**-30
 _MAX_SINGLE = 1e37
-_RECORD_HEADROOM = 1.125
+# Pages beyond the last record are not touched, and take no memory.
+_RECORD_HEADROOM = 2
 
 
 class ModelPayloads(NamedTuple):
@@ -57,20 +58,14 @@ class ShardLists:
 
     def add_new_features(self) -> None:
         def merge_keys(shard: int) -> None:
-            old = np.stack([self.numbers[shard], self.positions[shard]], axis=1).view(np.uint64)
-            merged = np.concatenate(
-                [old.ravel(), *(keys[ends[shard] : ends[shard + 1]] for keys, ends in groups)]
-            )
-            merged.sort()
-            self.numbers[shard], self.positions[shard] = (
-                merged.view(np.uint32).reshape(-1, 2).T.copy()
-            )
+            added = np.concatenate([keys[ends[shard] : ends[shard + 1]] for keys, ends in groups])
+            added.sort()
+            merged = _merge_keys(self.positions[shard], self.numbers[shard], added)
+            self.positions[shard], self.numbers[shard] = merged
 
         features, shard_count = self._numbering.get_features(), len(self.positions)
         if self.count < len(features):
-            starts = (
-                np.linspace(self.count, len(features), self._threads.count + 1).astype(int).tolist()
-            )
+            starts = np.linspace(self.count, len(features), self._threads.count + 1, dtype=int)
             groups = self._threads.map_items(
                 lambda part: _group_keys(features, starts[part], starts[part + 1], shard_count),
                 range(self._threads.count),
@@ -91,14 +86,22 @@ class _Columns(NamedTuple):
 
 
 class LocalModel:
-    """The records of a matrix, which follow from the payloads alone. It outlives a job."""
+    """The records of a matrix, which follow from the payloads alone. It outlives a job.
+
+    pass_inputs identifies what the records were set from, until anything changes them.
+    """
 
     def __init__(self, matrix: LocalMatrix, shard_count: int) -> None:
-        self.shard_count = shard_count
         self.records: Records = np.zeros(0, RECORD_TYPE)
         self._matrix = matrix
-        self._lists = ShardLists(matrix, matrix.numbering, shard_count)
-        self._slots = ShardLists(matrix, matrix.slots, shard_count)
+        self._touched_count = 0
+        self.divide_features(shard_count)
+
+    def divide_features(self, shard_count: int) -> None:
+        self.shard_count = shard_count
+        self.pass_inputs: object = None
+        self._lists = ShardLists(self._matrix, self._matrix.numbering, shard_count)
+        self._slots = ShardLists(self._matrix, self._matrix.slots, shard_count)
         self._columns: dict[int, _Columns] = {}
         self._applied: tuple[object, ...] = ()
 
@@ -108,9 +111,22 @@ class LocalModel:
             self.apply_payloads(problem, payloads, np.zeros(0), None)
         return self.records.view(np.float64).reshape(-1, 4)
 
+    def reserve_records(self) -> None:
+        """Touching new pages can take a second per GB, so a load does it ahead of any round."""
+        count, threads = self._matrix.numbering.count, self._matrix.threads
+        if len(self.records) < count:
+            self.records = self.records[:0].copy()
+            self.records = allocate_aligned((_RECORD_HEADROOM * count,), RECORD_TYPE)
+            self._applied, self.pass_inputs, self._touched_count = (), None, 0
+        if self._touched_count < count:
+            words = self.records.view(np.int64).reshape(-1, 4)[self._touched_count : count]
+            threads.map_items(_clear_limbs, np.array_split(words, threads.count))
+            self._touched_count = count
+
     def clear_sums(self) -> SparseSums:
         """Return zero sums, which occupy all of the records except for the weights."""
-        self._reserve_records()
+        self.pass_inputs = None
+        self.reserve_records()
         words = self.records.view(np.int64).reshape(-1, 4)[: self._matrix.numbering.count]
         self._matrix.threads.map_items(
             _clear_limbs, np.array_split(words, self._matrix.threads.count)
@@ -145,8 +161,9 @@ class LocalModel:
             arrays = self._lists.numbers[shard], columns.ranks, columns.scales, square_sums
             _set_records(model, *arrays, changes, problem.scales.dual_unit, self.records)
 
-        self._applied = ()
-        self._reserve_records()
+        self._applied, self.pass_inputs = (), None
+        self.reserve_records()
+        self.add_new_features()
         self._matrix.threads.map_items(apply_payload, range(self.shard_count))
         self._applied = self._matrix.numbering.count, *payloads
 
@@ -175,19 +192,12 @@ class LocalModel:
                 ),
             )
 
-        self._add_new_features()
+        self.add_new_features()
         return self._matrix.threads.map_items(encode_update, range(self.shard_count))
 
-    def _add_new_features(self) -> None:
+    def add_new_features(self) -> None:
         self._lists.add_new_features()
         self._slots.add_new_features()
-
-    def _reserve_records(self) -> None:
-        self._add_new_features()
-        if len(self.records) < (count := self._matrix.numbering.count):
-            self.records = self.records[:0].copy()
-            self.records = allocate_aligned((int(_RECORD_HEADROOM * count),), RECORD_TYPE)
-            self._applied = ()
 
     def _get_columns(self, shard: int, payload: Buffer) -> _Columns:
         feature_count, cached = self._lists.count + self._slots.count, self._columns.get(shard)
@@ -218,6 +228,21 @@ def _group_keys(
         keys[offsets[shard]] = np.int64(features[number] // divisor) << 32 | number
         offsets[shard] += 1
     return keys, offsets
+
+
+@compile_kernel()
+def _merge_keys(positions: Indices, numbers: Indices, keys: Words) -> tuple[Indices, Indices]:
+    """Return positions and numbers with those of the ascending keys inserted."""
+    count, old, new = len(positions) + len(keys), 0, 0
+    merged_positions, merged_numbers = np.empty(count, np.uint32), np.empty(count, np.uint32)
+    for index in range(count):
+        if old == len(positions) or (new < len(keys) and keys[new] >> 32 < positions[old]):
+            merged_positions[index], merged_numbers[index] = keys[new] >> 32, keys[new]
+            new += 1
+        else:
+            merged_positions[index], merged_numbers[index] = positions[old], numbers[old]
+            old += 1
+    return merged_positions, merged_numbers
 
 
 @compile_kernel()

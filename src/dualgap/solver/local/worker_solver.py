@@ -75,6 +75,7 @@ class WorkerSolver:
     ) -> None:
         """selection has the blocks of groups. labels are the job's class labels, if known."""
         self.matrix.add_groups(groups)
+        self._model.reserve_records()
         added = (item for item in selection if not item.is_retired)
         self.select_blocks([*self._summed, *added], labels or self._summed_labels)
 
@@ -113,7 +114,7 @@ class WorkerSolver:
         if step.payloads:
             model.get_weights(step.problem, step.payloads)
         else:
-            model.clear_sums()
+            model.add_new_features()
 
     def compute_statistics(self, step: StepInput, clock: Clock) -> StepResult:
         problem, scanner = step.problem, self._create_scanner(step, step.problem.is_warm)
@@ -145,11 +146,23 @@ class WorkerSolver:
 
         last is this worker's result in the step that gave the model, if it was included.
         """
-        self.select_blocks(step.selection, step.problem.class_labels or (0.0, 1.0))
         updates = last.updates if last else None
-        self._get_model(step.problem).apply_payloads(
-            step.problem, step.payloads, self._square_sums, updates
-        )
+        self.apply_model(step.problem, step.payloads, step.selection, updates)
+
+    def apply_model(
+        self,
+        problem: Problem,
+        payloads: Sequence[ModelPayloads],
+        selection: Sequence[BlockSelection],
+        last_updates: Sequence[bytes] | None,
+    ) -> None:
+        """Do the work of prepare_step, unless it has been done with these arguments."""
+        model = self._get_model(problem)
+        inputs = problem, self.matrix.numbering.count, payloads, selection, last_updates
+        self.select_blocks(selection, problem.class_labels or (0.0, 1.0))
+        if model.pass_inputs != inputs:
+            model.apply_payloads(problem, payloads, self._square_sums, last_updates)
+            model.pass_inputs = inputs
 
     def solve_step(
         self, step: StepInput, last: StepResult | None, seed: int, clock: Clock
@@ -169,6 +182,7 @@ class WorkerSolver:
             problem.scales.sparse,
             parameters.repair,
         )
+        self._model.pass_inputs = None
         shared = create_sparse_state(self._model.records, self.matrix.slots.count)
         model = self._create_dense_model(step, last)
         runner = PassRunner(
@@ -205,7 +219,7 @@ class WorkerSolver:
 
     def _get_model(self, problem: Problem) -> LocalModel:
         if self._model.shard_count != problem.shard_count:
-            self._model = LocalModel(self.matrix, problem.shard_count)
+            self._model.divide_features(problem.shard_count)
         return self._model
 
     def _create_scanner(self, step: StepInput, has_sparse_weights: bool) -> BlockScanner:

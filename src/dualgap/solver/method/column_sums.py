@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from dualgap.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import (
     DUAL_CHANNEL,
@@ -35,45 +36,52 @@ class ColumnSums(NamedTuple):
 
     def compute_shared(self) -> Floats:
         """Return v."""
-        shared = self.binary.limbs[DUAL_CHANNEL].astype(np.float64)
-        shared[self.valued.indices] += self._combine_limbs(DUAL_CHANNEL)
-        shared *= self.problem.scales.dual_unit
+        unit = self.problem.scales.dual_unit
+        shared: Floats = np.multiply(self.binary.limbs[DUAL_CHANNEL], unit)
+        shared[self.valued.indices] += self._combine_limbs(DUAL_CHANNEL) * unit
         return shared
 
     def repair_shared(self, repair: DualRepair) -> tuple[Floats, Floats]:
         """Return v of the repaired duals, and a bound on its error."""
-        count, ranks = len(self.binary.indices), self.valued.indices
-        values, errors = np.zeros(count), np.zeros(count)
-        factors = repair.scale, repair.upper_share, -repair.lower_share
-        for channel, factor in zip(
-            (DUAL_CHANNEL, UPPER_CHANNEL, LOWER_CHANNEL), factors, strict=True
-        ):
-            if factor:
-                binary = factor * self.binary.limbs[channel]
-                valued = factor * self._combine_limbs(channel)
-                values += binary
+        unit, ranks = self.problem.scales.dual_unit, self.valued.indices
+        factors = float(repair.scale), float(repair.upper_share), -float(repair.lower_share)
+        duals, upper, lower = self.binary.limbs
+        values, errors = _combine_channels(duals, upper, lower, factors, unit)
+        for channel in (DUAL_CHANNEL, UPPER_CHANNEL, LOWER_CHANNEL):
+            if factor := factors[channel]:
+                valued = factor * self._combine_limbs(channel) * unit
                 values[ranks] += valued
-                errors += _RELATIVE_ERROR * abs(binary)
                 errors[ranks] += _RELATIVE_ERROR * abs(valued)
-                errors[ranks] += abs(factor) * self._bound_rounding_error(self.scales)
-        return values * self.problem.scales.dual_unit, errors * self.problem.scales.dual_unit
+                errors[ranks] += abs(factor) * self._bound_rounding_error() * unit
+        return values, errors
 
     def compute_square_sums(self) -> tuple[Floats, Floats]:
         """Return S_j, and the sum of the weights of the column's rows."""
-        limits: Integers = self.binary.limbs[UPPER_CHANNEL] + self.binary.limbs[LOWER_CHANNEL]
-        square_sums, weight_sums = limits.astype(np.float64), limits.astype(np.float64)
-        square_sums[self.valued.indices] += self._combine_limbs(SQUARE_CHANNEL)
-        weight_sums[self.valued.indices] += self.valued.limbs[WEIGHT_LIMB]
-        limit_scale = self.problem.scales.limit_scale
-        return square_sums / limit_scale, weight_sums / limit_scale
+        weight_sums = self._sum_limits()
+        square_sums = weight_sums.copy()
+        square_sums[self.valued.indices] += self._sum_valued_squares()
+        weight_sums[self.valued.indices] += self.valued.limbs[WEIGHT_LIMB] / self._limit_scale
+        return square_sums, weight_sums
 
     def bound_norms(self) -> Floats:
         """Bound sqrt(S_j) from above. A row's limits are up to 2 below its scaled weight."""
-        square_sums, _ = self.compute_square_sums()
-        row_error = 2 * self.problem.row_count / self.problem.scales.limit_scale
+        bounds, row_error = self._sum_limits(), 2 * self.problem.row_count / self._limit_scale
         errors = row_error * (1 + 1 / self.square_scales[0])
-        square_sums[self.valued.indices] += errors
-        return np.sqrt((square_sums + row_error) * (1 + _RELATIVE_ERROR))
+        bounds[self.valued.indices] += self._sum_valued_squares() + errors
+        bounds += row_error
+        bounds *= 1 + _RELATIVE_ERROR
+        return np.sqrt(bounds, out=bounds)
+
+    @property
+    def _limit_scale(self) -> float:
+        return self.problem.scales.limit_scale
+
+    def _sum_limits(self) -> Floats:
+        limits = self.binary.limbs[UPPER_CHANNEL] + self.binary.limbs[LOWER_CHANNEL]
+        return limits / self._limit_scale
+
+    def _sum_valued_squares(self) -> Floats:
+        return self._combine_limbs(SQUARE_CHANNEL) / self._limit_scale
 
     def _combine_limbs(self, channel: int) -> Floats:
         value_scale, fraction_scale = (
@@ -83,5 +91,18 @@ class ColumnSums(NamedTuple):
         sums: Floats = (low / np.maximum(1.0, fraction_scale) + high) / value_scale
         return sums
 
-    def _bound_rounding_error(self, scales: tuple[float | Floats, float | Floats]) -> Floats:
-        return np.asarray(self.problem.row_count / (scales[0] * np.maximum(1.0, scales[1])))
+    def _bound_rounding_error(self) -> Floats:
+        value_scale, fraction_scale = self.scales
+        return np.asarray(self.problem.row_count / (value_scale * np.maximum(1.0, fraction_scale)))
+
+
+@compile_kernel()
+def _combine_channels(
+    duals: Integers, upper: Integers, lower: Integers, factors: tuple[float, ...], unit: float
+) -> tuple[Floats, Floats]:
+    values, errors = np.empty(len(duals)), np.empty(len(duals))
+    for index in range(len(duals)):
+        terms = factors[0] * duals[index], factors[1] * upper[index], factors[2] * lower[index]
+        values[index] = (terms[0] + terms[1] + terms[2]) * unit
+        errors[index] = _RELATIVE_ERROR * (abs(terms[0]) + abs(terms[1]) + abs(terms[2])) * unit
+    return values, errors

@@ -10,15 +10,14 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from dualgap.data.byte_planes import decode_planes, encode_planes
 from dualgap.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Buffer, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.codecs import (
     decode_indices,
     decode_integers,
-    decode_planes,
     encode_indices,
     encode_integers,
-    encode_planes,
 )
 from dualgap.solver.method.columns import compute_column, convert_to_grid
 from dualgap.solver.parameters import ProximalParameters

@@ -5,20 +5,19 @@ from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
+from dualgap.data.byte_planes import decode_planes, encode_planes
 from dualgap.errors import FormatVersionError
 from dualgap.solver.certificate.bounds import summarize_columns
 from dualgap.solver.kernels.arrays import Buffer, Floats, Indices, Integers, Singles
 from dualgap.solver.kernels.codecs import (
     decode_integers,
-    decode_planes,
     encode_integers,
-    encode_planes,
 )
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, DUAL_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.limb_tables import (
     LimbTable,
-    TableSum,
     create_empty_table,
     decode_tables,
     encode_tables,
@@ -26,9 +25,10 @@ from dualgap.solver.kernels.limb_tables import (
 )
 from dualgap.solver.kernels.numbering import MISSING
 from dualgap.solver.method.anchor import (
-    AGE,
     ANCHOR_ROW_COUNT,
+    AVERAGE,
     CENTER,
+    SOLUTION,
     create_anchor,
     measure_columns,
     move_anchor,
@@ -59,11 +59,12 @@ from dualgap.storage.weights import encode_weight_part
 
 FORMAT_VERSION = 4
 # The parts of a stored state. Workers read the first two, and model readers the third.
-MODEL_PART, COLUMNS_PART, WEIGHTS_PART, LIMITS_PART, DUALS_PART = range(5)
+MODEL_PART, COLUMNS_PART, WEIGHTS_PART, LIMITS_PART, DUALS_PART = PARTS = range(5)
 # Temporary arrays of this many columns stay in the cache, and add nothing to the peak memory.
 _CHUNK_SIZE = 2**14
 _STARTING_WEIGHT_BITS = 40
-_MAX_OFFSET = float(np.finfo(np.float32).max)
+_MAX_OFFSET = 3e38
+PackedAnchor = NDArray[np.uint16]
 
 
 class _StoredDuals(msgspec.Struct, frozen=True):
@@ -78,35 +79,53 @@ class ShardState:
     """summary is None until the statistics are complete. Until then, columns and weights are the
     job's starting model, and afterwards columns lists the columns of sums.
 
-    anchor has the rows of anchor.py, relative to weights. parts is the stored form.
+    parts has the first parts of the stored form, and at least the two that workers read.
     """
 
     index: int
     sums: ColumnSums
     columns: ShardColumns
     weights: Floats
-    anchor: Singles
+    anchor: PackedAnchor
     summary: ColumnSummary | None
     parts: tuple[Buffer, ...]
 
+    def encode_part(self, part: int) -> Buffer:
+        if part < len(self.parts):
+            return self.parts[part]
+        if part == WEIGHTS_PART:
+            features = self.columns.positions.astype(np.int64) * self.sums.problem.shard_count
+            return encode_weight_part(features + self.index, self.weights + 0.0)
+        binary, valued = self.sums.binary, self.sums.valued
+        if part == LIMITS_PART:
+            return encode_tables(
+                LimbTable(binary.indices, binary.limbs[1:]),
+                LimbTable(valued.indices, valued.limbs[DUAL_LIMB_COUNT:]),
+            )
+        duals = binary.limbs[0], *valued.limbs[:DUAL_LIMB_COUNT]
+        limbs = [memoryview(encode_integers(limb)) for limb in duals]
+        anchor = [memoryview(encode_planes(row)) for row in self.anchor]
+        return msgspec.msgpack.encode(_StoredDuals(FORMAT_VERSION, limbs, anchor, self.summary))
+
     def create_update_sum(self) -> UpdateSum:
-        return StatisticsSum() if self.summary is None else DualSum(len(self.weights))
+        return StatisticsSum() if self.summary is None else DualSum(self.sums.binary.limbs[0])
 
     def add_updates(self, total: UpdateSum) -> ColumnSums:
-        """Return the sums of the next state."""
+        """Return the sums of the next state. This uses up total."""
         binary, valued = self.sums.binary, self.sums.valued
         if isinstance(total, StatisticsSum):
-            valued = valued._replace(indices=binary.indices[valued.indices])
-            binary, valued = (
-                _merge_tables(binary, total.binary),
-                _merge_tables(valued, total.valued),
-            )
-            return create_shard_sums(self.sums.problem, binary, valued)
-        duals = [
-            binary.limbs[0] + total.binary[:, 0],
-            *(valued.limbs[:DUAL_LIMB_COUNT] + total.valued[valued.indices].T),
-        ]
-        return _replace_duals(self.sums, duals)
+            # Columns whose rows have all been subtracted disappear.
+            total.binary.add_table(binary)
+            total.valued.add_table(LimbTable(binary.indices[valued.indices], valued.limbs))
+            tables = total.binary.get_table(), total.valued.get_table()
+            return create_shard_sums(self.sums.problem, *tables)
+        changes, duals = total.valued.get_table(), np.array(valued.limbs[:DUAL_LIMB_COUNT])
+        ranks = find_ranks(changes.indices, valued.indices)
+        duals[:, ranks[ranks != MISSING]] += np.array(changes.limbs)[:, ranks != MISSING]
+        return self.sums._replace(
+            binary=LimbTable(binary.indices, [total.binary, *binary.limbs[1:]]),
+            valued=LimbTable(valued.indices, [*duals, *valued.limbs[DUAL_LIMB_COUNT:]]),
+        )
 
     def reduce_updates(
         self, sums: ColumnSums, proximal: ProximalParameters, absent_share: float
@@ -128,11 +147,11 @@ class ShardState:
     ) -> "ShardState":
         """Return the next state, given its sums. proximal is that of this state."""
         if step.proximal is None:
-            return _encode_sums(replace(self, sums=sums), self.parts[:LIMITS_PART])
+            return replace(self, sums=sums, parts=self.parts[:WEIGHTS_PART])
         base = self._start_model(sums, step.resets_weights) if self.summary is None else self
         count = len(base.weights)
         model = ShardModel(step.proximal, np.empty(count, np.int64), np.empty(count, np.int64))
-        weights, offsets = np.empty(count), np.empty((ANCHOR_ROW_COUNT, count), np.float32)
+        weights, packed = np.empty(count), np.empty_like(base.anchor)
         for part, scales, anchor, base_shared, shared in base._split_columns(sums):
             solution = base.weights[part]
             if step.kind == StepKind.SOLVE:
@@ -143,18 +162,16 @@ class ShardState:
             model.weight_indices[part], model.drift_indices[part], weights[part] = quantize_model(
                 step.proximal, scales, solution, anchor[CENTER], shared, base_shared
             )
-            anchor[:AGE] -= weights[part]
-            offsets[:, part] = anchor.clip(-_MAX_OFFSET, _MAX_OFFSET)
-        state = replace(base, sums=sums, weights=weights, anchor=offsets)
-        state = replace(state, summary=summarize_columns(sums, step.repair, weights))
-        parts = encode_model(model), base.parts[COLUMNS_PART], state._encode_weights()
-        return _encode_sums(state, (*parts, *base.parts[LIMITS_PART:DUALS_PART]))
+            packed[:, part] = _pack_anchor(anchor, weights[part])
+        summary = summarize_columns(sums, step.repair, weights)
+        parts = encode_model(model), base.parts[COLUMNS_PART]
+        return ShardState(self.index, sums, base.columns, weights, packed, summary, parts)
 
     def _start_model(self, sums: ColumnSums, resets_weights: bool) -> "ShardState":
         """Return the starting weights on the complete sums. Only COLUMNS_PART is valid."""
         columns = create_columns(sums.binary.indices, *sums.compute_square_sums())
         weights = self._select_weights(columns.positions) * (not resets_weights)
-        anchor = np.zeros((ANCHOR_ROW_COUNT, len(weights)), np.float32)
+        anchor = np.zeros((ANCHOR_ROW_COUNT, len(weights)), np.uint16)
         return ShardState(
             self.index, sums, columns, weights, anchor, None, (b"", encode_columns(columns))
         )
@@ -173,15 +190,8 @@ class ShardState:
         base_shared, shared = self.sums.compute_shared(), sums.compute_shared()
         for start in range(0, len(shared), _CHUNK_SIZE):
             part = slice(start, start + _CHUNK_SIZE)
-            anchor = self.anchor[:, part].astype(np.float64)
-            anchor[:AGE] += self.weights[part]
+            anchor = _unpack_anchor(self.anchor[:, part], self.weights[part])
             yield part, self.columns.scales[:, part].copy(), anchor, base_shared[part], shared[part]
-
-    def _encode_weights(self) -> bytes:
-        features = (
-            self.columns.positions.astype(np.int64) * self.sums.problem.shard_count + self.index
-        )
-        return encode_weight_part(features, self.weights + 0.0)
 
 
 def create_shard_sums(problem: Problem, binary: LimbTable, valued: LimbTable) -> ColumnSums:
@@ -200,10 +210,8 @@ def create_shard_state(
 ) -> ShardState:
     """Return the state before the first step. features ascends, and has the starting weights."""
     is_own = (features % problem.shard_count == index) & ~np.isin(features, problem.dense_features)
-    positions, weights = (
-        (features[is_own] // problem.shard_count).astype(np.uint32),
-        weights[is_own],
-    )
+    positions = (features[is_own] // problem.shard_count).astype(np.uint32)
+    weights = weights[is_own]
     columns = create_columns(positions, np.ones(len(weights)), np.ones(len(weights)))
     resolution = float(abs(weights).max(initial=0.0)) * 2.0**-_STARTING_WEIGHT_BITS
     proximal, zeros = ProximalParameters(weight_resolution=resolution), np.zeros(len(weights))
@@ -214,13 +222,14 @@ def create_shard_state(
     sums = create_shard_sums(
         problem, *map(create_empty_table, (BINARY_LIMB_COUNT, VALUED_LIMB_COUNT))
     )
-    state = ShardState(index, sums, columns, weights, np.zeros((0, 0), np.float32), None, ())
-    return _encode_sums(state, (encode_model(model), encode_columns(columns), b""))
+    parts = encode_model(model), encode_columns(columns)
+    return ShardState(index, sums, columns, weights, np.zeros((0, 0), np.uint16), None, parts)
 
 
 def continue_shard_state(problem: Problem, previous: ShardState) -> ShardState:
     """Return the first state of a job with keeps_sums. Its model has the payloads of previous."""
-    return replace(previous, sums=previous.sums._replace(problem=problem), summary=None)
+    sums, parts = previous.sums._replace(problem=problem), previous.parts[:WEIGHTS_PART]
+    return replace(previous, sums=sums, anchor=previous.anchor[:0, :0], summary=None, parts=parts)
 
 
 def decode_shard_state(problem: Problem, index: int, parts: Sequence[Buffer]) -> ShardState:
@@ -231,45 +240,28 @@ def decode_shard_state(problem: Problem, index: int, parts: Sequence[Buffer]) ->
         )
     binary, valued = decode_tables(parts[LIMITS_PART])
     duals = [decode_integers(limb) for limb in stored.limbs]
-    binary, valued = (
-        binary._replace(limbs=[duals[0], *binary.limbs]),
-        valued._replace(limbs=[*duals[1:], *valued.limbs]),
-    )
+    binary = LimbTable(binary.indices, [duals[0], *binary.limbs])
+    valued = LimbTable(valued.indices, [*duals[1:], *valued.limbs])
     sums = ColumnSums(problem, binary, valued, problem.scales.sparse, problem.scales.squares)
     columns = decode_columns(parts[COLUMNS_PART])
     weights = compute_weights(decode_model(parts[MODEL_PART]), columns.scales)
-    anchor = np.array([decode_planes(row, np.float32) for row in stored.anchor], np.float32)
+    anchor = np.array([decode_planes(row, np.uint16) for row in stored.anchor], np.uint16)
     return ShardState(index, sums, columns, weights, anchor, stored.summary, tuple(parts))
 
 
-def _merge_tables(table: LimbTable, changes: TableSum) -> LimbTable:
-    """Columns whose rows have all been subtracted disappear."""
-    changes.add_table(table)
-    merged = changes.get_table()
-    changes.add_table(table, -1)
-    return merged
+def _pack_anchor(anchor: Floats, weights: Floats) -> PackedAnchor:
+    """Return the upper halves of float32 differences from the weights. This changes anchor.
+
+    Any anchor is valid, so rounding it only perturbs the momentum, by 0.2%.
+    """
+    anchor[AVERAGE] -= anchor[SOLUTION]
+    anchor[:AVERAGE] -= weights
+    bits = anchor.clip(-_MAX_OFFSET, _MAX_OFFSET, out=anchor).astype(np.float32).view(np.uint32)
+    return ((bits + 2**15) >> 16).astype(np.uint16)
 
 
-def _replace_duals(sums: ColumnSums, duals: Sequence[Integers]) -> ColumnSums:
-    return sums._replace(
-        binary=sums.binary._replace(limbs=[duals[0], *sums.binary.limbs[1:]]),
-        valued=sums.valued._replace(limbs=[*duals[1:], *sums.valued.limbs[DUAL_LIMB_COUNT:]]),
-    )
-
-
-def _encode_sums(state: ShardState, parts: Sequence[Buffer]) -> ShardState:
-    """Complete parts, which ends before LIMITS_PART or before DUALS_PART."""
-    binary, valued = state.sums.binary, state.sums.valued
-    if len(parts) == LIMITS_PART:
-        limits = (
-            binary._replace(limbs=binary.limbs[1:]),
-            valued._replace(limbs=valued.limbs[DUAL_LIMB_COUNT:]),
-        )
-        parts = [*parts, encode_tables(*limits)]
-    limbs = [
-        memoryview(encode_integers(limb))
-        for limb in (binary.limbs[0], *valued.limbs[:DUAL_LIMB_COUNT])
-    ]
-    anchor = [memoryview(encode_planes(row)) for row in state.anchor if state.summary is not None]
-    stored = _StoredDuals(FORMAT_VERSION, limbs, anchor, state.summary)
-    return replace(state, parts=(*parts, msgspec.msgpack.encode(stored)))
+def _unpack_anchor(packed: PackedAnchor, weights: Floats) -> Floats:
+    anchor = (packed.astype(np.uint32) << 16).view(np.float32).astype(np.float64)
+    anchor[:AVERAGE] += weights
+    anchor[AVERAGE] += anchor[SOLUTION]
+    return anchor

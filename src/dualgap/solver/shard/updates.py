@@ -4,15 +4,13 @@ An update is two limb tables, binary and valued. Those of the statistics are ind
 and all others by the rank among the shard's nonempty columns.
 """
 
-import numpy as np
-
 from dualgap.solver.kernels.arrays import Buffer, Integers
 from dualgap.solver.kernels.fixed_point import (
     BINARY_LIMB_COUNT,
     DUAL_LIMB_COUNT,
     VALUED_LIMB_COUNT,
 )
-from dualgap.solver.kernels.limb_tables import TableSum, add_table, decode_tables
+from dualgap.solver.kernels.limb_tables import TableSum, add_limb, decode_tables
 
 
 class StatisticsSum:
@@ -25,13 +23,15 @@ class StatisticsSum:
 
 
 class DualSum:
-    def __init__(self, column_count: int) -> None:
-        self.binary: Integers = np.zeros((column_count, 1), np.int64)
-        self.valued: Integers = np.zeros((column_count, DUAL_LIMB_COUNT), np.int64)
+    """binary begins as a copy of the base's sums. Few columns are valued."""
+
+    def __init__(self, base_binary: Integers) -> None:
+        self.binary, self.valued = base_binary.copy(), TableSum(DUAL_LIMB_COUNT)
 
     def add_update(self, payload: Buffer, sign: int) -> None:
-        for total, table in zip((self.binary, self.valued), decode_tables(payload), strict=True):
-            add_table(total, table, sign)
+        binary, valued = decode_tables(payload)
+        add_limb(self.binary, binary.indices, binary.limbs[0], sign)
+        self.valued.add_table(valued, sign)
 
 
 UpdateSum = StatisticsSum | DualSum
