@@ -2,6 +2,8 @@
 
 import itertools
 import math
+import statistics
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
@@ -80,19 +82,23 @@ class WorkerRunner:
             for owner, share in zip(list_owners(manifest), shares, strict=True)
         )
 
+        # The job gave few blocks to slow workers, and the audit would wait for a shard on one.
+        counts = Counter[str]()
+        for group in manifest.groups:
+            counts[group.worker_id] += len(group.block_ids)
+        median_count = statistics.median(counts[node_id] for node_id in by_id)
+        auditors = [worker for worker in workers if 2 * counts[worker.node_id] >= median_count]
+
         async def audit_shard(index: int) -> ShardAudit:
             request = AuditShard(create_operation_id(), index, sources)
-            return await self._run_operation([workers[index % len(workers)]], request)
+            return await self._run_operation([auditors[index % len(auditors)]], request)
 
         async def audit_share(worker: NodeStatus, share: AuditShare) -> RowAudit:
             return (await self._run_operation([worker], share)).rows
 
-        results: list[Any] = await gather_results(
-            [
-                gather_results(itertools.starmap(audit_share, sources)),
-                map_concurrently(audit_shard, range(len(manifest.shards)), 2 * len(workers)),
-            ]
-        )
+        rows = gather_results(itertools.starmap(audit_share, sources))
+        shards = map_concurrently(audit_shard, range(len(manifest.shards)), 4 * len(auditors))
+        results: list[Any] = await gather_results([rows, shards])
         return results[0], results[1]
 
     async def _run_operation(

@@ -14,6 +14,7 @@ from dualgap.protocol.records import Version
 from dualgap.solver.certificate.audit import audit_totals
 from dualgap.solver.certificate.bounds import Bounds
 from dualgap.storage.digests import Digest
+from dualgap.tasks import TaskSet
 
 # The audit adds the same terms as the workers, but in another order.
 BOUND_RELATIVE_TOLERANCE = 1e-10
@@ -89,8 +90,10 @@ async def _recompute_manifest(
 ) -> tuple[list[str], Bounds]:
     manifest, plan = await read_manifest(connection.blobs, digest)
     assert manifest.base_solver is not None and manifest.step is not None
-    blocks = await read_blocks(connection.blobs, plan.partitions)
-    rows, shards = await runner.audit_manifest(digest, manifest)
+    with TaskSet() as tasks:
+        audit = tasks.start_task(runner.audit_manifest(digest, manifest))
+        blocks = await read_blocks(connection.blobs, plan.partitions)
+        rows, shards = await audit
     mismatches, bounds = audit_totals(
         plan.problem, manifest.solver, rows, shards, manifest.base_solver, manifest.step
     )

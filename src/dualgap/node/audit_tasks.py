@@ -34,6 +34,7 @@ from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Buffer, Digest
+from dualgap.tasks import TaskSet
 
 READ_TIMEOUT = 60.0
 RETRY_TIMEOUT = 15.0
@@ -70,30 +71,35 @@ class AuditTasks:
     async def audit_share(self, request: AuditShare) -> tuple[RowAudit, list[bytes]]:
         """Also return an update for each shard."""
         manifest, plan = await read_manifest(self._blobs, request.manifest)
-        index, threads = create_weight_index(plan, manifest), Threads(self._thread_count)
-        blocks = list(chain.from_iterable(await read_plan_blocks(self._blobs, plan)))
         owners = list_owners(manifest)[request.share_index :: request.share_count]
         groups = [group for group in manifest.groups if group.worker_id in owners]
-        weights = await read_weights(self._blobs, index)
-        auditor = RowAuditor(plan.problem, manifest.solver, weights, index.intercept, threads)
+        block_ids = {block_id for group in groups for block_id in group.block_ids}
+        partitions = await read_plan_blocks(self._blobs, plan, block_ids)
+        blocks = {block.block_id: block for block in chain.from_iterable(partitions)}
         decoding_threads = Threads(self._thread_count)
+
+        async def create_auditor() -> RowAuditor:
+            index, threads = create_weight_index(plan, manifest), Threads(self._thread_count)
+            weights = await read_weights(self._blobs, index)
+            return RowAuditor(plan.problem, manifest.solver, weights, index.intercept, threads)
 
         async def add_batch(duals: dict[int, Duals], batch: list[Block]) -> None:
             contents = await self._read_rows(batch)
             rows = await run_blocking(decode_groups, batch, contents, decoding_threads)
             block_duals = [duals[block.block_id] for block in batch]
-            await run_blocking(
-                auditor.add_groups, rows, list(map(select_block, batch)), block_duals
-            )
+            selection = list(map(select_block, batch))
+            await run_blocking((await auditor).add_groups, rows, selection, block_duals)
 
-        # A chunk of duals may span any blocks of its group, so each group's are read at once.
-        for group in groups:
-            read = partial(read_duals, self._blobs, [group], blocks, READ_TIMEOUT)
-            add_blocks = partial(add_batch, await retry_unavailable(read, RETRY_TIMEOUT))
-            members = (blocks[block_id] for block_id in group.block_ids)
-            batches = batch_blocks(members, 2 * SCAN_BATCH_SIZE * self._thread_count)
-            await map_concurrently(add_blocks, batches, CONCURRENT_BATCH_COUNT)
-        return await run_blocking(auditor.finish_audit)
+        with TaskSet() as tasks:
+            auditor = tasks.start_task(create_auditor())
+            # A chunk of duals may span any blocks of its group, so each group's are read at once.
+            for group in groups:
+                read = partial(read_duals, self._blobs, [group], blocks, READ_TIMEOUT)
+                add_blocks = partial(add_batch, await retry_unavailable(read, RETRY_TIMEOUT))
+                members = (blocks[block_id] for block_id in group.block_ids)
+                batches = batch_blocks(members, 2 * SCAN_BATCH_SIZE * self._thread_count)
+                await map_concurrently(add_blocks, batches, CONCURRENT_BATCH_COUNT)
+            return await run_blocking((await auditor).finish_audit)
 
     async def audit_shard(
         self, digest: Digest, index: int, updates: Iterable[Callable[[], Awaitable[Buffer]]]

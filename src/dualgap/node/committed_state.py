@@ -1,11 +1,9 @@
 """Reads blocks and shards from blobs."""
 
-from collections.abc import Callable, Iterator, Sequence
-from itertools import chain
+from collections.abc import Callable, Container, Iterator, Sequence
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from dualgap.concurrency import gather_results, map_concurrently, run_blocking
@@ -16,6 +14,7 @@ from dualgap.protocol.manifest import (
     Manifest,
     Plan,
     ShardParts,
+    compute_block_key,
     enumerate_blocks,
 )
 from dualgap.protocol.records import BlockList, Partition
@@ -60,16 +59,30 @@ async def find_manifest(blobs: BlobClient, digest: Digest) -> tuple[Manifest, Pl
     return await _add_plan(blobs, decode_record(content, Manifest))
 
 
-async def read_plan_blocks(blobs: BlobClient, plan: Plan) -> Iterator[list[Block]]:
-    """Like read_partition_blocks, with the plan's weight scales, and then its retired blocks."""
-    parts = await read_partition_blocks(blobs, plan.partitions + plan.retired_partitions)
+async def read_plan_blocks(
+    blobs: BlobClient, plan: Plan, selected_ids: Container[int] = range(2**63 - 1)
+) -> Iterator[list[Block]]:
+    """Return an iterator that decodes one partition at a time, and the retired ones last."""
+    partitions = plan.partitions + plan.retired_partitions
+    block_lists = await _read_block_lists(blobs, partitions)
     scales = plan.weight_scales + plan.retired_weight_scales
 
-    def scale_blocks(index: int, blocks: list[Block]) -> list[Block]:
-        is_retired = index >= len(plan.partitions)
-        return [replace(item, weight_scale=scales[index], is_retired=is_retired) for item in blocks]
+    def decode_partitions() -> Iterator[list[Block]]:
+        first_id = 0
+        for position, block_list in enumerate(block_lists):
+            partition, is_retired = partitions[position], position >= len(plan.partitions)
+            identity, rate = partition.identity, partition.negative_sampling_rate
+            blocks = []
+            for index, reference in enumerate(block_list.blocks):
+                if (block_id := first_id + index) in selected_ids:
+                    key = compute_block_key(identity, index, reference)
+                    blocks.append(
+                        Block(block_id, key, reference, rate, scales[position], is_retired)
+                    )
+            yield blocks
+            first_id += len(block_list.blocks)
 
-    return map(scale_blocks, range(len(scales)), parts)
+    return decode_partitions()
 
 
 async def read_sparse_weights(
@@ -101,24 +114,15 @@ async def read_sparse_weights(
 
 async def read_blocks(blobs: BlobClient, partitions: Sequence[Partition]) -> list[Block]:
     """Return the references of all blocks, indexed by block id."""
-    return list(chain.from_iterable(await read_partition_blocks(blobs, partitions)))
+    return enumerate_blocks(partitions, await _read_block_lists(blobs, partitions))
 
 
-async def read_partition_blocks(
+async def _read_block_lists(
     blobs: BlobClient, partitions: Sequence[Partition]
-) -> Iterator[list[Block]]:
-    """Return an iterator that decodes the references of one partition at a time."""
+) -> Iterator[BlockList]:
     ranges = [create_whole_range(partition.block_list) for partition in partitions]
     contents = await blobs.get_ranges(ranges, RECORD_TIMEOUT)
-
-    def decode_partitions() -> Iterator[list[Block]]:
-        block_count = 0
-        for partition, content in zip(partitions, contents, strict=True):
-            block_list = decode_record(content, BlockList)
-            yield enumerate_blocks([partition], [block_list], block_count)
-            block_count += len(block_list.blocks)
-
-    return decode_partitions()
+    return (decode_record(content, BlockList) for content in contents)
 
 
 async def read_shard(
