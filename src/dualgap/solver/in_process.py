@@ -141,7 +141,8 @@ class InProcessJob:
             if parameters.is_statistics:
                 return solver.compute_statistics(step, clock)
             solver.prepare_step(step, last)
-            return solver.solve_step(step, last, self._round_count * 100_003 + worker, clock)
+            seed = self._round_count * 100_003 + worker
+            return solver.encode_updates(solver.solve_step(step, last, seed, clock))
 
         results = dict(zip(steps, self._threads.map_items(run_worker, steps), strict=True))
         reports, bounds, gap = [result.report for result in results.values()], None, None

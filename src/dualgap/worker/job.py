@@ -1,10 +1,9 @@
 """A worker's part of an attempt: load, pull, solve, and stage the result."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from itertools import chain
 
-import numpy as np
 import xxhash
 
 from dualgap.concurrency import gather_results, run_blocking
@@ -95,35 +94,39 @@ class WorkerJob:
         if self._problem.is_warm or request.phase != "statistics":
             payloads, model_byte_count = await self._exchange.pull_model(control)
         timer.end_phase("pull")
-
-        def run_step() -> tuple[StepInput, StepResult]:
-            values = duals[0] if len(duals) == 1 else np.concatenate(duals)
-            step = StepInput(self._problem, request.parameters, payloads, selected.items, values)
-            return step, self._compute_result(control, step, timer)
-
-        async with store.lock:
-            if not store.blocks.keys() >= set(selected.keys):
-                raise UnavailableError("another job has replaced the rows of this attempt")
-            step, result = await run_blocking(run_step)
-        group, dual_byte_count = None, 0
-        if not request.is_evaluation:
-            staging = self._stage_duals(request, step, selected, result, timer)
-            staged, _ = await gather_results(
-                [staging, self._exchange.push_updates(control, result.updates)]
-            )
-            assert staged is not None
-            group, dual_byte_count = staged
-            timer.end_phase("push")
-            self._finished = request, result.updates
-            self._sending_seconds = timer.phase_seconds["encode"] + timer.phase_seconds["push"]
-            self._preparation.start_task(
-                self._prepare_next_pass(request, assigned_ids, payloads, result.updates)
-            )
+        staged_group, dual_content = None, b""
+        with TaskSet() as tasks:
+            async with store.lock:
+                if not store.blocks.keys() >= set(selected.keys):
+                    raise UnavailableError("another job has replaced the rows of this attempt")
+                if len(duals) > 1:
+                    duals = [await run_blocking(store.solver.concatenate_duals, duals)]
+                step = StepInput(
+                    self._problem, request.parameters, payloads, selected.items, *duals
+                )
+                result = await run_blocking(self._compute_result, control, step, timer)
+                # The duals are the larger transfer, so they leave while the updates are encoded.
+                transfers: list[Awaitable[object]] = []
+                if staged := await self._stage_duals(request, step, selected, result):
+                    staged_group, dual_content = staged
+                    put = self._blobs.put_blob(dual_content, request.stamp, request.timeout)
+                    transfers.append(tasks.start_task(put))
+                if request.phase == "pass":
+                    result = await run_blocking(store.solver.encode_updates, result)
+            timer.end_phase("encode")
+            if not request.is_evaluation:
+                transfers.append(self._exchange.push_updates(control, result.updates))
+                await gather_results(transfers)
+                timer.end_phase("push")
+                self._record_result(request, staged_group, result, timer)
+                self._preparation.start_task(
+                    self._prepare_next_pass(request, assigned_ids, payloads, result.updates)
+                )
         return WorkerResult(
             attempt_id=request.attempt_id,
             base=request.base,
             starting_states=list_states(request.groups),
-            staged_group=group,
+            staged_group=staged_group,
             report=result.report,
             evaluated_block_ids=tuple(block_ids[: result.completed_count]),
             completed_fraction=result.report.processed_row_count / result.report.row_count,
@@ -131,11 +134,19 @@ class WorkerJob:
             traffic={
                 "model_bytes": model_byte_count,
                 "update_bytes": sum(map(len, result.updates)),
-                "dual_bytes": dual_byte_count,
+                "dual_bytes": len(dual_content),
                 "touched_features": store.solver.matrix.numbering.count,
             },
             sent_byte_count=self._context.network.sent_byte_count,
         )
+
+    def _record_result(
+        self, request: RunAttempt, group: DualGroup | None, result: StepResult, timer: PhaseTimer
+    ) -> None:
+        self._finished = request, result.updates
+        self._sending_seconds = timer.phase_seconds["encode"] + timer.phase_seconds["push"]
+        if request.phase == "pass" and group is not None:
+            self._results[request.round + 1, group.state] = dataclasses.replace(result, duals=None)
 
     def _select_blocks(self, block_ids: list[int]) -> Selection:
         if block_ids != self._selection.block_ids:
@@ -194,15 +205,13 @@ class WorkerJob:
         step: StepInput,
         selected: Selection,
         result: StepResult,
-        timer: PhaseTimer,
-    ) -> tuple[DualGroup | None, int]:
-        """Store the new duals. Return the group that would commit them, and their stored size."""
+    ) -> tuple[DualGroup, bytes] | None:
+        """Return the group that would commit any new duals, and the blob that it needs."""
         # Retired blocks have the last ids.
         count = selected.current_count
         count = count if request.phase == "pass" else min(count, result.completed_count)
         if not count or result.duals is None:
-            timer.end_phase("encode")
-            return None, 0
+            return None
         starts = selected.starts[: count + 1]
         duals = DualArray(selected.keys[:count], starts, result.duals[: starts[-1]])
         group = max(request.groups, key=lambda item: len(item.block_ids) * bool(item.chain))
@@ -214,8 +223,4 @@ class WorkerJob:
         content, location = await run_blocking(encode_duals, duals, parent, self._store.threads)
         staged = DualGroup(self._context.node_id, (*group.chain, location), block_ids)
         self._store.stage_duals(staged.state, duals)
-        if request.phase == "pass":
-            self._results[request.round + 1, staged.state] = dataclasses.replace(result, duals=None)
-        timer.end_phase("encode")
-        await self._blobs.put_blob(content, request.stamp, request.timeout)
-        return staged, len(content)
+        return staged, content

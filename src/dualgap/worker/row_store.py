@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate, pairwise
 
+import numpy as np
+
 from dualgap.concurrency import map_concurrently, run_blocking
 from dualgap.node.block_groups import decode_groups, split_blocks
 from dualgap.node.context import NodeContext
@@ -11,6 +13,7 @@ from dualgap.node.duals import DualArray, Duals, read_duals
 from dualgap.protocol.manifest import Block, DualGroup, select_block
 from dualgap.protocol.memory import estimate_row_bytes, require_memory
 from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
@@ -110,30 +113,21 @@ class RowStore:
             )
             return byte_count
 
-    async def load_duals(
-        self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]
-    ) -> dict[int, Duals]:
-        """Return the duals in the states that groups name. Both mappings are by block id."""
-        duals, missing = dict[int, Duals](), []
+    async def load_duals(self, groups: Sequence[DualGroup], blocks: Mapping[int, Block]) -> None:
+        """Read the duals in the states that groups name, unless they are in memory."""
+        missing = []
         for group in groups:
-            held = {
-                key: part.values[start:stop]
-                for part in self._duals.get(group.state, ())
-                for key, (start, stop) in zip(part.keys, pairwise(part.starts), strict=True)
-            }
-            keys = {block_id: blocks[block_id].key for block_id in group.block_ids}
-            duals.update((block_id, held[key]) for block_id, key in keys.items() if key in held)
-            if missing_ids := tuple(block_id for block_id in keys if block_id not in duals):
-                missing.append(DualGroup(group.worker_id, group.chain, missing_ids))
-        if missing:
-            duals.update(await read_duals(self._blobs, missing, blocks, READ_TIMEOUT))
+            held = {key for part in self._duals.get(group.state, ()) for key in part.keys}
+            block_ids = tuple(item for item in group.block_ids if blocks[item].key not in held)
+            if group.chain and block_ids:
+                missing.append(DualGroup(group.worker_id, group.chain, block_ids))
+        duals = await read_duals(self._blobs, missing, blocks, READ_TIMEOUT) if missing else {}
         for group in missing:
             for block_id in group.block_ids:
                 values = duals[block_id]
                 self.stage_duals(
                     group.state, DualArray([blocks[block_id].key], [0, len(values)], values)
                 )
-        return duals
 
     async def get_duals(
         self, groups: Sequence[DualGroup], blocks: Mapping[int, Block], selected: Selection
@@ -141,11 +135,25 @@ class RowStore:
         """Return consecutive parts of an attempt's starting duals, which must not be changed."""
         # Any other state is older, or belongs to an attempt that was not committed.
         self._duals = {group.state: self._duals.get(group.state, []) for group in groups}
-        match list(self._duals.values()):
-            case [[part]] if part.keys == selected.keys:
+        unset = np.broadcast_to(UNSET_DUAL, selected.starts[-1])
+        match list(self._duals.items()):
+            case [(None, _)]:
+                return [unset]
+            case [(_, [part])] if part.keys == selected.keys:
                 return [part.values]
-        duals = await self.load_duals(groups, blocks)
-        return [duals[block_id] for block_id in selected.block_ids]
+        await self.load_duals(groups, blocks)
+        duals: dict[int, Duals] = {}
+        for group in groups:
+            held = {
+                key: part.values[start:stop]
+                for part in self._duals.get(group.state, ())
+                for key, (start, stop) in zip(part.keys, pairwise(part.starts), strict=True)
+            }
+            for block in map(blocks.__getitem__, group.block_ids):
+                duals[block.key] = (
+                    held[block.key] if group.chain else unset[: block.reference.row_count]
+                )
+        return [duals[key] for key in selected.keys]
 
     def stage_duals(self, state: Digest | None, duals: DualArray) -> None:
         self._duals.setdefault(state, []).append(duals)

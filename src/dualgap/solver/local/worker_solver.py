@@ -1,7 +1,7 @@
 """A worker's part of each step. Its state is a cache of rows, and carries over from job to job."""
 
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -60,6 +60,7 @@ class WorkerSolver:
     def __init__(self, dense_features: tuple[int, ...], threads: Threads) -> None:
         self.matrix = LocalMatrix(dense_features, threads)
         self._model = LocalModel(self.matrix, 1)
+        self._valued_sums: Integers = np.zeros((0, DUAL_LIMB_COUNT), np.int64)
         # S_kj and the sum of the weights over the blocks of _summed, under _summed_labels.
         self._square_sums: Floats = np.zeros(0)
         self._weight_sum = 0.0
@@ -118,7 +119,7 @@ class WorkerSolver:
 
     def compute_statistics(self, step: StepInput, clock: Clock) -> StepResult:
         problem, scanner = step.problem, self._create_scanner(step, step.problem.is_warm)
-        duals = self._copy_duals(step.duals)
+        duals = self.concatenate_duals([step.duals])
         sums = self._get_model(problem).clear_sums()
         factor, quantum = problem.inherited_dual_factor, step.parameters.passes.quantum
         count, statistics = scanner.add_statistics(problem, factor, quantum, duals, sums, clock)
@@ -170,7 +171,7 @@ class WorkerSolver:
         """Run a SOLVE or a REPAIR step. It changes neither step nor last, so it can be repeated."""
         problem, parameters, passes = step.problem, step.parameters, step.parameters.passes
         table, generator = self.matrix.create_table(step.selection), np.random.default_rng(seed)
-        duals = self._copy_duals(step.duals)
+        duals = self.concatenate_duals([step.duals])
         run_length, thread_count = choose_run_length(len(duals)), self._count_threads(len(duals))
         settings = PassSettings(
             create_row_settings(problem, self.matrix.frequent_count, thread_count > 1),
@@ -209,9 +210,28 @@ class WorkerSolver:
             factor,
             runner.progress,
         )
-        updates = self._model.encode_updates(shared.valued_sums)
-        completed_count = len(step.selection) * (row_count == len(duals))
-        return StepResult(report, completed_count, duals, updates)
+        self._valued_sums = shared.valued_sums
+        return StepResult(report, len(step.selection) * (row_count == len(duals)), duals)
+
+    def encode_updates(self, result: StepResult) -> StepResult:
+        """Complete the result of the solve_step that has just ended."""
+        return replace(result, updates=self._model.encode_updates(self._valued_sums))
+
+    def concatenate_duals(self, parts: Sequence[Integers]) -> Integers:
+        """Copy on all threads, because the pages of the result are slow to touch."""
+        pieces, count = dict[int, list[Integers]](), 0
+        for part in parts:
+            for start in range(0, len(part), _COPY_ROW_COUNT):
+                piece = part[start : start + _COPY_ROW_COUNT]
+                pieces.setdefault(count // _COPY_ROW_COUNT, []).append(piece)
+                count += len(piece)
+        duals = np.empty(count, np.int64)
+        outputs = np.split(duals, np.cumsum([sum(map(len, item)) for item in pieces.values()]))
+        self.matrix.threads.map_items(
+            lambda pair: np.concatenate(pair[0], out=pair[1]),
+            zip(pieces.values(), outputs, strict=False),
+        )
+        return duals
 
     def _count_threads(self, row_count: int) -> int:
         useful_count = row_count // (_MIN_CALLS_PER_THREAD * MIN_CALL_ROWS)
@@ -253,11 +273,3 @@ class WorkerSolver:
         if step.parameters.kind == StepKind.REPAIR:
             transform, slopes = np.eye(len(slopes)), decode_vector(dense.direction)
         return DenseModel(decode_vector(dense.weights), transform, slopes, factor * gain, scales)
-
-    def _copy_duals(self, source: Integers) -> Integers:
-        duals, size = np.empty_like(source), _COPY_ROW_COUNT
-        self.matrix.threads.map_items(
-            lambda start: np.copyto(duals[start : start + size], source[start : start + size]),
-            range(0, len(duals), size),
-        )
-        return duals
