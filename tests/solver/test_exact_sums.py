@@ -7,11 +7,10 @@ import numpy as np
 import pytest
 
 from dualgap.data.objective import LOSSES
-from dualgap.data.rows import concatenate_rows, slice_rows
+from dualgap.data.rows import concatenate_rows
 from dualgap.errors import FormatVersionError
 from dualgap.solver.kernels.threads import Threads
-from dualgap.solver.local import block_scanner
-from dualgap.solver.local.matrix import BlockGroup
+from dualgap.solver.local.matrix import PRIVATE_COUNT, BlockGroup
 from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.shard.state import DUALS_PART, FORMAT_VERSION, PARTS, decode_shard_state
@@ -35,14 +34,14 @@ def test_sums_are_exact_on_unusual_rows(loss, trait):
 
 
 @pytest.mark.parametrize("loss", LOSSES)
-def test_sums_are_exact_after_threaded_passes(loss, monkeypatch):
-    monkeypatch.setattr(block_scanner, "_MAX_PRIVATE_COUNT", 50)
+def test_sums_are_exact_after_threaded_passes(loss):
     data = create_data(loss, ["weights"], row_count=60_000, column_count=1000)
     job = Job(data, loss, worker_count=1, thread_count=4, gap=1e-12)
-    # Few features are frequent in a small first load, so the threads contend for shared records.
+    # Other features take most private numbers and slots, so the threads contend for shared ones.
     job.assign_blocks([[]])
     job.solvers[0] = WorkerSolver(job.problem.dense_features, Threads(4))
-    job.solvers[0].matrix.add_blocks({-1: slice_rows(data.blocks[0], 0, 100)})
+    for table in (job.solvers[0].matrix.numbering, job.solvers[0].matrix.slots):
+        table.number_features(np.arange(1000, 1000 + PRIVATE_COUNT - 50, dtype=np.uint32))
     job.assign_blocks([list(data.blocks)])
     check_rounds(job, 3)
     assert job.run_round().reports[0].thread_count == 4

@@ -140,7 +140,7 @@ class RowAuditor:
         self, selection: Sequence[BlockSelection], sparse_weights: Floats, stored: Integers
     ) -> None:
         matrix = self._matrix
-        settings = create_row_settings(self._problem, matrix.frequent_count, False)
+        settings = create_row_settings(self._problem)
         scanner = BlockScanner(matrix, selection, settings, self._dense_weights, sparse_weights)
         if len(stored) != scanner.table.first_rows[-1]:
             raise ValueError(f"got {len(stored)} duals for {scanner.table.first_rows[-1]} rows")

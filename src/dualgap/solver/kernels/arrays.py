@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Buffer = bytes | memoryview
+Flags = NDArray[np.bool_]
 Bytes = NDArray[np.uint8]
 Indices = NDArray[np.uint32]
 Words = NDArray[np.uint64]

@@ -13,10 +13,8 @@ row_count * fraction_scale <= 2^61 bounds the low limb. Differences need one mor
 import math
 from typing import NamedTuple
 
-import numpy as np
-
 from dualgap.kernels import compile_kernel
-from dualgap.solver.kernels.intrinsics import fuse_multiply_add
+from dualgap.solver.kernels.intrinsics import cast_to_bits, fuse_multiply_add
 
 EPSILON = 2.0**-52
 MAX_SUM = 2.0**61
@@ -24,6 +22,9 @@ MAX_DUAL = 2.0**51  # Duals and their differences convert to float64 exactly.
 # Scales allow for data that is this much larger, so that a warm start can usually keep them.
 HEADROOM = 4.0
 _MAX_FRACTION_SCALE = 2.0**40
+# Adding this to a value within +-MAX_DUAL rounds it, and leaves the integer in the lowest bits.
+# Unlike a conversion to int64, that vectorizes without AVX-512.
+_ROUNDING_BIAS = 3 * MAX_DUAL
 
 # The binary sums of a column are of the duals, of their upper limits and of their negated lower
 # limits. Its valued sums have a high and a low limb for each of those and for the squared values,
@@ -64,11 +65,10 @@ def choose_product_scales(max_value: float, row_count: int, tolerance: float) ->
 
 # An explicit fastmath=False keeps a fastmath caller from passing on its own setting.
 @compile_kernel(fastmath=False, forceinline=True)
-def split_product(
-    coefficient: float, value: float, scales: ProductScales
-) -> tuple[np.int64, np.int64]:
+def split_product(coefficient: float, value: float, scales: ProductScales) -> tuple[int, int]:
     """Return the high and the low limb of coefficient * value."""
     scaled = value * scales.value_scale
-    high = np.rint(scaled * coefficient)
-    low = np.rint(fuse_multiply_add(scaled, coefficient, -high) * scales.fraction_scale)
-    return np.int64(high), np.int64(low)
+    high = scaled * coefficient + _ROUNDING_BIAS
+    fraction = fuse_multiply_add(scaled, coefficient, _ROUNDING_BIAS - high)
+    low, bias = fraction * scales.fraction_scale + _ROUNDING_BIAS, cast_to_bits(_ROUNDING_BIAS)
+    return cast_to_bits(high) - bias, cast_to_bits(low) - bias

@@ -30,15 +30,14 @@ class FeatureNumbering:
         return self._features[: self.count]
 
     def find_numbers(self, features: Indices) -> tuple[Indices, Integers]:
-        """Return the numbers of features, and the indices of those that are MISSING."""
-        numbers = np.empty(len(features), np.uint32)
-        _find_numbers(self._slots, features, numbers)
-        return numbers, np.flatnonzero(numbers == MISSING)
+        """Return the numbers of features, and the indices of those that have none yet."""
+        return _find_numbers(self._slots, features)
 
     def add_missing(self, features: Indices, numbers: Indices, missing: Integers) -> None:
         """Complete the result of find_numbers, with new numbers where necessary."""
         if (max_count := self.count + len(missing)) > _MAX_LOAD * len(self._slots):
-            self._slots = _rehash_slots(self._slots, int(1.6 * max_count / _MAX_LOAD))
+            slots, self._slots = self._slots, np.zeros(int(1.6 * max_count / _MAX_LOAD), np.uint64)
+            _copy_slots(slots, self._slots)
         self._features = extend_array(self._features, max_count)
         self.count = _add_missing(
             self._slots, features, missing, numbers, self._features, self.count
@@ -64,12 +63,21 @@ def _find_slot(slots: Words, key: np.uint64) -> np.uint64:
 
 
 @compile_kernel()
-def _find_numbers(slots: Words, features: Indices, numbers: Indices) -> None:
+def _find_numbers(slots: Words, features: Indices) -> tuple[Indices, Integers]:
+    # numbers begins with the hashes, which a separate loop computes in vectors.
+    numbers = np.zeros(len(features) + _LOOKAHEAD, np.uint32)
     for index in range(len(features)):
-        upcoming = features[min(index + _LOOKAHEAD, len(features) - 1)]
-        prefetch_element(slots, _hash_key(slots, upcoming + _ONE))
-        slot = slots[_find_slot(slots, features[index] + _ONE)]
-        numbers[index] = slot & _LOW_MASK if slot else MISSING
+        numbers[index] = _hash_key(slots, features[index] + _ONE)
+    missing, missing_count = np.empty(len(features), np.int64), np.uint64(0)
+    for index in range(len(features)):
+        prefetch_element(slots, numbers[np.uint64(index + _LOOKAHEAD)])
+        slot, key = slots[numbers[index]], features[index] + _ONE
+        if slot >> _SHIFT != key:
+            slot = slots[_find_slot(slots, key)]
+            missing[missing_count] = index
+            missing_count += np.uint64(slot == 0)
+        numbers[index] = slot & _LOW_MASK
+    return numbers[: len(features)], missing[:missing_count]
 
 
 @compile_kernel()
@@ -88,15 +96,15 @@ def _add_missing(
     return count
 
 
-def _rehash_slots(slots: Words, capacity: int) -> Words:
-    new_slots = np.zeros(capacity, np.uint64)
-    _copy_slots(slots, new_slots)
-    return new_slots
-
-
 @compile_kernel()
 def _copy_slots(slots: Words, new_slots: Words) -> None:
-    """The hash preserves the order of the slots, so both arrays are accessed sequentially."""
+    """The hash preserves the order of the slots, so both arrays are accessed sequentially.
+
+    Lower numbers are more frequent, so they displace higher ones and are found at the first probe.
+    """
     for slot in slots:
-        if slot:
-            new_slots[_find_slot(new_slots, slot >> _SHIFT)] = slot
+        index = _hash_key(new_slots, slot >> _SHIFT)
+        while slot:
+            if not new_slots[index] or new_slots[index] & _LOW_MASK > slot & _LOW_MASK:
+                new_slots[index], slot = slot, new_slots[index]
+            index = index + _ONE if index + _ONE < np.uint64(len(new_slots)) else np.uint64(0)

@@ -115,19 +115,20 @@ def store_vector(typing_context: Any, array: Any, start: Any, vector: Any) -> An
 
 
 @_define_intrinsic
-def load_fields(typing_context: Any, records: Any, index: Any, first_field: Any) -> Any:
-    """Return the fields of records[index] from first_field on, which must have the same type."""
-    dtype = records.dtype.typeof(first_field.literal_value)
-    offset = records.dtype.offset(first_field.literal_value)
-    result = _VectorType(dtype, 8 * (records.dtype.size - offset) // dtype.bitwidth)
+def load_fields(typing_context: Any, record: Any, first_field: Any) -> Any:
+    """Return the fields of record from first_field on, which must have the same type."""
+    dtype = record.typeof(first_field.literal_value)
+    offset = record.offset(first_field.literal_value)
+    result = _VectorType(dtype, 8 * (record.size - offset) // dtype.bitwidth)
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        record = _get_address(context, builder, signature, arguments, cgutils.int8_t)
-        address = builder.gep(record, [cgutils.intp_t(offset)])
+        address = builder.gep(
+            builder.bitcast(arguments[0], cgutils.voidptr_t), [cgutils.intp_t(offset)]
+        )
         pointer_type = context.get_value_type(result).as_pointer()
         return builder.load(builder.bitcast(address, pointer_type), align=1)
 
-    return result(records, types.int64, first_field), generate_code
+    return result(record, first_field), generate_code
 
 
 @_define_intrinsic

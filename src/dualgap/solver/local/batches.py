@@ -23,7 +23,7 @@ from dualgap.solver.certificate.row_sums import (
     SUM_COUNT,
     WEIGHT_SUM,
 )
-from dualgap.solver.kernels.arrays import Floats, Integers
+from dualgap.solver.kernels.arrays import Flags, Floats, Integers
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
 from dualgap.solver.kernels.intrinsics import create_pointer, prefetch_address, prefetch_element
 from dualgap.solver.kernels.vectors import (
@@ -35,12 +35,13 @@ from dualgap.solver.kernels.vectors import (
 )
 from dualgap.solver.local.matrix import (
     BASE_MARGINS_ADDRESS,
-    COUNT_BITS,
-    COUNT_MASK,
     OFFSETS_ADDRESS,
+    PRIVATE_COUNT,
     WEIGHTS_ADDRESS,
     WORDS_ADDRESS,
+    Entries,
     RowTable,
+    read_entries,
 )
 from dualgap.solver.method.losses import (
     LOSS_CODES,
@@ -64,9 +65,10 @@ SCRATCH = _TERMS + SUM_COUNT * BATCH_SIZE
 # The columns of list_rows.
 ADDRESS, POSITION, BLOCK = range(3)
 # Prefetch distances in rows. The second stage reads what the first has fetched.
-_ROW_DISTANCE, RECORD_DISTANCE = 80, 10
+_ROW_DISTANCE, _RECORD_DISTANCE = 80, 6
+_UNCACHED_ENTRY_COUNT = 8
 # A run is block << RUN_SHIFT | the index of its first row in that block.
-RUN_SHIFT = 32
+RUN_SHIFT, _ROW_MASK = 32, 2**32 - 1
 
 
 class RowSettings(NamedTuple):
@@ -82,11 +84,10 @@ class RowSettings(NamedTuple):
     dual_unit: float
     limit_scale: float
     stored_dense_count: int
-    frequent_count: int
     is_shared: bool
 
 
-def create_row_settings(problem: Problem, frequent_count: int, is_shared: bool) -> RowSettings:
+def create_row_settings(problem: Problem, is_shared: bool = False) -> RowSettings:
     negative, positive = problem.class_labels or (0.0, 1.0)
     return RowSettings(
         LOSS_CODES[problem.objective.loss],
@@ -98,61 +99,48 @@ def create_row_settings(problem: Problem, frequent_count: int, is_shared: bool) 
         problem.scales.dual_unit,
         problem.scales.limit_scale,
         len(problem.dense_features),
-        frequent_count,
         is_shared,
     )
 
 
-class Entries(NamedTuple):
-    """Pointers to the sparse entries of a packed row, and their counts."""
-
-    frequent: Any
-    frequent_count: int
-    infrequent: Any
-    infrequent_count: int
-    values: Any
-    valued: Any
-    slots: Any
-    valued_count: int
-
-
 @compile_inline_kernel
-def read_entries(address: int, stored_dense_count: int) -> Entries:
-    counts = create_pointer(address, np.int64)[0]
-    infrequent_count, valued_count = counts & COUNT_MASK, counts >> COUNT_BITS & COUNT_MASK
-    values = address + 8 * (2 + stored_dense_count)
-    valued = values + 8 * valued_count + 4 * infrequent_count
-    return Entries(
-        create_pointer(valued + 8 * valued_count, np.uint16),
-        counts >> 2 * COUNT_BITS,
-        create_pointer(values + 8 * valued_count, np.uint32),
-        infrequent_count,
-        create_pointer(values, np.float64),
-        create_pointer(valued, np.uint32),
-        create_pointer(valued + 4 * valued_count, np.uint32),
-        valued_count,
-    )
+def is_private(number: int, is_spread: Flags | None) -> bool:
+    """A pass also requires the feature to be spread: see LocalMatrix.find_spread_features."""
+    if is_spread is None:
+        return number < PRIVATE_COUNT
+    return bool(is_spread[np.uint64(min(number, PRIVATE_COUNT))])
 
 
 @compile_inline_kernel
 def prefetch_rows(
-    settings: RowSettings, rows: Integers, index: int, records: Any, is_write: bool
-) -> None:
-    """Fetch an upcoming row, and the elements of records for the entries of a nearer one."""
-    for line in range(4):
+    rows: Integers, index: int, private: Any, shared: Any, is_spread: Flags | None, is_write: bool
+) -> Entries:
+    """Fetch an upcoming row, and the records of a nearer one, whose entries are returned."""
+    for line in range(3):
         prefetch_address(rows[np.uint64(index + _ROW_DISTANCE), ADDRESS] + 64 * line, False)
-    address = rows[np.uint64(index + RECORD_DISTANCE), ADDRESS]
-    entries, start = (
-        read_entries(address, settings.stored_dense_count),
-        np.int64(records.ctypes.data),
-    )
-    size = records.strides[0]
-    # The numbers of the valued entries follow those of the infrequent ones.
-    for entry in range(entries.infrequent_count + entries.valued_count):
-        address = start + size * np.int64(entries.infrequent[entry])
-        prefetch_address(address, is_write)
-        if size & size - 1:  # Such an element can straddle two cache lines.
-            prefetch_address(address + size - 1, is_write)
+    entries = read_entries(rows[np.uint64(index + _RECORD_DISTANCE), ADDRESS])
+    for entry in range(entries.shared_count):
+        _prefetch_record(shared, entries.shared[entry], is_write)
+    for entry in range(0 if is_spread is None else entries.unspread_count):
+        _prefetch_record(shared, entries.private[entry], is_write)
+    for entry in range(min(entries.private_count, _UNCACHED_ENTRY_COUNT)):
+        _prefetch_record(private, entries.private[entry], is_write)
+    for entry in range(entries.valued_count):
+        number = entries.valued[entry]
+        _prefetch_record(private if is_private(number, is_spread) else shared, number, is_write)
+    return entries
+
+
+@compile_inline_kernel
+def prefetch_slots(entries: Entries, private: Integers, shared: Integers) -> None:
+    for entry in range(entries.valued_count):
+        slot = entries.slots[entry]
+        _prefetch_record(private if slot < PRIVATE_COUNT else shared, slot, True)
+
+
+@compile_inline_kernel
+def _prefetch_record(records: Any, number: int, is_write: bool) -> None:
+    prefetch_address(np.int64(records.ctypes.data) + records.strides[0] * number, is_write)
 
 
 @compile_kernel()
@@ -160,8 +148,12 @@ def list_rows(table: RowTable, runs: Integers, run_length: int) -> tuple[Integer
     """Return the rows of runs, padded with the last one for prefetching, and their number."""
     rows = np.empty((len(runs) * run_length + _ROW_DISTANCE, 3), np.int64)
     count = 0
+    for run in runs:  # These cache misses overlap, unlike those of the next loop.
+        offsets = table.addresses[run >> RUN_SHIFT, OFFSETS_ADDRESS] + 4 * (run & _ROW_MASK)
+        for line in range(0, 4 * run_length, 64):
+            prefetch_address(offsets + line, False)
     for run in runs:
-        block, start = run >> RUN_SHIFT, run & (1 << RUN_SHIFT) - 1
+        block, start = run >> RUN_SHIFT, run & _ROW_MASK
         offsets = create_pointer(table.addresses[block, OFFSETS_ADDRESS], np.uint32)
         words, first_row = table.addresses[block, WORDS_ADDRESS], table.first_rows[block]
         for row in range(start, min(start + run_length, table.first_rows[block + 1] - first_row)):
@@ -190,14 +182,19 @@ def load_batch(
 
     duals may be empty.
     """
-    first_column = len(dense) - settings.stored_dense_count
+    for index in range(size if len(dense) > settings.stored_dense_count else 0):
+        dense[0, index] = 1.0
     for index in range(size):
         address = rows[np.uint64(start + index), ADDRESS]
         block = np.uint64(rows[np.uint64(start + index), BLOCK])
         position = rows[np.uint64(start + index), POSITION]
         prefetch_element(duals, rows[np.uint64(start + index + BATCH_SIZE), POSITION])
-        row, floats = position - table.first_rows[block], create_pointer(address + 8, np.float64)
-        label = (floats[0] - settings.label_offset) / settings.label_range
+        row, entries = position - table.first_rows[block], read_entries(address)
+        if entries.is_double:
+            label = _copy_dense(entries.doubles, settings.stored_dense_count, dense, index)
+        else:
+            label = _copy_dense(entries.singles, settings.stored_dense_count, dense, index)
+        label = (label - settings.label_offset) / settings.label_range
         negative_scale, weight = table.weight_scales[block, 0], table.weight_scales[block, 1]
         if negative_scale != weight:
             positive_weight = label * weight
@@ -211,13 +208,8 @@ def load_batch(
         batch[LABEL + index], batch[WEIGHT + index] = label, weight
         batch[BASE_MARGIN + index] = batch[MARGIN + index] = base_margin
         batch[DUAL + index] = duals[np.uint64(position)] if len(duals) else 0
-        entries = read_entries(address, settings.stored_dense_count)
-        count = entries.frequent_count + entries.infrequent_count + entries.valued_count
+        count = entries.private_count + entries.shared_count + entries.valued_count
         batch[TERM_COUNT + index] = count + len(dense) + 2
-        for column in range(first_column):
-            dense[column, index] = 1.0
-        for column in range(settings.stored_dense_count):
-            dense[np.uint64(first_column + column), index] = floats[1 + column]
     for index in range(size):
         weight = batch[WEIGHT + index]
         batch[LOWER + index], batch[UPPER + index] = compute_dual_limits(
@@ -228,6 +220,14 @@ def load_batch(
     for column in range(len(dense)):
         for index in range(size):
             batch[MARGIN + index] += dense_weights[column] * dense[column, index]
+
+
+@compile_inline_kernel
+def _copy_dense(values: Any, count: int, dense: Floats, index: int) -> float:
+    """values has a label, which is returned, and then the last count columns of dense."""
+    for column in range(count):
+        dense[np.uint64(len(dense) - count + column), index] = values[1 + column]
+    return np.float64(values[0])
 
 
 @compile_kernel(_nrt=False)
@@ -273,9 +273,9 @@ def add_row_sums(
 @compile_kernel(_nrt=False)
 def sum_dense_products(
     batch: Floats, field: int, size: int, values: Floats, scales: ProductScales
-) -> tuple[np.int64, np.int64]:
+) -> tuple[int, int]:
     """Return both limbs of the exact sum of field * values."""
-    high_sum = low_sum = np.int64(0)
+    high_sum = low_sum = 0
     for index in range(size):
         coefficient = batch[np.uint64(field + index)]
         high, low = split_product(coefficient, values[index], scales)

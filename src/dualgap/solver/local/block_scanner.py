@@ -11,7 +11,7 @@ from dualgap.solver.dense.algebra import compute_factor
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import VALUED_LIMB_COUNT
 from dualgap.solver.local.batches import RUN_SHIFT, RowSettings
-from dualgap.solver.local.matrix import BlockSelection, LocalMatrix
+from dualgap.solver.local.matrix import PRIVATE_COUNT, BlockSelection, LocalMatrix
 from dualgap.solver.local.pass_runner import Clock, choose_call_size, list_runs
 from dualgap.solver.local.scans import (
     Scan,
@@ -29,9 +29,6 @@ from dualgap.solver.problem import Problem
 _MIN_GROUP_ROWS, _RUN_LENGTH = 4096, 256
 # A scan that lags its clock by this much will not finish in time, so others take over at once.
 _MAX_LAG = 0.2
-# Each thread has private sums for this many numbers. Atomic additions to a feature that several
-# threads use cost 20 times as much, and the frequent features come from the first rows only.
-_MAX_PRIVATE_COUNT = 2**16
 NO_WEIGHTS = np.zeros((0, 1))
 
 
@@ -60,7 +57,6 @@ class BlockScanner:
     ) -> None:
         self.table = table = matrix.create_table(selection)
         self._matrix, self._selection = matrix, selection
-        self._private_count = max(matrix.frequent_count, _MAX_PRIVATE_COUNT)
         group_size = max(
             _MIN_GROUP_ROWS, choose_call_size(int(table.first_rows[-1]), matrix.threads.count)
         )
@@ -99,7 +95,7 @@ class BlockScanner:
         """Add S_kj by number, or subtract that of retired blocks. Return the change of weight."""
         square_sums = square_sums[: self._matrix.numbering.count]
         frequent, weights = (
-            np.zeros((self._thread_count, len(square_sums[: self._private_count]))),
+            np.zeros((self._thread_count, len(square_sums[:PRIVATE_COUNT]))),
             [],
         )
         self._scan_blocks(
@@ -108,7 +104,7 @@ class BlockScanner:
             ),
             never_expire,
         )
-        square_sums[: self._private_count] += frequent.sum(axis=0)
+        square_sums[:PRIVATE_COUNT] += frequent.sum(axis=0)
         return sum(weights)
 
     def add_statistics(
@@ -121,7 +117,7 @@ class BlockScanner:
         clock: Clock,
     ) -> tuple[int, Statistics]:
         """Change duals as scans.add_statistics does, and add the sparse columns to sums."""
-        scales, count, size = problem.scales, self._private_count, problem.dense_count
+        scales, count, size = problem.scales, PRIVATE_COUNT, problem.dense_count
         dense_scales = np.array(scales.dense).reshape(-1, 2)
         shift = problem.starting_margin_shift
         settings = StatisticsSettings(

@@ -10,17 +10,17 @@ where offset_j grows by gain_j times this worker's own change of v_j, and progre
 during the pass. The dense block adds a linear term in the coordinates T x, in which its gain is a
 scalar. The step is rounded to a multiple of the quantum. The same loads give the base margin.
 
-Threads share the infrequent records. They add to a change atomically, so the sums are exact, but
-not to an offset, which only steers the steps. For the frequent records and the dense block, each
-thread acts as a worker of its own.
+Sums are exact: each thread has its own for private features, and adds atomically to the others.
+For the dense block, and for private features whose rows are spread over all threads, each thread
+acts as a worker of its own. Other offsets are shared without atomics: they only steer the steps.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from dualgap.kernels import compile_inline_kernel, compile_kernel
-from dualgap.solver.kernels.arrays import Floats, Integers, Records
+from dualgap.solver.kernels.arrays import Flags, Floats, Integers, Records
 from dualgap.solver.kernels.fixed_point import ProductScales, split_product
 from dualgap.solver.kernels.intrinsics import add_element
 from dualgap.solver.kernels.vectors import (
@@ -47,17 +47,17 @@ from dualgap.solver.local.batches import (
     SCRATCH,
     UPPER,
     WEIGHT,
-    Entries,
     RowSettings,
     add_row_sums,
+    is_private,
     list_rows,
     load_batch,
     prefetch_rows,
-    read_entries,
+    prefetch_slots,
     sum_dense_products,
     transform_dense,
 )
-from dualgap.solver.local.matrix import RowTable
+from dualgap.solver.local.matrix import PRIVATE_COUNT, Entries, RowTable, read_entries
 from dualgap.solver.method.losses import (
     compute_coordinate_step,
     compute_dual_slack,
@@ -80,7 +80,7 @@ RECORD_TYPE = np.dtype(
     ],
     align=True,
 )
-# Lanes of load_fields(records, index, "threshold").
+# Lanes of load_fields(record, "threshold").
 _SLOPE, _OFFSET, _GAIN = 1, 2, 3
 # _STEP is the unrounded step per unit of row weight. The last three are terms of PassMeasures.
 (_MATCHING_MARGIN, _LOCAL_MARGIN, _CURVATURE, _STEP, _MEASURES) = range(
@@ -88,6 +88,7 @@ _SLOPE, _OFFSET, _GAIN = 1, 2, 3
 )
 MEASURE_COUNT = 3
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
+Sums = tuple[float, float, float]
 
 
 class PassSettings(NamedTuple):
@@ -128,7 +129,8 @@ class SparseState(NamedTuple):
 class ThreadState(NamedTuple):
     """What one thread changes alone. dense_sums has the two limbs of each column's change."""
 
-    frequent: SparseState
+    private: SparseState
+    is_spread: Flags
     dense_offsets: Floats
     dense_sums: Integers
     row_sums: Floats
@@ -199,7 +201,7 @@ def _match_margins(loss: int, size: int, batch: Floats) -> None:
         batch[_MATCHING_MARGIN + index] = compute_matching_margin(loss, dual, batch[LABEL + index])
 
 
-@compile_kernel(_nrt=False)
+@compile_inline_kernel
 def _take_steps(
     settings: PassSettings,
     rows: Integers,
@@ -217,16 +219,11 @@ def _take_steps(
     loss, offsets, width = settings.rows.loss, state.dense_offsets, len(model.slopes)
     inverse_quantum = 1.0 / settings.quantum
     for index in range(size):
-        entries = read_entries(
-            rows[np.uint64(start + index), ADDRESS], settings.rows.stored_dense_count
-        )
+        entries = read_entries(rows[np.uint64(start + index), ADDRESS])
         share = (start + index + 1) * row_share
         private = progress.private + share * progress.private_increase
         common = progress.shared + share * progress.shared_increase
-        if settings.has_thresholds:
-            sums = _sum_thresholded_row(entries, state.frequent, shared, private, common)
-        else:
-            sums = _sum_row(entries, state.frequent, shared, private, common)
+        sums = _sum_row(entries, settings.has_thresholds, state, shared, private, common)
         changes = squares = create_zeros(np.float64, LANE_COUNT)
         for lane in range(0, width, LANE_COUNT):
             values = load_vector(transformed, index * width + lane)
@@ -264,77 +261,77 @@ def _take_steps(
         batch[_CURVATURE + index], batch[_STEP + index] = curvature, step
         batch[NEW_DUAL + index] = old_dual + change
         # These execute during the step's latency, and a misprediction below does not discard them.
-        prefetch_rows(settings.rows, rows, start + index, shared.words, True)
+        upcoming = prefetch_rows(
+            rows, start + index, state.private.words, shared.words, state.is_spread, True
+        )
+        prefetch_slots(upcoming, state.private.valued_sums, shared.valued_sums)
         if change != 0.0:
             duals[np.uint64(rows[np.uint64(start + index), POSITION])] = np.int64(old_dual + change)
             dense_step = change * (settings.rows.dual_unit * model.gain)
             for lane in range(0, width, LANE_COUNT):
                 values = load_vector(transformed, index * width + lane)
                 store_vector(offsets, lane, load_vector(offsets, lane) + values * dense_step)
-            _update_records(settings, entries, old_dual, change, state.frequent, shared)
+            _update_records(settings, entries, old_dual, change, state, shared)
+
+
+@compile_kernel(inline="always")
+def _get_record(state: ThreadState, shared: SparseState, number: int) -> Any:
+    records = state.private.records if is_private(number, state.is_spread) else shared.records
+    return records[number]
 
 
 @compile_inline_kernel
 def _sum_row(
-    entries: Entries, frequent: SparseState, shared: SparseState, private: float, common: float
-) -> tuple[float, float, float]:
-    """Return the base margin, its local change and the curvature, if all thresholds are 0."""
-    margin = other_margin = 0.0
-    fields = other_fields = create_zeros(np.float32, 4)
-    for entry in range(entries.frequent_count):
-        margin += frequent.records[entries.frequent[entry]].weight
-        fields = fields + load_fields(frequent.records, entries.frequent[entry], "threshold")
-    for entry in range(entries.infrequent_count):
-        number = entries.infrequent[entry]
-        other_margin += shared.records[number].weight
-        other_fields = other_fields + load_fields(shared.records, number, "threshold")
-    change = private * fields[_SLOPE] + common * other_fields[_SLOPE]
-    fields = fields + other_fields
-    margin, change, curvature = (
-        margin + other_margin,
-        change + fields[_OFFSET],
-        np.float64(fields[_GAIN]),
-    )
+    entries: Entries,
+    has_thresholds: bool,
+    state: ThreadState,
+    shared: SparseState,
+    private: float,
+    common: float,
+) -> Sums:
+    """Return the base margin, its local change and the curvature."""
+    sums, records = (0.0, 0.0, 0.0), state.private.records
+    if has_thresholds:
+        for entry in range(entries.unspread_count, entries.private_count):
+            sums = _add_entry(sums, records[entries.private[entry]], True, 1.0, private)
+        for entry in range(entries.shared_count):
+            sums = _add_entry(sums, shared.records[entries.shared[entry]], True, 1.0, common)
+    else:
+        own = _sum_records(
+            records, entries.private, entries.unspread_count, entries.private_count, private
+        )
+        other = _sum_records(shared.records, entries.shared, 0, entries.shared_count, common)
+        sums = own[0] + other[0], own[1] + other[1], own[2] + other[2]
+    for entry in range(entries.unspread_count):
+        number = entries.private[entry]
+        progress = private if is_private(number, state.is_spread) else common
+        sums = _add_entry(sums, _get_record(state, shared, number), has_thresholds, 1.0, progress)
     for entry in range(entries.valued_count):
         number, value = entries.valued[entry], entries.values[entry]
-        is_private = number < len(frequent.records)
-        record = frequent.records[number] if is_private else shared.records[number]
-        margin += value * record.weight
-        change += value * (record.offset + (private if is_private else common) * record.slope)
-        curvature += value * value * record.gain
-    return margin, change, curvature
+        progress = private if is_private(number, state.is_spread) else common
+        sums = _add_entry(sums, _get_record(state, shared, number), has_thresholds, value, progress)
+    return sums
 
 
 @compile_inline_kernel
-def _sum_thresholded_row(
-    entries: Entries, frequent: SparseState, shared: SparseState, private: float, common: float
-) -> tuple[float, float, float]:
-    sums = 0.0, 0.0, 0.0
-    for entry in range(entries.frequent_count):
-        sums = _add_thresholded(sums, frequent.records[entries.frequent[entry]], 1.0, private)
-    for entry in range(entries.infrequent_count):
-        sums = _add_thresholded(sums, shared.records[entries.infrequent[entry]], 1.0, common)
-    for entry in range(entries.valued_count):
-        number = entries.valued[entry]
-        is_private = number < len(frequent.records)
-        record = frequent.records[number] if is_private else shared.records[number]
-        sums = _add_thresholded(
-            sums, record, entries.values[entry], private if is_private else common
-        )
-    return sums[0], sums[1] - sums[0], sums[2]
+def _sum_records(records: Records, numbers: Any, start: int, stop: int, progress: float) -> Sums:
+    """The same as _add_entry for values of 1 and thresholds of 0, in vectors."""
+    margin, fields = 0.0, create_zeros(np.float32, 4)
+    for entry in range(start, stop):
+        margin += records[numbers[entry]].weight
+        fields = fields + load_fields(records[numbers[entry]], "threshold")
+    return margin, fields[_OFFSET] + progress * fields[_SLOPE], np.float64(fields[_GAIN])
 
 
 @compile_inline_kernel
-def _add_thresholded(
-    sums: tuple[float, float, float], record: np.record, value: float, progress: float
-) -> tuple[float, float, float]:
-    start = record.weight + np.sign(record.weight) * np.float64(record.threshold)
-    point = start + (record.offset + progress * record.slope)
-    return (
-        sums[0] + value * record.weight,
-        sums[1] + value * apply_soft_threshold(point, np.float64(record.threshold)),
-        sums[2] + value * value * record.gain,
-    )
+def _add_entry(sums: Sums, record: Any, has_threshold: bool, value: float, progress: float) -> Sums:
+    change = record.offset + progress * record.slope
+    if has_threshold:
+        threshold = np.float64(record.threshold)
+        point = record.weight + np.sign(record.weight) * threshold + change
+        change = apply_soft_threshold(point, threshold) - record.weight
+    margin, curvature = value * record.weight, value * value * record.gain
+    return sums[0] + margin, sums[1] + value * change, sums[2] + curvature
 
 
 @compile_inline_kernel
@@ -343,29 +340,28 @@ def _update_records(
     entries: Entries,
     old_dual: float,
     change: float,
-    frequent: SparseState,
+    state: ThreadState,
     shared: SparseState,
 ) -> None:
     step, integer = np.float32(change * settings.rows.dual_unit), np.int64(change)
-    for entry in range(entries.frequent_count):
-        record = frequent.records[entries.frequent[entry]]
+    for entry in range(entries.unspread_count):
+        record = _get_record(state, shared, entries.private[entry])
+        record.offset += record.gain * step
+        state.private.records[entries.private[entry]].change += integer
+    for entry in range(entries.unspread_count, entries.private_count):
+        record = state.private.records[entries.private[entry]]
         record.offset += record.gain * step
         record.change += integer
-    for entry in range(entries.infrequent_count):
-        number = entries.infrequent[entry]
+    for entry in range(entries.shared_count):
+        number = entries.shared[entry]
         shared.records[number].offset += shared.records[number].gain * step
         add_element(shared.words, 4 * np.int64(number) + 1, integer, settings.rows.is_shared)
     for entry in range(entries.valued_count):
-        number, value, slot = (
-            entries.valued[entry],
-            entries.values[entry],
-            np.int64(entries.slots[entry]),
-        )
-        is_private = number < len(frequent.records)
-        record = frequent.records[number] if is_private else shared.records[number]
+        value, slot = entries.values[entry], np.int64(entries.slots[entry])
+        record = _get_record(state, shared, entries.valued[entry])
         record.offset += np.float32(record.gain * (step * value))
-        sums = frequent.valued_sums if is_private else shared.valued_sums
-        is_shared = settings.rows.is_shared and not is_private
+        sums = state.private.valued_sums if slot < PRIVATE_COUNT else shared.valued_sums
+        is_shared = settings.rows.is_shared and slot >= PRIVATE_COUNT
         old = split_product(old_dual, value, settings.scales)
         new = split_product(old_dual + change, value, settings.scales)
         add_element(sums, 2 * slot, new[0] - old[0], is_shared)

@@ -1,33 +1,41 @@
 """A worker's blocks in memory. They do not depend on a job, except through its dense features.
 
-Features have local numbers: first the dense ones, then the frequent ones, of which each thread of a
-pass has a private copy, and then all others. Adding or removing a block renumbers no other block.
-Features with values other than 1 have a second number, their slot, for their longer sums.
+Features have local numbers: first the dense ones, then those of the first rows by frequency, and
+then the others as they occur. Those below PRIVATE_COUNT are private: each thread has a copy of
+their records and sums. A private feature is spread if it occurs in so many runs of rows that every
+thread of a pass meets it. Adding or removing a block renumbers no other block. Features with values
+other than 1 have a second number, their slot, for their longer sums.
 
-A row is packed as: its entry counts (uint64), its label, its dense values and its other values
-(float64), the numbers of its infrequent entries, the numbers and the slots of its valued entries
-(uint32), and the numbers of its frequent entries (uint16).
+A row is packed as: its header (int64), its sparse values other than 1 (float64), the numbers of its
+shared entries, the numbers and the slots of its valued entries (uint32), its unspread_count and the
+numbers of its private entries (uint16), and its label and dense values (float32 if that is exact,
+else float64).
 """
 
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.data.rows import Rows
-from dualgap.kernels import compile_kernel
-from dualgap.solver.kernels.arrays import Floats, Indices, Integers, Words
+from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.solver.kernels.arrays import Flags, Floats, Indices, Integers
 from dualgap.solver.kernels.intrinsics import create_pointer
 from dualgap.solver.kernels.numbering import FeatureNumbering
 from dualgap.solver.kernels.threads import Threads
 
-# The private copies of these records fill half of a typical L2 cache.
-_MAX_FREQUENT_COUNT = 16_384
-_MIN_FREQUENT_OCCURRENCES, _OCCURRENCE_ROW_COUNT = 16, 64
-_SAMPLE_ENTRY_COUNT = 2**21
-# The fields of a row's entry counts: infrequent, valued and frequent, from the lowest bits.
-COUNT_BITS, COUNT_MASK = 24, 2**24 - 1
+# An addition to a record that another core has used costs 20 times as much as one to a copy.
+PRIVATE_COUNT = 2**16 - 1
+# The records of lower numbers stay in the L2 cache, so a row lists them last.
+_CACHED_COUNT = 2**12
+# A pass deals runs of up to this many consecutive rows to its threads.
+MAX_RUN_LENGTH, _RUNS_PER_THREAD = 64, 2
+_SAMPLE_ENTRY_COUNT, _SAMPLE_ROW_STRIDE = 2**21, 8
+# A header counts the shared, the valued and the private entries, from the lowest bits. Its sign bit
+# is set if the label and the dense values are float64.
+_COUNT_BITS, _COUNT_MASK, _PRIVATE_MASK, _DOUBLE_FLAG = 23, 2**23 - 1, 2**16 - 1, -(2**63)
 OFFSETS_ADDRESS, WORDS_ADDRESS, WEIGHTS_ADDRESS, BASE_MARGINS_ADDRESS = range(4)
 
 
@@ -67,12 +75,56 @@ class BlockSelection(NamedTuple):
 class BlockGroup(NamedTuple):
     """The rows of several blocks in order, and the row count of each by its key.
 
-    Small blocks would spend their time in Python, so they are packed together. They share their
-    memory until the last of them is removed.
+    Small blocks would spend their time in Python, so they are packed together.
     """
 
     rows: Rows
     row_counts: Mapping[int, int]
+
+
+class Entries(NamedTuple):
+    """Pointers to the parts of a packed row, and their lengths.
+
+    Only the first unspread_count private entries can be of features that are not spread.
+    The label and the dense values are in doubles if is_double, and otherwise in singles.
+    """
+
+    values: Any
+    shared: Any
+    valued: Any
+    slots: Any
+    private: Any
+    singles: Any
+    doubles: Any
+    shared_count: int
+    valued_count: int
+    private_count: int
+    unspread_count: int
+    is_double: bool
+
+
+@compile_inline_kernel
+def read_entries(address: int) -> Entries:
+    header = create_pointer(address, np.int64)[0]
+    shared_count, valued_count = header & _COUNT_MASK, header >> _COUNT_BITS & _COUNT_MASK
+    private_count = header >> 2 * _COUNT_BITS & _PRIVATE_MASK
+    shared = address + 8 + 8 * valued_count
+    valued = shared + 4 * shared_count
+    private = valued + 8 * valued_count + 2
+    return Entries(
+        create_pointer(address + 8, np.float64),
+        create_pointer(shared, np.uint32),
+        create_pointer(valued, np.uint32),
+        create_pointer(valued + 4 * valued_count, np.uint32),
+        create_pointer(private, np.uint16),
+        create_pointer(private + 2 * private_count + 3 & -4, np.float32),
+        create_pointer(private + 2 * private_count + 7 & -8, np.float64),
+        shared_count,
+        valued_count,
+        private_count,
+        int(create_pointer(private - 2, np.uint16)[0]),
+        header < 0,
+    )
 
 
 class LocalMatrix:
@@ -83,37 +135,61 @@ class LocalMatrix:
         self.threads = threads
         self.blocks: dict[int, PackedBlock] = {}
         self.numbering, self.slots = FeatureNumbering(), FeatureNumbering()
-        self.frequent_count = 0
+        self._run_counts = np.zeros(PRIVATE_COUNT + 1, np.uint32)
         self.removed_nonzero_count = 0
         self._last_table: tuple[list[BlockSelection], RowTable] | None = None
-        self._number_first(np.array(dense_features, np.uint32))
+        for table in (self.numbering, self.slots):
+            table.number_features(np.array(dense_features, np.uint32))
 
     def add_blocks(self, blocks: Mapping[int, Rows]) -> None:
         self.add_groups([BlockGroup(rows, {key: rows.row_count}) for key, rows in blocks.items()])
 
     def add_groups(self, groups: Sequence[BlockGroup]) -> None:
+        """The blocks of one call share their memory until the last of them is removed."""
         all_rows = [group.rows for group in groups]
-        if self.numbering.count == len(self.dense_features) and not self.blocks:
-            self._number_first(_find_frequent_features(all_rows, self.dense_features))
+        if groups and self.numbering.count == len(self.dense_features):
+            self.numbering.number_features(_find_frequent_features(all_rows))
         tables = self.numbering, self.numbering, self.slots
 
         def find_numbers(rows: Rows) -> list[tuple[Indices, Indices, Integers]]:
             binary, valued = (
-                np.require(indices, requirements="W").view(np.uint32)
+                _require_writable(indices).view(np.uint32)
                 for indices in (rows.binary_indices, rows.valued_indices)
             )
             pairs = zip(tables, (binary, valued, valued), strict=True)
             return [(features, *table.find_numbers(features)) for table, features in pairs]
 
-        def pack_group(index: int) -> dict[int, PackedBlock]:
-            return self._pack_group(groups[index], *(numbers for _, numbers, _ in lookups[index]))
+        def pack_rows(index: int) -> tuple[Indices, Integers]:
+            rows = all_rows[index]
+            numbers = (numbers for _, numbers, _ in lookups[index])
+            arrays = rows.binary_offsets, rows.valued_offsets, rows.values, rows.labels
+            inputs: list[Any] = [*map(_require_writable, arrays), *numbers]
+            return _pack_rows(len(self.dense_features), is_spread, *inputs)
+
+        def create_blocks(index: int) -> dict[int, PackedBlock]:
+            offsets, source = packed[index]
+            words[index][:] = source
+            return _create_blocks(groups[index], offsets, words[index])
 
         lookups = self.threads.map_items(find_numbers, all_rows)
-        for lookup in lookups:
+        for rows, lookup in zip(all_rows, lookups, strict=True):
             for table, result in zip(tables, lookup, strict=True):
                 table.add_missing(*result)
-        for blocks in self.threads.map_items(pack_group, range(len(groups))):
+            counts = self._run_counts[: self.numbering.count + 1]
+            _count_runs(_require_writable(rows.binary_offsets), lookup[0][1], counts)
+            _count_runs(_require_writable(rows.valued_offsets), lookup[1][1], counts)
+        is_spread = self.find_spread_features(self.threads.count)
+        packed = self.threads.map_items(pack_rows, range(len(groups)))
+        # NumPy requests huge pages only for a large array. They save page faults and TLB misses.
+        ends = np.cumsum([0, *(len(source) for _, source in packed)])
+        words = np.split(np.empty(ends[-1], np.int64), ends[1:])
+        for blocks in self.threads.map_items(create_blocks, range(len(groups))):
             self.blocks.update(blocks)
+
+    def find_spread_features(self, thread_count: int) -> Flags:
+        """Return a flag for each private number, and then False for all other numbers."""
+        is_spread = (self._run_counts >= _RUNS_PER_THREAD * thread_count) | (thread_count == 1)
+        return np.append(is_spread[:PRIVATE_COUNT], False)
 
     def remove_blocks(self, keys: Iterable[int]) -> None:
         self.removed_nonzero_count += sum(self.blocks.pop(key).nonzero_count for key in keys)
@@ -133,137 +209,115 @@ class LocalMatrix:
             )
         return self._last_table[1]
 
-    def _number_first(self, features: Indices) -> None:
-        for table in (self.numbering, self.slots):
-            table.number_features(features)
-        self.frequent_count = self.numbering.count
 
-    def _pack_group(
-        self, group: BlockGroup, binary: Indices, valued: Indices, slots: Indices
-    ) -> dict[int, PackedBlock]:
-        rows = group.rows
-        offsets = np.zeros(rows.row_count + 1, np.int64)
-        entries = (
-            np.require(rows.binary_offsets, requirements="W"),
-            binary,
-            np.require(rows.valued_offsets, requirements="W"),
-            valued,
-            len(self.dense_features),
-            self.frequent_count,
-        )
-        counts = _count_entries(*entries, offsets)
-        words = np.zeros(offsets[-1], np.uint64)
-        values, labels = (np.require(item, requirements="W") for item in (rows.values, rows.labels))
-        _pack_rows(*entries, slots, values, labels, counts, offsets, words.ctypes.data)
-        weights = rows.weights.copy() if (rows.weights != 1).any() else None
-        base_margins = None if rows.base_margins is None else rows.base_margins.copy()
-        arrays = offsets.astype(np.uint32), words, weights, base_margins
-        starts = np.cumsum([0, *group.row_counts.values()])
-        # Offsets are relative to the words of the whole group.
-        addresses = np.zeros((len(starts), len(arrays)), np.int64)
-        for column, array in enumerate(arrays):
-            if array is not None:
-                addresses[:, column] = array.ctypes.data + starts * array.itemsize * (
-                    array is not words
-                )
-        nonzero_counts = np.diff(rows.binary_offsets[starts] + rows.valued_offsets[starts]).tolist()
-        fields = addresses.tolist(), group.row_counts.values(), nonzero_counts
-        return dict(zip(group.row_counts, map(partial(PackedBlock, arrays), *fields), strict=True))
+def _require_writable(array: NDArray[Any]) -> NDArray[Any]:
+    """Numba would compile a second kernel for a read-only array."""
+    return array if array.flags.writeable else array.copy()
 
 
-def _find_frequent_features(blocks: Sequence[Rows], dense_features: tuple[int, ...]) -> Indices:
-    """Return those of a sample of blocks, the most frequent first.
+def _create_blocks(group: BlockGroup, offsets: Indices, words: Integers) -> dict[int, PackedBlock]:
+    rows, starts = group.rows, np.cumsum([0, *group.row_counts.values()])
+    weights = rows.weights.copy() if (rows.weights != 1).any() else None
+    base_margins = None if rows.base_margins is None else rows.base_margins.copy()
+    arrays = offsets, words, weights, base_margins
+    addresses = np.zeros((len(starts), len(arrays)), np.int64)
+    for column, array in enumerate(arrays):
+        if array is not None:
+            # Offsets are relative to the words of the whole group.
+            stride = 0 if array is words else array.itemsize
+            addresses[:, column] = array.ctypes.data + starts * stride
+    nonzero_counts = np.diff(rows.binary_offsets[starts] + rows.valued_offsets[starts]).tolist()
+    fields = addresses.tolist(), group.row_counts.values(), nonzero_counts
+    return dict(zip(group.row_counts, map(partial(PackedBlock, arrays), *fields), strict=True))
 
-    Each thread must get a share of their rows, so consecutive rows count as one occurrence.
-    """
-    limit, parts = _SAMPLE_ENTRY_COUNT // max(1, len(blocks)), [np.zeros(0, np.int64)]
-    for rows in blocks:
-        for indices, offsets in (
-            (rows.binary_indices[:limit], rows.binary_offsets),
-            (rows.valued_indices[:limit], rows.valued_offsets),
-        ):
-            runs = offsets[::_OCCURRENCE_ROW_COUNT].searchsorted(np.arange(len(indices)), "right")
-            keys = np.sort(runs << 32 | indices)
-            parts.append(keys[np.diff(keys, prepend=-1) != 0] & 0xFFFFFFFF)
+
+def _find_frequent_features(blocks: Sequence[Rows]) -> Indices:
+    """Return features that repeat in a sample of blocks, the most frequent first."""
+    limit = _SAMPLE_ENTRY_COUNT // len(blocks)
+    parts = [item[:limit] for rows in blocks for item in (rows.binary_indices, rows.valued_indices)]
     features, counts = np.unique(np.concatenate(parts), return_counts=True)
-    is_frequent = (counts >= _MIN_FREQUENT_OCCURRENCES) & ~np.isin(features, dense_features)
-    order = np.argsort(-counts[is_frequent], kind="stable")[:_MAX_FREQUENT_COUNT]
-    frequent: Indices = features[is_frequent][order].astype(np.uint32)
+    order = np.argsort(-counts[counts > 1], kind="stable")[:PRIVATE_COUNT]
+    frequent: Indices = features[counts > 1][order].astype(np.uint32)
     return frequent
 
 
 @compile_kernel()
-def _count_entries(
-    binary_offsets: Integers,
-    binary: Indices,
-    valued_offsets: Integers,
-    valued: Indices,
-    dense_count: int,
-    frequent_count: int,
-    offsets: Integers,
-) -> Words:
-    """Fill offsets, and return the entry counts of each row."""
-    counts = np.empty(len(offsets) - 1, np.uint64)
-    for row in range(len(counts)):
-        infrequent_count = sparse_count = valued_count = 0
-        for entry in range(np.uint64(binary_offsets[row]), np.uint64(binary_offsets[row + 1])):
-            infrequent_count += binary[entry] >= frequent_count
-            sparse_count += binary[entry] >= dense_count
-        for entry in range(np.uint64(valued_offsets[row]), np.uint64(valued_offsets[row + 1])):
-            valued_count += valued[entry] >= dense_count
-        count = sparse_count - infrequent_count
-        counts[row] = infrequent_count | valued_count << COUNT_BITS | count << 2 * COUNT_BITS
-        index_word_count = (2 * infrequent_count + count + 3) // 4
-        offsets[row + 1] = offsets[row] + 2 + dense_count + 2 * valued_count + index_word_count
-    return counts
+def _count_runs(offsets: Integers, numbers: Indices, counts: Indices) -> None:
+    """Add to the count of each private number the runs in whose sampled rows it occurs."""
+    next_runs = np.zeros_like(counts)
+    for row in range(0, len(offsets) - 1, _SAMPLE_ROW_STRIDE):
+        for entry in range(np.uint64(offsets[row]), np.uint64(offsets[row + 1])):
+            number = np.uint64(min(numbers[entry], len(counts) - 1))
+            counts[number] += next_runs[number] <= row // MAX_RUN_LENGTH
+            next_runs[number] = row // MAX_RUN_LENGTH + 1
 
 
 @compile_kernel()
 def _pack_rows(
-    binary_offsets: Integers,
-    binary: Indices,
-    valued_offsets: Integers,
-    valued: Indices,
     dense_count: int,
-    frequent_count: int,
-    slots: Indices,
+    is_spread: Flags,
+    binary_offsets: Integers,
+    valued_offsets: Integers,
     values: Floats,
     labels: Floats,
-    counts: Words,
-    offsets: Integers,
-    address: int,
-) -> None:
-    # Writing every number to both lists avoids an unpredictable branch.
-    max_length = (binary_offsets[1:] - binary_offsets[:-1]).max() + 1 if len(counts) else 0
-    infrequent, frequent = np.empty(max_length, np.uint32), np.empty(max_length, np.uint16)
-    for row in range(len(counts)):
-        start, row_counts = address + 8 * offsets[row], np.int64(counts[row])
-        create_pointer(start, np.int64)[0] = row_counts
-        floats = create_pointer(start + 8, np.float64)
-        floats[0] = labels[row]
-        infrequent_count = count = 0
+    binary: Indices,
+    valued: Indices,
+    slots: Indices,
+) -> tuple[Indices, Integers]:
+    """Return the offsets of the rows, and their words, which are part of a larger array."""
+    offsets, dense = np.zeros(len(labels) + 1, np.uint32), np.zeros(1 + dense_count)
+    words = np.empty(len(labels) * (4 + dense_count) + len(binary) // 2 + 2 * len(valued), np.int64)
+    shared, private = np.empty(len(binary) + 1, np.uint32), np.empty(len(binary) + 1, np.uint16)
+    sparse_entries = np.empty(len(valued), np.uint64)
+    for row in range(len(labels)):
+        dense[0] = labels[row]
+        shared_count = valued_count = private_count = 0
         for entry in range(np.uint64(binary_offsets[row]), np.uint64(binary_offsets[row + 1])):
             number = binary[entry]
             if number < dense_count:
-                floats[1 + number] = 1.0
+                dense[1 + number] = 1.0
                 continue
-            infrequent[np.uint64(infrequent_count)] = frequent[np.uint64(count)] = number
-            infrequent_count += number >= frequent_count
-            count += number < frequent_count
-        valued_count = row_counts >> COUNT_BITS & COUNT_MASK
-        start += 8 * (2 + dense_count + valued_count)
-        numbers = create_pointer(start, np.uint32)
-        short_numbers = create_pointer(start + 4 * infrequent_count + 8 * valued_count, np.uint16)
-        for index in range(infrequent_count):
-            numbers[index] = infrequent[index]
-        for index in range(count):
-            short_numbers[index] = frequent[index]
-        index = 0
+            # Writing every number to both lists avoids an unpredictable branch.
+            shared[np.uint64(shared_count)] = private[np.uint64(private_count)] = number
+            shared_count += number >= PRIVATE_COUNT
+            private_count += number < PRIVATE_COUNT
         for entry in range(np.uint64(valued_offsets[row]), np.uint64(valued_offsets[row + 1])):
             if valued[entry] < dense_count:
-                floats[1 + valued[entry]] = values[entry]
+                dense[1 + valued[entry]] = values[entry]
             else:
-                floats[1 + dense_count + index] = values[entry]
-                numbers[infrequent_count + index] = valued[entry]
-                numbers[infrequent_count + valued_count + index] = slots[entry]
-                index += 1
+                sparse_entries[np.uint64(valued_count)] = entry
+                valued_count += 1
+        is_double = False
+        for index in range(len(dense)):
+            is_double |= np.float32(dense[index]) != dense[index]
+        header = shared_count | valued_count << _COUNT_BITS | private_count << 2 * _COUNT_BITS
+        words[offsets[row]] = header | _DOUBLE_FLAG * is_double
+        entries = read_entries(words[offsets[row] :].ctypes.data)
+        for index in range(shared_count):
+            entries.shared[index] = shared[index]
+        unspread_count = spread_count = 0
+        for index in range(private_count):
+            entries.private[unspread_count] = private[np.uint64(spread_count)] = number = private[
+                index
+            ]
+            unspread_count += not is_spread[number]
+            spread_count += is_spread[number]
+        entries.private[-1] = first = unspread_count
+        last = private_count - 1
+        for index in range(spread_count):
+            entries.private[first] = entries.private[last] = number = private[index]
+            first += number >= _CACHED_COUNT
+            last -= number < _CACHED_COUNT
+        for index in range(valued_count):
+            entry = sparse_entries[index]
+            entries.values[index], entries.slots[index] = values[entry], slots[entry]
+            entries.valued[index] = valued[entry]
+        for index in range(len(dense)):
+            if is_double:
+                entries.doubles[index] = dense[index]
+            else:
+                entries.singles[index] = dense[index]
+            dense[index] = 0.0
+        size = 4 * shared_count + 2 + 2 * private_count + (8 if is_double else 4) * len(dense)
+        offsets[row + 1] = offsets[row] + 1 + 2 * valued_count + (size + 7) // 8
+    return offsets, words[: offsets[-1]]

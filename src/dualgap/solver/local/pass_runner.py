@@ -6,9 +6,8 @@ from collections.abc import Callable
 import numpy as np
 
 from dualgap.solver.certificate.row_sums import SUM_COUNT
-from dualgap.solver.kernels.arrays import Integers, Records, allocate_aligned
+from dualgap.solver.kernels.arrays import Flags, Integers, Records, allocate_aligned
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
-from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import RUN_SHIFT, transpose_transform
 from dualgap.solver.local.coordinate_pass import (
     MEASURE_COUNT,
@@ -20,14 +19,14 @@ from dualgap.solver.local.coordinate_pass import (
     ThreadState,
     visit_runs,
 )
-from dualgap.solver.local.matrix import RowTable
+from dualgap.solver.local.matrix import MAX_RUN_LENGTH, PRIVATE_COUNT, LocalMatrix, RowTable
 
 # Returns the share of the time for a pass that has elapsed. At 1 or more, the pass ends.
 Clock = Callable[[], float]
 
 # Runs of consecutive rows read memory sequentially. They must be short and many, because the rows
 # of a block are correlated, and the local model would follow one block at a time.
-_MAX_RUN_LENGTH, _MIN_RUN_COUNT = 64, 8192
+_MIN_RUN_COUNT = 8192
 # A kernel call processes at least this many rows, which repays the call, and at most this many.
 MIN_CALL_ROWS, _MAX_CALL_ROWS, _CALLS_PER_THREAD = 512, 65_536, 32
 # A late pass adds its slopes at most this many times faster, or duals would reach their limits.
@@ -38,7 +37,7 @@ _MAX_REVISIT_COUNT = 16
 
 
 def choose_run_length(row_count: int) -> int:
-    return min(_MAX_RUN_LENGTH, max(1, row_count // _MIN_RUN_COUNT))
+    return min(MAX_RUN_LENGTH, max(1, row_count // _MIN_RUN_COUNT))
 
 
 def choose_call_size(row_count: int, thread_count: int) -> int:
@@ -64,7 +63,7 @@ class PassRunner:
 
     def __init__(
         self,
-        threads: Threads,
+        matrix: LocalMatrix,
         thread_count: int,
         settings: PassSettings,
         table: RowTable,
@@ -72,14 +71,17 @@ class PassRunner:
         model: DenseModel,
         shared: SparseState,
     ) -> None:
-        self._threads, self._settings, self._table = threads, settings, table
+        self._threads, self._settings, self._table = matrix.threads, settings, table
         self._duals, self._shared = duals, shared
         transposed = transpose_transform(model.transform)
         slopes = np.pad(model.slopes, (0, transposed.shape[1] - len(model.slopes)))
         self._model = model._replace(
             transform=transposed, slopes=slopes, gain=thread_count * model.gain
         )
-        self._states = [self._create_state(thread_count) for _ in range(thread_count)]
+        is_spread = matrix.find_spread_features(thread_count)
+        self._states = self._threads.run_tasks(
+            lambda _: self._create_state(is_spread, thread_count), thread_count
+        )
         self._private_progress = [0.0] * thread_count
         self.progress = 0.0
 
@@ -139,7 +141,7 @@ class PassRunner:
 
     def revisit_rows(
         self,
-        is_changed: np.typing.NDArray[np.bool_],
+        is_changed: Flags,
         share: float,
         generator: np.random.Generator,
         clock: Clock,
@@ -157,25 +159,26 @@ class PassRunner:
             state.measures[:] = values
 
     def merge_threads(self) -> ThreadState:
-        """Add the changes of the frequent features to shared, and return the other sums."""
-        count, total = self._settings.rows.frequent_count, self._states[0]
+        """Add the changes of the private features to shared, and return the other sums."""
+        total = self._states[0]
         for state in self._states:
-            self._shared.words[:count, 1] += state.frequent.words[:, 1]
-            self._shared.valued_sums[:count] += state.frequent.valued_sums
+            self._shared.words[: len(state.private.words), 1] += state.private.words[:, 1]
+            self._shared.valued_sums[:PRIVATE_COUNT] += state.private.valued_sums
         for state in self._states[1:]:
             for name in ("dense_sums", "row_sums", "measures"):
                 getattr(total, name)[:] += getattr(state, name)
         return total
 
-    def _create_state(self, thread_count: int) -> ThreadState:
-        count, dense_count = self._settings.rows.frequent_count, len(self._model.weights)
+    def _create_state(self, is_spread: Flags, thread_count: int) -> ThreadState:
+        count, dense_count = len(self._shared.records[:PRIVATE_COUNT]), len(self._model.weights)
         records = allocate_aligned((count,), RECORD_TYPE)
         records.view(np.int64)[:] = self._shared.words[:count].ravel()
         records["gain"] *= thread_count
         # Aligned arrays do not share a cache line with those of another thread.
         floats, integers = np.dtype(np.float64), np.dtype(np.int64)
         return ThreadState(
-            create_sparse_state(records, count),
+            create_sparse_state(records, len(self._shared.valued_sums[:PRIVATE_COUNT])),
+            is_spread,
             allocate_aligned(self._model.slopes.shape, floats),
             allocate_aligned((DUAL_LIMB_COUNT, dense_count), integers),
             allocate_aligned((SUM_COUNT,), floats),

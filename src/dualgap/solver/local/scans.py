@@ -37,10 +37,10 @@ from dualgap.solver.local.batches import (
     list_rows,
     load_batch,
     prefetch_rows,
-    read_entries,
+    prefetch_slots,
     sum_dense_products,
 )
-from dualgap.solver.local.matrix import RowTable
+from dualgap.solver.local.matrix import PRIVATE_COUNT, RowTable, read_entries
 from dualgap.solver.method.losses import SQUARED, compute_derivatives, compute_dual_slack
 from dualgap.solver.parameters import DualRepair
 
@@ -95,13 +95,13 @@ def _load_margins(
     settings, weights = scan.settings, scan.sparse_weights
     load_batch(settings, scan.table, rows, start, size, duals, scan.dense_weights, batch, dense)
     for index in range(size if len(weights) else 0):
-        prefetch_rows(settings, rows, start + index, weights, False)
-        entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
+        prefetch_rows(rows, start + index, weights, weights, None, False)
+        entries = read_entries(rows[start + index, ADDRESS])
         margin = other_margin = 0.0
-        for entry in range(entries.frequent_count):
-            margin += weights[entries.frequent[entry], 0]
-        for entry in range(entries.infrequent_count):
-            other_margin += weights[entries.infrequent[entry], 0]
+        for entry in range(entries.private_count):
+            margin += weights[entries.private[entry], 0]
+        for entry in range(entries.shared_count):
+            other_margin += weights[entries.shared[entry], 0]
         margin += other_margin
         for entry in range(entries.valued_count):
             margin += entries.values[entry] * weights[entries.valued[entry], 0]
@@ -147,7 +147,7 @@ def _scale_dense_rows(batch: Floats, size: int, dense: Floats) -> None:
 
 
 @compile_kernel()
-def add_square_sums(scan: Scan, sign: float, frequent: Floats, shared: Floats) -> float:
+def add_square_sums(scan: Scan, sign: float, private: Floats, shared: Floats) -> float:
     """Add weight_i * x_ij^2 for each number, and return the sum of the weights."""
     rows, row_count, batch, dense = _start_scan(scan)
     settings, no_duals, weight_sum = scan.settings, np.empty(0, np.int64), 0.0
@@ -155,23 +155,18 @@ def add_square_sums(scan: Scan, sign: float, frequent: Floats, shared: Floats) -
         size = min(BATCH_SIZE, row_count - start)
         _load_margins(scan, rows, start, size, no_duals, batch, dense)
         for index in range(size):
-            if len(shared) > len(frequent):
-                prefetch_rows(settings, rows, start + index, shared, True)
-            entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
+            prefetch_rows(rows, start + index, private, shared, None, True)
+            entries = read_entries(rows[start + index, ADDRESS])
             weight = sign * batch[WEIGHT + index]
             weight_sum += weight
-            for entry in range(entries.frequent_count):
-                frequent[entries.frequent[entry]] += weight
-            for entry in range(entries.infrequent_count):
-                number = entries.infrequent[entry]
-                if number < len(frequent):
-                    frequent[number] += weight
-                else:
-                    add_element(shared, number, weight, settings.is_shared)
+            for entry in range(entries.private_count):
+                private[entries.private[entry]] += weight
+            for entry in range(entries.shared_count):
+                add_element(shared, entries.shared[entry], weight, settings.is_shared)
             for entry in range(entries.valued_count):
                 number, square = entries.valued[entry], weight * entries.values[entry] ** 2
-                if number < len(frequent):
-                    frequent[number] += square
+                if number < PRIVATE_COUNT:
+                    private[number] += square
                 else:
                     add_element(shared, number, square, settings.is_shared)
     return weight_sum
@@ -182,7 +177,7 @@ def add_statistics(
     scan: Scan,
     statistics: StatisticsSettings,
     duals: Integers,
-    frequent: SparseSums,
+    private: SparseSums,
     shared: SparseSums,
     dense_sums: Integers,
     factor: Floats,
@@ -197,7 +192,7 @@ def add_statistics(
         _start_duals(settings, statistics, size, batch)
         for index in range(size):
             duals[rows[start + index, POSITION]] = np.int64(batch[DUAL + index])
-        _add_sparse_sums(settings, statistics, rows, start, size, batch, frequent, shared)
+        _add_sparse_sums(settings, statistics, rows, start, size, batch, private, shared)
         _add_dense_sums(statistics.dense_scales, size, batch, dense, dense_sums)
         if statistics.sign > 0:
             add_row_sums(settings, DualRepair(1.0, 0.0, 0.0), size, batch, row_sums)
@@ -237,29 +232,25 @@ def _add_sparse_sums(
     start: int,
     size: int,
     batch: Floats,
-    frequent: SparseSums,
+    private: SparseSums,
     shared: SparseSums,
 ) -> None:
     for index in range(size):
-        if len(shared.binary) > len(frequent.binary):
-            prefetch_rows(settings, rows, start + index, shared.binary, True)
-        entries = read_entries(rows[start + index, ADDRESS], settings.stored_dense_count)
+        upcoming = prefetch_rows(rows, start + index, private.binary, shared.binary, None, True)
+        prefetch_slots(upcoming, private.valued, shared.valued)
+        entries = read_entries(rows[start + index, ADDRESS])
         for channel in range(BINARY_LIMB_COUNT):
             integer = np.int64(batch[_COEFFICIENTS + channel * BATCH_SIZE + index])
             if integer != 0:
-                for entry in range(entries.frequent_count):
-                    frequent.binary[entries.frequent[entry], 1 + channel] += integer
-                for entry in range(entries.infrequent_count):
-                    number = entries.infrequent[entry]
-                    if number < len(frequent.binary):
-                        frequent.binary[number, 1 + channel] += integer
-                    else:
-                        limb = (1 + BINARY_LIMB_COUNT) * np.int64(number) + 1 + channel
-                        add_element(shared.binary, limb, integer, settings.is_shared)
+                for entry in range(entries.private_count):
+                    private.binary[entries.private[entry], 1 + channel] += integer
+                for entry in range(entries.shared_count):
+                    limb = (1 + BINARY_LIMB_COUNT) * np.int64(entries.shared[entry]) + 1 + channel
+                    add_element(shared.binary, limb, integer, settings.is_shared)
         for entry in range(entries.valued_count):
             slot, value = np.int64(entries.slots[entry]), entries.values[entry]
-            is_private = slot < len(frequent.valued)
-            sums = frequent.valued if is_private else shared.valued
+            is_private = slot < PRIVATE_COUNT
+            sums = private.valued if is_private else shared.valued
             is_shared, first_limb = settings.is_shared and not is_private, VALUED_LIMB_COUNT * slot
             for channel in range(SQUARE_CHANNEL + 1):
                 coefficient = batch[_COEFFICIENTS + channel * BATCH_SIZE + index]

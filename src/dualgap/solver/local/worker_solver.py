@@ -103,10 +103,12 @@ class WorkerSolver:
         changes = [*removed, *(item for item in selection if item not in self._summed)]
         self._summed, self._summed_labels = set(selection), labels
         self._square_sums = extend_array(self._square_sums, self.matrix.numbering.count)
-        counts = len(self.matrix.dense_features), self.matrix.frequent_count
-        settings = RowSettings(0, labels[0], labels[1] - labels[0], 0.0, 1.0, 1.0, *counts, False)
+        dense_count = len(self.matrix.dense_features)
+        settings = RowSettings(
+            0, labels[0], labels[1] - labels[0], 0.0, 1.0, 1.0, dense_count, False
+        )
         if changes:
-            scanner = BlockScanner(self.matrix, changes, settings, np.zeros(counts[0]))
+            scanner = BlockScanner(self.matrix, changes, settings, np.zeros(dense_count))
             self._weight_sum += scanner.add_square_sums(self._square_sums)
 
     def prepare_scan(self, step: StepInput) -> None:
@@ -174,7 +176,7 @@ class WorkerSolver:
         duals = self.concatenate_duals([step.duals])
         run_length, thread_count = choose_run_length(len(duals)), self._count_threads(len(duals))
         settings = PassSettings(
-            create_row_settings(problem, self.matrix.frequent_count, thread_count > 1),
+            create_row_settings(problem, thread_count > 1),
             run_length,
             problem.l1 > 0,
             parameters.kind == StepKind.REPAIR,
@@ -186,9 +188,7 @@ class WorkerSolver:
         self._model.pass_inputs = None
         shared = create_sparse_state(self._model.records, self.matrix.slots.count)
         model = self._create_dense_model(step, last)
-        runner = PassRunner(
-            self.matrix.threads, thread_count, settings, table, duals, model, shared
-        )
+        runner = PassRunner(self.matrix, thread_count, settings, table, duals, model, shared)
         runs = generator.permutation(list_runs(table.first_rows, run_length))
         run_count, row_count = runner.visit_rows(runs, run_length, clock)
         for _ in range(1, passes.pass_count):
@@ -246,7 +246,7 @@ class WorkerSolver:
         weights = NO_WEIGHTS
         if has_sparse_weights:
             weights = self._get_model(step.problem).get_weights(step.problem, step.payloads)
-        settings = create_row_settings(step.problem, self.matrix.frequent_count, False)
+        settings = create_row_settings(step.problem)
         return BlockScanner(
             self.matrix,
             step.selection,
