@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from dualgap.client.imports import Source
 from dualgap.cluster.fork_server import fork_server
 from dualgap.concurrency import gather_results, start_shared_task
-from dualgap.data.locations import AnyLocation, format_location
+from dualgap.data.locations import AnyLocation, format_location, parse_location
 from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
 from dualgap.ingest.importer import Segment, write_partition
@@ -45,6 +45,7 @@ class LocalFiles:
 
     async def describe_files(self, paths: Sequence[AnyLocation]) -> None:
         pool = self._pool
+        fork_server.start_process(next(map(parse_location, paths), None))
         locations = [os.fsencode(format_location(path)) for path in paths]
         (names,) = await pool.collect_replies(ListFiles(locations))
         batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1

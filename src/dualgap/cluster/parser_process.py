@@ -21,9 +21,12 @@ from dualgap.cluster.process_setup import (
 
 def run_fork_server() -> None:
     with freeze_new_objects():
+        from dualgap.data.formats.detection import load_source_factory
         from dualgap.data.readers import import_reader
         from dualgap.ingest.parser_service import load_kernels, serve_requests
 
+        if len(sys.argv) == 1:
+            load_source_factory("parquet")
         if len(sys.argv) == 1 or import_reader(sys.argv[1]):
             load_kernels()
     # Importing pyarrow starts a thread of its allocator, which handles forks.

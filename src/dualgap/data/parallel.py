@@ -3,10 +3,14 @@
 import os
 from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 Result = TypeVar("Result")
+# The stages of a pipeline share their threads. With more threads than cores, the holder of the GIL
+# is preempted, and all others wait for it.
+_executors = WeakValueDictionary[int, ThreadPoolExecutor]()
 
 
 def count_cores() -> int:
@@ -20,12 +24,14 @@ def run_in_order(tasks: Iterator[Callable[[], Result]], thread_count: int) -> It
     """Yield each task's result. Results and exceptions come in the order of a sequential run.
 
     Unlike Executor.map, this consumes at most thread_count + 1 tasks ahead of the caller.
+    A task must not call this function.
     """
     if thread_count <= 1:
         yield from (task() for task in tasks)
         return
     pending: deque[Future[Result]] = deque()
-    with ThreadPoolExecutor(thread_count) as executor:
+    executor = _executors.setdefault(thread_count, ThreadPoolExecutor(thread_count))
+    try:
         while True:
             try:
                 pending.append(executor.submit(next(tasks)))
@@ -39,3 +45,5 @@ def run_in_order(tasks: Iterator[Callable[[], Result]], thread_count: int) -> It
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()
+    finally:
+        wait(pending)

@@ -4,10 +4,11 @@ import math
 import sys
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 if TYPE_CHECKING:  # Messages contain summaries, and importing them must not import Numba.
     from dualgap.data.rows import Rows
@@ -162,12 +163,13 @@ def _select_large_columns(
 def _sample_dense_columns(rows: "Rows") -> tuple[DenseColumn, ...]:
     sample_count = min(rows.row_count, _SAMPLE_ROW_COUNT)
     sample = np.arange(1, 2 * sample_count, 2) * rows.row_count // (2 * sample_count)
-    binary, valued = (
-        np.concatenate([np.arange(offsets[row], offsets[row + 1]) for row in sample])
-        for offsets in (rows.binary_offsets, rows.valued_offsets)
-    )
-    indices = np.append(rows.valued_indices[valued], rows.binary_indices[binary])
-    values = np.append(rows.values[valued], np.ones(len(binary)))
+
+    def select_entries(entries: NDArray[Any], offsets: NDArray[np.int64]) -> NDArray[Any]:
+        return np.concatenate([entries[offsets[row] : offsets[row + 1]] for row in sample])
+
+    binary = select_entries(rows.binary_indices, rows.binary_offsets)
+    indices = np.append(select_entries(rows.valued_indices, rows.valued_offsets), binary)
+    values = np.append(select_entries(rows.values, rows.valued_offsets), np.ones(len(binary)))
     features, ranks, counts = np.unique(indices, return_inverse=True, return_counts=True)
     means = np.bincount(ranks, values) / counts
     deviations = np.sqrt(np.bincount(ranks, (values - means[ranks]) ** 2) / counts)

@@ -6,6 +6,7 @@ from functools import partial
 
 from dualgap.data.blocks import encode_block, split_into_blocks
 from dualgap.data.parallel import run_in_order
+from dualgap.data.readers import MAX_THREAD_COUNT
 from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.summary import RowSummary, merge_summaries, summarize_rows
@@ -17,8 +18,6 @@ from dualgap.storage.digests import compute_digest
 MAX_SEGMENT_BYTES = 16 * 2**20
 # Small blocks are summarized and handed to a thread in runs of about this many rows.
 RUN_ROW_COUNT = 32_768
-# The thread that regroups and hashes the rows cannot supply more encoder threads than this.
-MAX_ENCODER_THREAD_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -36,7 +35,7 @@ def encode_segments(batches: Iterable[Rows], rows_per_block: int, thread_count: 
     members: list[_EncodedRun] = []
     byte_count = 0
     hasher = RowHasher()
-    for rows, run in run_in_order(tasks, min(thread_count, MAX_ENCODER_THREAD_COUNT)):
+    for rows, run in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
         run_byte_count = sum(len(content) for content, _, _ in run.blocks)
         if members and byte_count + run_byte_count > MAX_SEGMENT_BYTES:
             yield _pack_segment(members, hasher.get_digest())

@@ -112,17 +112,16 @@ class ParquetSource(Source):
         names = [self._fields[name].name for name in self._used_names]
         groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
         _require_row_count(sum(group.num_rows for group in groups), metadata.num_rows)
-        for group_index, group in enumerate(groups):
-            # An estimate, because group.column() aborts the process if the metadata is corrupt.
-            value_count = max(group.num_rows * group.num_columns, group.total_byte_size // 2)
+        for indices, value_count in _merge_row_groups(groups):
             if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:
-                yield self._create_chunk(functools.partial(self._read_group, group_index, names))
+                yield self._create_chunk(functools.partial(self._read_groups, indices, names))
                 continue
             # A large row group is decoded sequentially, which bounds memory.
+            group = groups[indices[0]]
             batch_size = 1 + group.num_rows * BATCH_VALUE_COUNT // value_count
             row_count = 0
             with _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file:
-                for batch in file.iter_batches(batch_size, [group_index], names):
+                for batch in file.iter_batches(batch_size, indices, names):
                     row_count += batch.num_rows
                     yield self._create_chunk(functools.partial(pa.table, batch))
             _require_row_count(row_count, group.num_rows)
@@ -132,10 +131,11 @@ class ParquetSource(Source):
             for batch in file.iter_batches(batch_size, None, [self._fields[name].name], False):
                 yield batch[0]
 
-    def _read_group(self, group_index: int, names: list[str]) -> Any:
+    def _read_groups(self, indices: list[int], names: list[str]) -> Any:
         with _open_file(self.request, self._metadata) as file:
-            table = file.read_row_group(group_index, names, use_threads=False)
-        _require_row_count(table.num_rows, self._metadata.row_group(group_index).num_rows)
+            table = file.read_row_groups(indices, names, use_threads=False)
+        groups = map(self._metadata.row_group, indices)
+        _require_row_count(table.num_rows, sum(group.num_rows for group in groups))
         return table
 
     def _create_chunk(self, read_table: Callable[[], Any]) -> Chunk:
@@ -266,6 +266,21 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         return dataclasses.replace(
             batch, groups=encode_groups(columns, self._group_column, weights)
         )
+
+
+def _merge_row_groups(groups: list[Any]) -> Iterator[tuple[list[int], int]]:
+    """Yield consecutive indices and their value count. Small tasks would contend for the GIL."""
+    indices, total_count = list[int](), 0
+    for index, group in enumerate(groups):
+        # An estimate, because group.column() aborts the process if the metadata is corrupt.
+        value_count = max(group.num_rows * group.num_columns, group.total_byte_size // 2)
+        if indices and total_count + value_count > MAX_WHOLE_GROUP_VALUE_COUNT:
+            yield indices, total_count
+            indices, total_count = [], 0
+        indices.append(index)
+        total_count += value_count
+    if indices:
+        yield indices, total_count
 
 
 def _split_vectors(vectors: Any) -> tuple[Any, Any]:
