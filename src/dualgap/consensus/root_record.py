@@ -43,8 +43,8 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     previous_pointer, the pointer of the preceding revision, is committed. The one exception is
     repeat_record, whose result has previous_pointer == pointer.
 
-    cluster_id is set by the first commit that finds it empty. An empty one is not encoded, because
-    a swap compares encodings, and records that were stored without the field must still match.
+    cluster_id is set by the first commit. A swap compares encodings, so an empty one must remain
+    omitted, as in the records of release 0.1.0.
     """
 
     revision: int

@@ -20,7 +20,6 @@ from dualgap.consensus.witness_selection import WitnessSelector, select_initial_
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs
-from dualgap.storage.blob_owner import RootAuthor
 from dualgap.storage.records import decode_record, encode_record
 from dualgap.tasks import Batcher
 
@@ -109,7 +108,7 @@ class RootRegister:
                 base = await self._recover_record()
             while base.pointer == expected:
                 record = base.derive_record(new, base.witnesses)
-                record = replace(record, cluster_id=await self._choose_cluster_id(base))
+                record = replace(record, cluster_id=base.cluster_id or self._new_cluster_id)
                 if await self._commit_record(base, record):
                     return
                 # A rollback or a change of witnesses fails the swap although the pointer is equal.
@@ -167,13 +166,6 @@ class RootRegister:
                     return
                 current = record
         logger.info("witnesses_changed node_ids=%s", [witness.node_id for witness in witnesses])
-
-    async def _choose_cluster_id(self, base: RootRecord) -> str:
-        """A cluster that is older than cluster ids gets one that its servers can verify."""
-        if base.cluster_id or base.pointer.digest is None:
-            return base.cluster_id or self._new_cluster_id
-        author = await self._blobs.get_record(base.pointer.digest, RootAuthor, RETRY_TIMEOUT)
-        return author.derive_cluster_id()
 
     async def _read_marked_pointer(self, prefetches: list[Prefetch]) -> RootPointer:
         record = await read_root_record(self._metadata)

@@ -163,10 +163,7 @@ class ClusterBinding:
     def _accepts_store(self, stored: RootRecord) -> bool:
         if stored.cluster_id:
             return self._accepts_id(stored.cluster_id)
-        if self.cluster_id:
-            return self._has_marks  # The high-water mark can restore the id.
-        # A cluster that is older than cluster ids commits one before it deletes any blob.
-        return stored.pointer.digest is not None
+        return bool(self.cluster_id) and self._has_marks  # The high-water mark can restore the id.
 
     async def _save_cluster_id(self) -> None:
         """After a failure the next request tries again: a full server must still delete blobs."""
