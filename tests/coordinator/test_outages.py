@@ -1,6 +1,7 @@
 """What a coordinator answers while the cluster has no quorum and no leader."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -28,7 +29,7 @@ def test_requests_are_refused_but_metrics_answer_without_a_quorum():
         cluster.kill_nodes(members)
         wait_until(lambda: not scrape_metrics(url)["dualgap_leader_reachable",])
         initial_count = scrape_metrics(url)["dualgap_version_reads_total", "refused"]
-        for method, request_url, body in [
+        requests = [
             ("GET", version_url, None),
             ("GET", f"{version_url}/weights", None),
             ("GET", f"{url}/v1/models/unknown/versions/latest", None),
@@ -37,9 +38,10 @@ def test_requests_are_refused_but_metrics_answer_without_a_quorum():
             ("GET", f"{url}/v1/jobs/{CERTIFIED_JOB}", None),
             ("DELETE", f"{url}/v1/jobs/{CERTIFIED_JOB}", None),
             ("POST", f"{url}/v1/jobs", {"model": "other", "dataset": DATASET}),
-        ]:
-            error = send_request(method, request_url, body).parse_json(503)
-            assert error["type"] == "UnavailableError"
+        ]
+        with ThreadPoolExecutor(len(requests)) as executor:  # Each waits for a timeout.
+            for response in executor.map(lambda request: send_request(*request), requests):
+                assert response.parse_json(503)["type"] == "UnavailableError"
         metrics = scrape_metrics(url)
         assert metrics["dualgap_version_reads_total", "refused"] == initial_count + 3
         assert metrics["dualgap_state_readable",] == metrics["dualgap_is_leader",] == 0

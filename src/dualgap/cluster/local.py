@@ -4,9 +4,9 @@ import contextlib
 import os
 import shutil
 import socket
-import threading
+import subprocess
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -32,7 +32,6 @@ from dualgap.cluster.processes import (
 from dualgap.cluster.settings import NodeRole, validate_thread_count
 from dualgap.cluster.status_query import query_status, require_ready_nodes
 from dualgap.data.locations import resolve_directory
-from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.protocol.api import ClusterStatus
 from dualgap.transport.tls import TlsContext, load_tls
@@ -253,8 +252,11 @@ class LocalCluster:
             return
         with lock_layout(self.directory):
             layout = read_layout(self.directory)
-            pack_paths = list(self.directory.glob("*/*/*.pack")) if layout.is_temporary else []
-            with _delete_concurrently(pack_paths):
+            with contextlib.ExitStack() as deletions:
+                # Releasing the cached pages of the blobs takes as long as the exit of the nodes.
+                for server in layout.list_nodes("server") if layout.is_temporary else ():
+                    command = ["rm", "-rf", str(self.directory / server.node_id)]
+                    deletions.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
                 kill_process_groups(node.process for node in layout.nodes)
         if layout.is_temporary:
             shutil.rmtree(self.directory)
@@ -288,28 +290,6 @@ class LocalCluster:
         """Quote the last line of standard error, because temporary logs are about to be deleted."""
         lines = (self._log_directory / LAUNCHER_LOG_FILE).read_text(errors="replace").splitlines()
         return UnavailableError("; ".join([cause, *lines[-1:], f"logs: {self._log_directory}"]))
-
-
-@contextlib.contextmanager
-def _delete_concurrently(paths: list[Path]) -> Iterator[None]:
-    """Delete files on all cores while the body runs. Releasing their cached pages is slow."""
-    shared_paths = iter(paths)
-
-    def delete_files() -> None:
-        for path in shared_paths:
-            path.unlink(missing_ok=True)
-
-    threads = []
-    with contextlib.suppress(RuntimeError):  # Python 3.12 starts no thread in an atexit handler.
-        for _ in range(min(len(paths), count_cores())):
-            thread = threading.Thread(target=delete_files)
-            thread.start()
-            threads.append(thread)
-    try:
-        yield
-    finally:
-        for thread in threads:
-            thread.join()
 
 
 def _load_node_credential(layout: Layout) -> TlsContext | None:

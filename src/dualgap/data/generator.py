@@ -34,6 +34,8 @@ PartitionKey = Literal["hour", "region", "advertiser"]
 PARTITION_KEYS: tuple[PartitionKey, ...] = get_args(PartitionKey)
 Schema = Literal["ads", "criteo"]
 SCHEMAS: tuple[Schema, ...] = get_args(Schema)
+# The columns and values of each row's fields, its raw margin and its label noise.
+_Sample = tuple[NDArray[np.int32], NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]
 
 FIELD_COUNT = 40
 FIELDS_PER_GROUP = 4
@@ -189,7 +191,7 @@ def _sample_rows(
     partitions: NDArray[np.int64],
     row_indices: NDArray[np.int64],
     new_feature_count: int,
-) -> tuple[NDArray[np.int32], NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
+) -> _Sample:
     """Return the columns and values of each row's fields, its raw margin and its label noise."""
     if settings.schema == "criteo":
         cardinalities = 8 * settings.feature_count * 0.22 ** np.arange(COUNTER_COUNT)
@@ -299,7 +301,7 @@ def _sample_fields(
     is_by_advertiser: bool,
     has_counter_column: bool,
     is_regression: bool,
-) -> tuple[NDArray[np.int32], NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
+) -> _Sample:
     row_count = len(row_indices)
     indices = np.empty((row_count, FIELD_COUNT), np.int32)
     values = np.empty((row_count, FIELD_COUNT))
@@ -374,7 +376,7 @@ def _sample_criteo_fields(
     feature_count: int,
     drift: float,
     is_regression: bool,
-) -> tuple[NDArray[np.int32], NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
+) -> _Sample:
     row_count = len(row_indices)
     indices = np.empty((row_count, 3 * COUNTER_COUNT), np.int32)
     values = np.ones((row_count, 3 * COUNTER_COUNT))
