@@ -4,11 +4,9 @@ import asyncio
 import os
 import socket
 import subprocess
-import sys
 
 import pytest
 
-from dualgap.cli.main import main
 from dualgap.client.local_sources import LocalFiles
 from dualgap.cluster.fork_server import ForkServer, fork_server
 from dualgap.data.specification import ReadOptions
@@ -106,23 +104,3 @@ def test_invalid_prefetched_file_leaves_no_directory(tmp_path):
     assert "rows, line 2" in result.stderr
     assert "Traceback" not in result.stderr
     assert not list(temporary_directory.iterdir())
-
-
-@pytest.mark.parametrize("file_format", ["parquet", "npz"])
-def test_sorted_index_arrays_are_encoded_without_importing_numba(tmp_path, file_format):
-    options = ["--rows=100", "--features=200", "--partitions=1", f"--format={file_format}"]
-    assert main(["generate", str(tmp_path), *options]) == 0
-    (path,) = tmp_path.glob("part-*")
-    program = f"""
-import sys
-from pathlib import Path
-from dualgap.ingest.parser_service import encode_file, inspect_file
-from dualgap.data.readers import ReadOptions, import_reader
-
-path = Path({str(path)!r})
-assert not import_reader(path)
-(segment,) = encode_file(path, inspect_file(path, "rows"), ReadOptions(), 30, 1)
-assert [block.row_count for block in segment.blocks] == [30, 30, 30, 10]
-assert "numba" not in sys.modules
-"""
-    subprocess.run([sys.executable, "-c", program], check=True)

@@ -1,6 +1,6 @@
 """The fork server of the parser processes: `python -m dualgap.cluster.parser_process [PATH]`.
 
-The children inherit the reader for the format of PATH, and Numba unless that format needs none.
+The children inherit the kernels, and the reader for the format of PATH or else for Parquet.
 Standard input is a socket. For each descriptor that arrives on it, a child serves the requests of
 parser_pool.py on that descriptor. Every process exits when the client closes its socket.
 """
@@ -25,10 +25,11 @@ def run_fork_server() -> None:
         from dualgap.data.readers import import_reader
         from dualgap.ingest.parser_service import load_kernels, serve_requests
 
-        if len(sys.argv) == 1:
+        if len(sys.argv) > 1:
+            import_reader(sys.argv[1])
+        else:
             load_source_factory("parquet")
-        if len(sys.argv) == 1 or import_reader(sys.argv[1]):
-            load_kernels()
+        load_kernels()
     # Importing pyarrow starts a thread of its allocator, which handles forks.
     warnings.filterwarnings("ignore", "This process .* is multi-threaded", DeprecationWarning)
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.

@@ -5,11 +5,11 @@ and that matrix is stored by column, so a feature's index appears once per block
 
 - for each column with entries, its feature gap, and its entry count minus 1;
 - for each entry, its row gap within the column;
-- the distinct numbers, as differences of their ascending bit patterns;
+- the distinct numbers in the order of occurrence, as differences of their bit patterns;
 - the rank among those of each value (in row order), label, weight and base margin.
 
 A gap is index - previous index - 1, so any content decodes to ascending indices. Each array is
-stored as byte planes. Encoding uses no kernel, so that a parser can start without importing Numba.
+stored as byte planes.
 """
 
 import struct
@@ -17,13 +17,11 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from dualgap.data.byte_planes import compress_bytes, decompress_frames, merge_planes, view_planes
+from dualgap.data.byte_planes import compress_bytes, decompress_frames, merge_planes
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.rows import Rows, concatenate_rows, slice_rows
 from dualgap.errors import FormatVersionError, InvalidInputError
-from dualgap.kernels import compile_lazy_kernel
 
 SIGNATURE = b"DGBK"
 FORMAT_VERSION = 3
@@ -55,46 +53,20 @@ class _Counts(NamedTuple):
 
 
 def encode_block(rows: Rows) -> bytes:
+    from dualgap.data.block_kernels import encode_frame  # It imports Numba.
+
+    assert rows.row_count <= MAX_BLOCK_ROW_COUNT and rows.nonzero_count <= MAX_BLOCK_NONZERO_COUNT
     base_margins = np.empty(0) if rows.base_margins is None else rows.base_margins
     numbers = np.concatenate([rows.values, rows.labels, rows.weights, base_margins])
-    distinct, ranks = np.unique(numbers.view(np.uint64), return_inverse=True)
-    distinct[1:] -= distinct[:-1]
-    arrays = *_encode_columns(rows), distinct, ranks
-    counts = _Counts(
-        rows.row_count,
-        len(rows.binary_indices),
-        len(rows.valued_indices),
-        len(base_margins),
-        len(arrays[0]),
-        len(distinct),
-    )
-    shapes = counts.list_shapes()
-    planes = [view_planes(array)[:width] for array, (width, _) in zip(arrays, shapes, strict=True)]
-    content = np.concatenate(planes, axis=None)
-    return HEADER.pack(SIGNATURE, FORMAT_VERSION, *counts) + compress_bytes(content)
-
-
-def _encode_columns(rows: Rows) -> tuple[NDArray[Any], ...]:
-    """Return the first three arrays of the frame."""
     offsets = np.concatenate([rows.binary_offsets, rows.valued_offsets[1:]])
     offsets[rows.row_count + 1 :] += len(rows.binary_indices)
-    entries = np.arange(2 * rows.row_count).repeat(offsets[1:] - offsets[:-1])
-    row_indices, features = entries.view(np.int32).reshape(-1, 2).T
-    np.concatenate([rows.binary_indices, rows.valued_indices], out=features)
-    entries.sort()
-    is_boundary = np.ones(len(entries) + 1, np.bool_)
-    np.not_equal(features[1:], features[:-1], out=is_boundary[1:-1])
-    boundaries = is_boundary.nonzero()[0]
-    starts = boundaries[:-1]
-    row_gaps = _compute_gaps(row_indices)
-    row_gaps[starts] = row_indices[starts]
-    return _compute_gaps(features[starts]), _compute_gaps(boundaries)[1:], row_gaps
-
-
-def _compute_gaps(indices: NDArray[Any]) -> NDArray[Any]:
-    gaps = indices.copy()
-    gaps[1:] += ~gaps[:-1]  # ~previous is -previous - 1.
-    return gaps
+    indices = np.concatenate([rows.binary_indices, rows.valued_indices])
+    content, column_count, distinct_count = encode_frame(offsets, indices, numbers.view(np.uint64))
+    counts = len(rows.binary_indices), len(rows.valued_indices), len(base_margins)
+    header = HEADER.pack(
+        SIGNATURE, FORMAT_VERSION, rows.row_count, *counts, column_count, distinct_count
+    )
+    return header + compress_bytes(content)
 
 
 def decode_block(buffer: bytes | memoryview) -> Rows:
@@ -106,6 +78,8 @@ def decode_blocks(buffers: Sequence[bytes | memoryview]) -> Rows:
 
     Threads that decode small blocks wait for the GIL, so it is released only once per block.
     """
+    from dualgap.data.block_kernels import decode_frames
+
     versions, counts, frames = zip(*map(_parse_block, buffers), strict=True)
     if versions == (1,):
         return _decode_version_1(counts[0], frames[0])
@@ -119,7 +93,7 @@ def decode_blocks(buffers: Sequence[bytes | memoryview]) -> Rows:
     numbers = np.empty(total.valued_count), np.empty(total.row_count), np.empty(total.row_count)
     base_margins = np.zeros(total.row_count if total.margin_count else 0)
     arrays = offsets, indices, (*numbers, base_margins)
-    _require_valid(_decode_planes(planes, np.array(counts), shapes, *arrays))
+    _require_valid(decode_frames(planes, np.array(counts), shapes, *arrays))
     binary, valued = indices[: total.binary_count], indices[total.binary_count :]
     parts = offsets[0], binary, offsets[1], valued
     return Rows(*parts, *numbers, base_margins if total.margin_count else None)
@@ -198,78 +172,3 @@ def split_into_blocks(batches: Iterable[Rows], rows_per_block: int) -> Iterator[
                 row_capacity, nonzero_capacity = capacity
     if parts:
         yield concatenate_rows(parts)
-
-
-@compile_lazy_kernel
-def _decode_planes(
-    planes: NDArray[np.uint8],
-    block_counts: NDArray[np.int64],
-    block_shapes: NDArray[np.int64],
-    offsets: NDArray[np.int64],
-    indices: NDArray[np.int32],
-    number_arrays: tuple[NDArray[np.float64], ...],
-) -> bool:
-    """Fill the offsets of both parts, their consecutive indices, and the values, labels, weights
-    and base margins. Return whether every element is in range."""
-
-    def read_array(shape: NDArray[np.int64], dtype: Any) -> NDArray[Any]:
-        nonlocal planes
-        array = np.zeros(shape[1], dtype)
-        for byte in range(shape[0]):
-            for element in range(len(array)):
-                array[element] |= dtype(planes[element]) << dtype(8 * byte)
-            planes = planes[len(array) :]
-        return array
-
-    first_row = 0
-    offsets[:, 0] = 0
-    part_starts = 0, block_counts[:, 1].sum()
-    for counts, shapes in zip(block_counts, block_shapes):  # noqa: B905
-        row_count = counts[0]
-        feature_gaps = read_array(shapes[0], np.uint32)
-        entry_counts = read_array(shapes[1], np.uint32)
-        rows = read_array(shapes[2], np.uint32)
-        # Loops over all entries, with a step at each column's first, have no branch to mispredict.
-        feature_steps = np.zeros(len(rows), np.uint32)
-        if entry_counts.sum() + len(entry_counts) != len(rows):
-            return False
-        if feature_gaps.sum() + len(feature_gaps) > MAX_FEATURE_COUNT:
-            return False
-        start = 0
-        for column, gap in enumerate(feature_gaps):
-            feature_steps[start] = gap + 1
-            start += entry_counts[column] + 1
-
-        cursors, row = np.zeros(2 * row_count, np.uint64), 0
-        for entry in range(len(rows)):
-            row = (row + 1) * (feature_steps[entry] == 0) + np.int64(rows[entry])
-            if row >= len(cursors):
-                return False
-            rows[entry] = row
-            cursors[np.uint64(row)] += np.uint64(1)
-        for part in range(2):
-            part_offsets, lengths = offsets[part, first_row:], cursors[part * row_count :]
-            for row in range(row_count):
-                part_offsets[row + 1] = part_offsets[row] + np.int64(lengths[row])
-                lengths[row] = part_starts[part] + part_offsets[row]
-            if part_offsets[row_count] - part_offsets[0] != counts[1 + part]:
-                return False
-        feature = -1
-        for entry in range(len(rows)):
-            feature += feature_steps[entry]
-            position = cursors[rows[entry]]
-            cursors[rows[entry]] = position + np.uint64(1)
-            indices[position] = feature
-
-        distinct = read_array(shapes[3], np.uint64).cumsum().view(np.float64)
-        ranks = read_array(shapes[4], np.uint32)
-        if not np.isfinite(distinct).all() or (ranks >= len(distinct)).any():
-            return False
-        starts = offsets[1, first_row], first_row, first_row, first_row
-        for field, count in enumerate((counts[2], row_count, row_count, counts[3])):
-            numbers = number_arrays[field][starts[field] :]
-            for element in range(count):
-                numbers[element] = distinct[ranks[element]]
-            ranks = ranks[count:]
-        first_row += row_count
-    return bool((number_arrays[2] > 0).all())

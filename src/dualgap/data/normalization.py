@@ -1,7 +1,4 @@
-"""Converts arbitrary CSR arrays to Rows. All input passes through this validation.
-
-Rows with ascending indices need no kernel, so their parsers start without importing Numba.
-"""
+"""Converts arbitrary CSR arrays to Rows. All input passes through this validation."""
 
 from typing import Any
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from dualgap.data.formats.detection import detect_format, load_source_factory
 from dualgap.data.formats.invalid_rows import convert_chunk
-from dualgap.data.formats.source import Batch, IndexedSource, ReadRequest, Source
+from dualgap.data.formats.source import Batch, ReadRequest, Source
 from dualgap.data.listing import list_partition_files as list_partition_files
 from dualgap.data.listing import translate_errors, walk_files
 from dualgap.data.locations import AnyLocation, parse_location
@@ -50,8 +50,8 @@ def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties
     return SourceProperties(source.specification, row_count, feature_count, source.row_parameters)
 
 
-def import_reader(location: AnyLocation) -> bool:
-    """Import the reader for the first file in location, and return whether it probably needs Numba.
+def import_reader(location: AnyLocation) -> None:
+    """Import the reader for the first file in location.
 
     Errors are ignored, because reading reports them. A connection would not survive a fork.
     """
@@ -60,13 +60,7 @@ def import_reader(location: AnyLocation) -> bool:
         with translate_errors(path):
             if isinstance(path, Path) and (file := next(walk_files(path, lambda _: None), None)):
                 request = ReadRequest(file, ReadOptions(), None, False, None)
-                file_format = detect_format(request)
-                create_source = load_source_factory(file_format)
-                if file_format == "parquet":  # Without inference, opening starts no thread.
-                    request = ReadRequest(file, ReadOptions(), FeatureSpecification(), False, None)
-                    return not isinstance(create_source(request), IndexedSource)
-                return file_format != "npz"
-    return True
+                load_source_factory(detect_format(request))
 
 
 def read_rows(path: AnyLocation, options: ReadOptions, thread_count: int = 1) -> Iterator[Rows]:

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import numpy as np
 
+from dualgap.data.blocks import encode_block
 from dualgap.data.locations import format_location, parse_location
 from dualgap.data.normalization import normalize_rows
 from dualgap.data.readers import list_partition_files
@@ -67,5 +68,5 @@ def _compute_replies(request: ListFiles | DescribeFiles | ParseFile) -> Iterator
 
 
 def load_kernels() -> None:
-    """Initialize Numba and load the kernel that sorts indices, for children to inherit."""
-    normalize_rows(np.array([0, 2]), np.array([1, 0]), np.ones(2), np.ones(1))
+    """Initialize Numba and load the kernels that sort and encode rows, for children to inherit."""
+    encode_block(normalize_rows(np.array([0, 2]), np.array([1, 0]), np.ones(2), np.ones(1))[0])
