@@ -20,8 +20,8 @@ from dualgap.transport.calls import prepare_decoders
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 10
-MAX_REUSED_ARRAY_BYTES = 192 * 2**20
-MAX_FREE_HEAP_BYTES = 512 * 2**20
+MAX_REUSED_ARRAY_BYTES = 2**30
+MAX_FREE_HEAP_BYTES = 2**30
 RoleFunction = Callable[[NodeSettings, str, Callable[[], None]], Awaitable[None]]
 
 
