@@ -17,7 +17,7 @@ from dualgap.protocol.records import JobOptions
 
 SLOWDOWN = 5
 RUN_SECONDS = 0.004
-LOSS_ROUND = 5
+LOSS_ROUND = 2
 
 
 def select_state(options: JobOptions, round_count: int, rank: int, worker_count: int) -> str:

@@ -9,7 +9,7 @@ import runpy
 from unittest.mock import patch
 
 from dualgap.cluster.local import LAUNCHER_MODULE
-from dualgap.coordinator import attempt_runner
+from dualgap.scheduling import timing
 from dualgap.scheduling.throughput import Throughput
 
 POLICY_VARIABLE = "STRAGGLER_POLICY"
@@ -17,9 +17,9 @@ POLICIES = {
     "adaptive": [],
     "wait": [
         patch.object(Throughput, "compute_shares", lambda _, ids: dict.fromkeys(ids, 1.0)),
-        patch.object(attempt_runner, "compute_time_limit", lambda *_: math.inf),
-        patch.object(attempt_runner, "compute_final_limit", lambda *_: math.inf),
-        patch("dualgap.scheduling.timing.ROUNDS_PER_DEADLINE", 30),
+        patch.object(timing, "compute_time_limit", lambda *_: math.inf),
+        patch.object(timing, "compute_final_limit", lambda *_: math.inf),
+        patch.object(timing, "ROUNDS_PER_DEADLINE", 30),
     ],
 }
 

@@ -1,7 +1,7 @@
 """Runs the main job in each straggler scenario in turn, and prints the times.
 
 none: no straggler. slow: 1% of the workers are 5x slower. rotating: another 5% are 5x slower in
-each round. lost: 30% are paused from round 5 until the job ends.
+each round. lost: 30% are paused from round 3 until the job ends.
 """
 
 import argparse

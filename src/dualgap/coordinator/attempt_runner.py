@@ -1,5 +1,6 @@
 """Runs one attempt of a phase on the workers, and collects their reports until it closes."""
 
+import asyncio
 import contextlib
 import math
 import random
@@ -9,14 +10,12 @@ from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from dualgap.concurrency import SLICE_WORK, Steps, run_in_slices
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import CallTimeoutError, DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import NodeIdentity
-from dualgap.protocol.manifest import DualGroup
 from dualgap.protocol.messages import (
     Phase,
     ReviseAttempt,
@@ -24,31 +23,16 @@ from dualgap.protocol.messages import (
     TransferFailure,
     WorkerResult,
 )
-from dualgap.scheduling.timing import (
-    Timing,
-    compute_final_limit,
-    compute_time_limit,
-    count_awaited_workers,
-    count_quorum,
-    extrapolate_seconds,
-)
+from dualgap.scheduling import timing as limits
+from dualgap.scheduling.timing import Timing, count_quorum, extrapolate_seconds
 from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.storage.digests import Digest
 from dualgap.tasks import TaskSet
 
-# The time limit relative to the workers' usual time, with and without may_omit_rows.
-PASS_LIMIT_FACTOR, SCAN_LIMIT_FACTOR = 1.2, 2.0
 # An attempt waits at least this many time limits for a worker's partial work.
 WAIT_TIME_LIMITS = 1.2
 # A worker that completes less of its rows is very slow.
 MIN_FRACTION = 0.5
-# The leader serves other requests after calling this many workers.
-CALLS_PER_SLICE = 32
-BlockIds = Mapping[str, tuple[int, ...]]
-
-
-def select_blocks(owned_blocks: BlockIds, selected: set[int]) -> BlockIds:
-    return {key: tuple(filter(selected.__contains__, ids)) for key, ids in owned_blocks.items()}
 
 
 def may_omit_rows(request: RunAttempt) -> bool:
@@ -59,8 +43,6 @@ def may_omit_rows(request: RunAttempt) -> bool:
 class AttemptRunner:
     def __init__(self, term: Term, workers: WorkerPool, shards: ShardPool, timing: Timing) -> None:
         self._term, self._pool, self._shards, self._timing = term, workers, shards, timing
-        # For each worker that missed the last attempt: the start of the first one that it missed.
-        self._miss_times: dict[str, float] = {}
 
     async def run_phase(
         self,
@@ -80,9 +62,13 @@ class AttemptRunner:
         await self._wait_for_owners(phase)
         self._shards.assign_servers(pool.manifest)
         owned_blocks, costs = pool.scheduler.owned_blocks, pool.scheduler.get_costs()
-        is_whole = block_ids is None or len(block_ids) >= sum(map(len, owned_blocks.values()))
-        selected_ids = {} if block_ids is None else select_blocks(owned_blocks, set(block_ids))
-        groups = await run_in_slices(self._select_groups(owned_blocks, selected_ids))
+        groups, selected_ids, selected = {}, {}, None if block_ids is None else set(block_ids)
+        for worker_id, owned_ids in owned_blocks.items():
+            if selected is not None:
+                selected_ids[worker_id] = tuple(filter(selected.__contains__, owned_ids))
+            if selected_ids.get(worker_id, owned_ids):
+                groups[worker_id] = pool.group_index.select_groups(owned_ids)
+            await asyncio.sleep(0)  # Reads and heartbeats do not wait for a loop over all workers.
         # Workers first read the duals of blocks that have moved, so earlier times do not apply.
         has_moved = any(len(worker_groups) > 1 for worker_groups in groups.values())
         time_limit = math.inf if has_moved else timing.predict_time_limit((phase, parameters.kind))
@@ -104,13 +90,16 @@ class AttemptRunner:
             time_limit_seconds=time_limit,
             timeout=timing.get_transfer_timeout(),
         )
-        attempt, start_time = Attempt(request, groups, selected_ids), self._term.membership.time
+        attempt = Attempt(request, groups, selected_ids)
         attempt.wait_seconds = get_time() - wait_start_time
         with TaskSet() as tasks:
-            await run_in_slices(self._start_calls(attempt, tasks))
+            # On shared cores the first workers finish first, which must not look like throughput.
+            for key in random.Random(request.attempt_id[1]).sample(list(groups), len(groups)):
+                tasks.start_task(self._call_worker(attempt, pool.workers[key]))
+                await asyncio.sleep(0)
             await self._wait_for_reports(attempt, len(owned_blocks), tasks)
-        self._record_failures(attempt, start_time)
-        if is_whole and attempt.included:
+        self._record_failures(attempt)
+        if attempt.included and selected_ids in ({}, owned_blocks):
             self._record_times(attempt, costs)
         stragglers = sorted(attempt.groups.keys() - attempt.complete_workers)
         if phase != "pass" and stragglers and attempt.included:
@@ -129,26 +118,9 @@ class AttemptRunner:
         owned_blocks = pool.scheduler.owned_blocks
         slow_blocks = {key: ids for key, ids in owned_blocks.items() if pool.shares.get(key) == 0}
         pool.lend_blocks(slow_blocks, math.inf)
-        await pool.wait_for_lent_blocks(needs_all=bool(self._miss_times))
+        await pool.wait_for_lent_blocks()
         max_count = pool.table.current_count // 2 if phase == "pass" else 0
         await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
-
-    def _select_groups(
-        self, owned_blocks: BlockIds, selected_ids: BlockIds
-    ) -> Steps[dict[str, tuple[DualGroup, ...]]]:
-        groups = {}
-        for worker_id, owned_ids in owned_blocks.items():
-            if selected_ids.get(worker_id, owned_ids):
-                groups[worker_id] = self._pool.group_index.select_groups(owned_ids)
-                yield len(owned_ids)
-        return groups
-
-    def _start_calls(self, attempt: Attempt, tasks: TaskSet) -> Steps[None]:
-        # On shared cores the first workers finish first, which must not look like throughput.
-        generator = random.Random(attempt.request.attempt_id[1])
-        for worker_id in generator.sample(list(attempt.groups), len(attempt.groups)):
-            tasks.start_task(self._call_worker(attempt, self._pool.workers[worker_id]))
-            yield SLICE_WORK // CALLS_PER_SLICE
 
     async def _call_worker(self, attempt: Attempt, worker: NodeIdentity) -> None:
         pool, worker_id, network = self._pool, worker.node_id, self._term.context.network
@@ -171,7 +143,8 @@ class AttemptRunner:
             self._term.membership.record_sent_bytes(worker_id, reply.sent_byte_count)
             pool.record_success(worker_id)
         attempt.exclude_worker(worker_id)
-        counts = count_quorum(len(attempt.groups)), count_awaited_workers(len(attempt.groups))
+        count = len(attempt.groups)
+        counts = count_quorum(count), math.ceil(limits.FINISHED_FRACTION * count)
         if not attempt.pending_workers or len(attempt.complete_workers) in counts:
             pool.changes.notify_waiters()
 
@@ -193,7 +166,7 @@ class AttemptRunner:
             times = [extrapolate_seconds(attempt.included[key]) for key in attempt.complete_workers]
             limit = self._compute_time_limit(attempt, times)
             if may_omit_rows(request):
-                limit = min(limit, compute_final_limit(times, max(1, len(attempt.groups))))
+                limit = min(limit, limits.compute_final_limit(times, len(attempt.groups)))
             limit = limit if limit < 0.95 * sent.time_limit_seconds else sent.time_limit_seconds
             seconds = self._term.membership.time - start_time
             has_quorum = owner_count - len(attempt.pending_workers) >= count_quorum(owner_count)
@@ -208,9 +181,8 @@ class AttemptRunner:
                 return
             if may_lend_blocks and seconds > max(late_seconds, round_seconds / 2):
                 may_lend_blocks = False
-                pool.lend_blocks(
-                    attempt.list_unfinished_blocks(attempt.pending_workers), round_seconds
-                )
+                late_blocks = attempt.list_unfinished_blocks(attempt.pending_workers)
+                pool.lend_blocks(late_blocks, round_seconds)
             self._shards.replace_lost_servers()
             addresses = tuple(address for address, _ in self._shards.get_locations())
             if (limit, addresses) != (sent.time_limit_seconds, sent.shard_addresses):
@@ -222,13 +194,13 @@ class AttemptRunner:
     def _compute_time_limit(self, attempt: Attempt, seconds: Iterable[float]) -> float:
         worker_count = max(1, len(attempt.groups))
         if may_omit_rows(attempt.request):
-            return compute_time_limit(PASS_LIMIT_FACTOR, seconds, worker_count)
-        limit = compute_time_limit(SCAN_LIMIT_FACTOR, seconds, worker_count)
+            return limits.compute_time_limit(limits.PASS_LIMIT_FACTOR, seconds, worker_count)
+        limit = limits.compute_time_limit(limits.SCAN_LIMIT_FACTOR, seconds, worker_count)
         return max(limit, self._timing.get_round_seconds())
 
-    def _record_failures(self, attempt: Attempt, start_time: float) -> None:
+    def _record_failures(self, attempt: Attempt) -> None:
         """Blame a server that many workers cannot reach, and workers that fail alone."""
-        pool, time, previous_times = self._pool, self._term.membership.time, self._miss_times
+        pool = self._pool
         counts = Counter(failure.server_address for failure in attempt.failures.values())
         for address, count in counts.items():
             if address is not None and 3 * count > len(pool.workers):
@@ -236,24 +208,17 @@ class AttemptRunner:
         for worker_id, failure in attempt.failures.items():
             is_own_fault = bool(attempt.included) and not failure.is_storage_full
             pool.record_error(worker_id, failure.create_error(), is_own_fault)
-        self._miss_times = {
-            key: previous_times.get(key, start_time) for key in attempt.pending_workers
-        }
-        for worker_id, miss_time in self._miss_times.items():
+        for worker_id in list(attempt.pending_workers):
             attempt.exclude_worker(worker_id)
             self._term.worker_history.throughput.record_miss(worker_id)
-            if time - miss_time > attempt.deadline_seconds:
-                pool.record_missed_deadline(worker_id, attempt.deadline_seconds)
+            pool.record_error(worker_id, CallTimeoutError("the attempt closed without its report"))
 
     def _record_times(self, attempt: Attempt, costs: Mapping[str, float]) -> None:
-        limit = self._compute_time_limit(
-            attempt, map(extrapolate_seconds, attempt.included.values())
-        )
-        self._timing.record_time_limit(
-            (attempt.request.phase, attempt.request.parameters.kind), limit
-        )
+        request, results = attempt.request, attempt.included
+        limit = self._compute_time_limit(attempt, map(extrapolate_seconds, results.values()))
+        self._timing.record_time_limit((request.phase, request.parameters.kind), limit)
         mean_cost = statistics.fmean(costs[worker_id] for worker_id in attempt.groups)
-        throughput, results = self._term.worker_history.throughput, attempt.included
+        throughput = self._term.worker_history.throughput
         slow_ids = [key for key, item in results.items() if item.completed_fraction < MIN_FRACTION]
         # A worker with several groups has paid for moved blocks, which must not cause more moves.
         seconds = {
@@ -263,7 +228,7 @@ class AttemptRunner:
         }
         if len(seconds) >= count_quorum(len(attempt.groups)):
             throughput.record_attempt(seconds)
-        if attempt.request.phase == "statistics":
+        if request.phase == "statistics":
             # Most of their blocks move now, and the first passes would suffer most from a return.
             for worker_id in slow_ids:
                 throughput.record_miss(worker_id)

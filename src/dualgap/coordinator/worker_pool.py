@@ -5,9 +5,6 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import partial
-
-import numpy as np
 
 from dualgap.concurrency import Notifier, start_shared_task
 from dualgap.coordinator.term import TICK_SECONDS, Term
@@ -73,7 +70,6 @@ class WorkerPool:
         self._late_loaders: set[str] = set()
         self._lent_blocks: dict[str, Sequence[int]] = {}
         self._needs_plan = True
-        self._missed_deadlines: dict[str, float] = {}
         self._consecutive_errors = Counter[str]()
         self._permanent_errors = Counter[str]()
 
@@ -102,9 +98,6 @@ class WorkerPool:
         self._consecutive_errors[node_id] += is_own_fault
         self._permanent_errors[node_id] += not self._term.is_error_transient(error)
 
-    def record_missed_deadline(self, worker_id: str, deadline_seconds: float) -> None:
-        self._missed_deadlines[worker_id] = deadline_seconds
-
     def rebalance_blocks(self) -> None:
         """Start moving blocks in the background, if the throughput estimates require it."""
         self._needs_plan = True
@@ -126,17 +119,11 @@ class WorkerPool:
         self.scheduler.spread_blocks(ids, shares)
         self._start_loaders()
 
-    async def wait_for_lent_blocks(self, needs_all: bool) -> None:
+    async def wait_for_lent_blocks(self) -> None:
         """A block stays with its owner for the next attempt if its receiver is slow too."""
-        if not (ids := [block_id for part in self._lent_blocks.values() for block_id in part]):
-            return
-        count_moving = partial(self.scheduler.count_moving_blocks, np.array(ids))
-        timeout = 2 * self._estimate_spread_seconds(ids) + self._timing.get_round_seconds()
-        start_time = self._term.membership.time
-        await self.wait_until(lambda: count_moving() <= (not needs_all) * len(ids) / 3, timeout)
-        await self.wait_until(
-            lambda: not count_moving(), (self._term.membership.time - start_time) / 2
-        )
+        if ids := [block_id for part in self._lent_blocks.values() for block_id in part]:
+            timeout = 2 * self._estimate_spread_seconds(ids) + self._timing.get_round_seconds() / 2
+            await self.wait_until(lambda: not self.scheduler.count_moving_blocks(ids), timeout)
 
     def return_blocks(self) -> None:
         """Give the lent blocks back, except to workers without a share."""
@@ -176,9 +163,6 @@ class WorkerPool:
                 self._evict_worker(worker_id, "absent, restarted or drained")
             elif self._consecutive_errors[worker_id] >= MAX_CONSECUTIVE_ERRORS:
                 self._evict_worker(worker_id, f"repeated errors; last: {self.last_error}")
-            elif seconds := self._missed_deadlines.get(worker_id):
-                self._evict_worker(worker_id, f"missed the deadline of {seconds:.2f} s")
-        self._missed_deadlines.clear()
         if self._needs_plan and self.workers and self._is_membership_settled():
             self._needs_plan, self.shares = False, self._compute_shares()
             is_loading = self.scheduler.count_unowned_blocks() > 0

@@ -207,7 +207,8 @@ class LeaderLink:
                 next_discovery_time = get_loop_time() + self._compute_discovery_delay()
             if await self._follow_one_leader() and self.identity.role == "worker":
                 # All workers lose a leader at once. Their reads would delay the election.
-                has_successor = len(self._coordinator_addresses) > 1
+                counts = map(self._unanswered_counts.get, self._coordinator_addresses)
+                has_successor = not all(counts)
                 delay = has_successor * (1 + self._jitter) * WORKER_DISCOVERY_SECONDS
                 next_discovery_time = max(next_discovery_time, get_loop_time() + delay)
             delay = min(MAX_REDIRECT_SECONDS, REDIRECT_BACKOFF_FACTOR * self._poll_seconds)

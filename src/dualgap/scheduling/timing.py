@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import deque
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Sequence
 
 from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
 from dualgap.protocol.messages import WorkerResult
@@ -14,18 +14,16 @@ ROUNDS_PER_DEADLINE = 3
 # The fraction of its own rows that each survivor loads when 30% of the workers fail.
 RELOAD_FRACTION = 0.3 / 0.7
 TRANSFER_TIMEOUT_DEADLINES = 4
-# A pass ends shortly after this fraction of the workers has finished. The rows that the others omit
-# then cost less than the wait for them (journal/scheduling.md).
+# An interrupted pass costs only its remaining rows, but any other step needs another attempt.
+PASS_LIMIT_FACTOR, SCAN_LIMIT_FACTOR = 1.2, 2.0
+# A pass also ends shortly after this fraction of the workers has finished. The rows that the others
+# omit then cost less than the wait for them (journal/scheduling.md).
 FINISHED_FRACTION, FINISHED_LIMIT_FACTOR = 0.8, 1.08
 
 
 def count_quorum(worker_count: int) -> int:
     """Return two thirds of worker_count. A worker is slow only in comparison with that many."""
     return worker_count - (worker_count + 1) // 3
-
-
-def count_awaited_workers(worker_count: int) -> int:
-    return math.ceil(FINISHED_FRACTION * worker_count)
 
 
 def extrapolate_seconds(result: WorkerResult, row_factor: float = 1.0) -> float:
@@ -46,12 +44,10 @@ def compute_time_limit(factor: float, seconds: Iterable[float], worker_count: in
     return factor * upper + 2 * (upper - lower) + NOISE_SECONDS
 
 
-def compute_final_limit(seconds: Iterable[float], worker_count: int) -> float:
+def compute_final_limit(seconds: Sequence[float], worker_count: int) -> float:
     """Return the time limit of a pass that most workers have finished, or else infinity."""
-    ordered, count = sorted(seconds), count_awaited_workers(worker_count)
-    if len(ordered) < count:
-        return math.inf
-    return FINISHED_LIMIT_FACTOR * ordered[count - 1] + NOISE_SECONDS
+    rest = sorted(seconds)[math.ceil(FINISHED_FRACTION * worker_count) - 1 :]
+    return FINISHED_LIMIT_FACTOR * min(rest, default=math.inf) + NOISE_SECONDS
 
 
 class Timing:
