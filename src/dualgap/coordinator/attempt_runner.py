@@ -115,9 +115,6 @@ class AttemptRunner:
         """Rows that two passes in a row omit cost several rounds, and other phases need all."""
         pool, count_unowned = self._pool, self._pool.scheduler.count_unowned_blocks
         await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds())
-        owned_blocks = pool.scheduler.owned_blocks
-        slow_blocks = {key: ids for key, ids in owned_blocks.items() if pool.shares.get(key) == 0}
-        pool.lend_blocks(slow_blocks, math.inf)
         await pool.wait_for_lent_blocks()
         max_count = pool.table.current_count // 2 if phase == "pass" else 0
         await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
@@ -175,8 +172,10 @@ class AttemptRunner:
             timeout = max(2 * quorum_seconds, WAIT_TIME_LIMITS * limit if limit < math.inf else 0)
             attempt.deadline_seconds = max(self._timing.get_deadline_seconds(), 2 * timeout)
             late_seconds = max(2 * quorum_seconds, self._timing.get_stall_seconds())
-            # A missing report costs about a round, so it is awaited for as long.
-            timeout = max(timeout, late_seconds, quorum_seconds + round_seconds)
+            # A missing report costs about a round, so it is awaited for as long. Receivers of
+            # blocks need another round to read their duals.
+            round_count = 1 + any(len(attempt.groups[key]) > 1 for key in attempt.pending_workers)
+            timeout = max(timeout, late_seconds, quorum_seconds + round_count * round_seconds)
             if not attempt.pending_workers or seconds > timeout:
                 return
             if may_lend_blocks and seconds > max(late_seconds, round_seconds / 2):
@@ -219,16 +218,15 @@ class AttemptRunner:
         self._timing.record_time_limit((request.phase, request.parameters.kind), limit)
         mean_cost = statistics.fmean(costs[worker_id] for worker_id in attempt.groups)
         throughput = self._term.worker_history.throughput
-        slow_ids = [key for key, item in results.items() if item.completed_fraction < MIN_FRACTION]
         # A worker with several groups has paid for moved blocks, which must not cause more moves.
         seconds = {
             worker_id: extrapolate_seconds(result, mean_cost / costs[worker_id])
             for worker_id, result in results.items()
-            if len(attempt.groups[worker_id]) == 1 or worker_id in slow_ids
+            if len(attempt.groups[worker_id]) == 1
         }
         if len(seconds) >= count_quorum(len(attempt.groups)):
             throughput.record_attempt(seconds)
-        if request.phase == "statistics":
-            # Most of their blocks move now, and the first passes would suffer most from a return.
-            for worker_id in slow_ids:
+        for worker_id, result in results.items():
+            # Most of its blocks move now, and the first passes would suffer most from their return.
+            if request.phase == "statistics" and result.completed_fraction < MIN_FRACTION:
                 throughput.record_miss(worker_id)

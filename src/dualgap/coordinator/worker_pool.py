@@ -27,6 +27,8 @@ MAX_ABSENCE_SECONDS = 4.0
 MAX_CONSECUTIVE_ERRORS = 2
 MAX_PERMANENT_ERRORS = 5
 MAX_MEMORY_FRACTION = 0.8
+# Balancing costs MOVE_ROUNDS. It starts once imbalance has cost as much, or will within JOB_ROUNDS.
+MOVE_ROUNDS, JOB_ROUNDS = 2.0, 5
 # These end a load that no quorum of faster loads exposes as late.
 LOAD_TIMEOUT_DEADLINES, MIN_LOAD_BYTES_PER_SECOND = 8, 1e6
 
@@ -69,7 +71,7 @@ class WorkerPool:
         self._loading_time = 0.0
         self._late_loaders: set[str] = set()
         self._lent_blocks: dict[str, Sequence[int]] = {}
-        self._needs_plan = True
+        self._needs_plan, self._imbalance = True, 0.0
         self._consecutive_errors = Counter[str]()
         self._permanent_errors = Counter[str]()
 
@@ -99,15 +101,13 @@ class WorkerPool:
         self._permanent_errors[node_id] += not self._term.is_error_transient(error)
 
     def rebalance_blocks(self) -> None:
-        """Start moving blocks in the background, if the throughput estimates require it."""
+        """Apply the estimates after an attempt. Blocks move in the background."""
+        self._term.worker_history.lost_rounds += self._imbalance
         self._needs_plan = True
         self.update_workers()
 
     def lend_blocks(self, block_ids: Mapping[str, Iterable[int]], max_seconds: float) -> None:
-        """Have others load these blocks of each worker, unless that takes more than max_seconds.
-
-        No block is then rebalanced until return_blocks.
-        """
+        """Have others load these blocks of each worker, if that takes at most max_seconds."""
         shares = {key: item for key, item in self.shares.items() if item and key not in block_ids}
         owned = self.scheduler.owned_blocks
         lent = {key: set(part).intersection(owned.get(key, ())) for key, part in block_ids.items()}
@@ -165,12 +165,25 @@ class WorkerPool:
                 self._evict_worker(worker_id, f"repeated errors; last: {self.last_error}")
         if self._needs_plan and self.workers and self._is_membership_settled():
             self._needs_plan, self.shares = False, self._compute_shares()
-            is_loading = self.scheduler.count_unowned_blocks() > 0
-            late_ids = self._late_loaders if is_loading else ()
-            shares = {key: share for key, share in self.shares.items() if key not in late_ids}
-            if is_loading or not self._lent_blocks:
-                self.scheduler.update_targets(shares if any(shares.values()) else self.shares)
+            self._update_targets()
             self._start_loaders()
+
+    def _update_targets(self) -> None:
+        scheduler, history, shares = self.scheduler, self._term.worker_history, self.shares
+        if scheduler.count_unowned_blocks():
+            timely = {key: share for key, share in shares.items() if key not in self._late_loaders}
+            return scheduler.update_targets(timely if any(timely.values()) else shares)
+        slow_ids = [key for key in scheduler.owned_blocks if not shares[key]]
+        self.lend_blocks({key: scheduler.owned_blocks[key] for key in slow_ids}, math.inf)
+        self._imbalance = 0.0 if self._lent_blocks else scheduler.compute_imbalance(shares)
+        is_due = JOB_ROUNDS * self._imbalance > max(0.0, MOVE_ROUNDS - history.lost_rounds)
+        # An idle worker does not wait for that if it loads its share within a round.
+        if self._imbalance and any(shares[key] for key in shares.keys() - scheduler.owned_blocks):
+            seconds = self._throughput.estimate_load_seconds(self._byte_count / len(shares))
+            is_due |= seconds < self._timing.get_round_seconds()
+        if is_due:
+            history.lost_rounds = self._imbalance = 0.0
+        scheduler.update_targets(shares, balances_workers=is_due)
 
     def _estimate_spread_seconds(self, block_ids: list[int]) -> float:
         """Return the time in which all workers but one load block_ids."""

@@ -1,5 +1,6 @@
 """Decides which worker loads and owns each block of a job."""
 
+import sys
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 
@@ -21,7 +22,7 @@ Flags = NDArray[np.bool_]
 NO_WORKER = 0
 # The fixed work of a row's coordinate step, in units of the work for one nonzero.
 ROW_COST = 10
-# Blocks move when a worker's cost differs from its quota by this fraction and one block.
+# A worker is unbalanced if its cost differs from its quota by this fraction and one block.
 BALANCE_TOLERANCE = 0.25
 # Unowned blocks change their target when a worker lags by more than a batch.
 LOAD_TOLERANCE = 0.14
@@ -120,11 +121,19 @@ class BlockAssignment:
         self._is_active[ids], self._targets[ids] = False, NO_WORKER
         self._set_owners(ids, NO_WORKER)
 
-    def update_targets(self, shares: Mapping[str, float]) -> None:
-        """Give every block an owner as soon as possible, and only then balance the workers."""
+    def compute_imbalance(self, shares: Mapping[str, float]) -> float:
+        """Return the fraction of all costs by which workers exceed BALANCE_TOLERANCE."""
+        quotas = self._get_weights(shares) / sum(shares.values())
+        costs = np.bincount(self._targets, self._costs * self._is_active, len(quotas))
+        deficits, margins = quotas - costs / costs.sum(), BALANCE_TOLERANCE * quotas
+        return max(float((sign * deficits - margins).clip(0).sum()) for sign in (1, -1))
+
+    def update_targets(self, shares: Mapping[str, float], balances_workers: bool = True) -> None:
+        """Give every block an owner, and only then relieve workers without a share, or balance."""
         weights, is_unowned = self._get_weights(shares), self._find_unowned()
         if not is_unowned.any():
-            return self._balance_targets(self._is_active, weights, BALANCE_TOLERANCE)
+            tolerance = BALANCE_TOLERANCE if balances_workers else sys.maxsize
+            return self._balance_targets(self._is_active, weights, tolerance)
         is_waiting = is_unowned & (self._loaders == NO_WORKER)
         is_cached = is_waiting & (weights[self._holders] > 0)
         self._targets[is_cached] = self._holders[is_cached]

@@ -12,10 +12,11 @@ from dualgap.scheduling.throughput import Throughput
 
 
 class WorkerHistory:
-    """round_seconds has the last duration of a round for each model."""
+    """round_seconds is by model. lost_rounds is the cost of imbalance since blocks last moved."""
 
     def __init__(self) -> None:
         self.round_seconds: dict[str, float] = {}
+        self.lost_rounds = 0.0
         self.throughput = Throughput()
         self._block_keys: dict[NodeIdentity, list[NDArray[np.uint64]]] = {}
 
