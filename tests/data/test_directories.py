@@ -20,8 +20,10 @@ from dualgap.data.locations import sort_naturally
 from dualgap.data.readers import describe_source, import_reader, read_rows
 from dualgap.data.specification import ReadOptions, require_same_specification
 from dualgap.errors import InvalidInputError
+from dualgap.ingest import source_files
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.ingest.source_files import describe_file
+from dualgap.storage.digests import compute_digest
 from tests.data.comparison import hash_key, list_entries, read_file, write_file
 
 CSV = "label,site\n1,a\n"
@@ -242,3 +244,12 @@ def test_files_are_ordered_by_their_numbers():
         assert list(map(str, list_partition_files(paths))) == names
     assert list(map(str, list_partition_files(["."], keep_duplicates=True))) == sorted(names)
     assert sort_naturally(["mon", "tue", "fri"], str) == ["mon", "tue", "fri"]
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_content_digest_covers_every_chunk_in_order(tmp_path, monkeypatch, thread_count):
+    monkeypatch.setattr(source_files, "HASH_CHUNK_BYTES", 7)
+    path = tmp_path / "rows.libsvm"
+    path.write_text("".join(f"1 {index}:1\n" for index in range(1, 30)))
+    description = describe_file(path, "", ReadOptions(), thread_count)
+    assert description.content_digest == compute_digest(path.read_bytes())

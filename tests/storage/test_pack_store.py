@@ -16,7 +16,7 @@ def create_blob(seed, size=100, stamp=1):
 
 
 def open_store(disk):
-    store = PackStore(disk, is_durable=True)
+    store = PackStore(disk)
     store.load_index()
     return store
 

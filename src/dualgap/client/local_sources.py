@@ -49,8 +49,9 @@ class LocalFiles:
         locations = [os.fsencode(format_location(path)) for path in paths]
         (names,) = await pool.collect_replies(ListFiles(locations))
         batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
+        thread_count = math.ceil(pool.process_count / max(1, len(names)))
         requests = (
-            DescribeFiles(names[start : start + batch_size], self._options)
+            DescribeFiles(names[start : start + batch_size], self._options, thread_count)
             for start in range(0, len(names), batch_size)
         )
         for batch in await gather_results(map(pool.collect_replies, requests)):

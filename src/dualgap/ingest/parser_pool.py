@@ -31,6 +31,7 @@ class ListFiles(Request[list[bytes]], frozen=True, tag=True):
 class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, tag=True):
     paths: list[bytes]
     options: ReadOptions
+    thread_count: int
 
 
 class ParseFile(Request[Segment | int], frozen=True, tag=True):

@@ -54,10 +54,10 @@ def _compute_replies(request: ListFiles | DescribeFiles | ParseFile) -> Iterator
         case ListFiles(paths):
             files = list_partition_files(list(map(os.fsdecode, paths)))
             yield [os.fsencode(format_location(file)) for file in files]
-        case DescribeFiles(paths, options):
+        case DescribeFiles(paths, options, thread_count):
             for path in map(parse_location, map(os.fsdecode, paths)):
                 file = inspect_file(path, format_location(path))
-                yield file, describe_file(path, str(path), options)
+                yield file, describe_file(path, str(path), options, thread_count)
         case ParseFile(file, options, rows_per_block, thread_count):
             invalid_counts: list[int] = []
             path = parse_location(file.name)

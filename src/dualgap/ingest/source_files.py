@@ -1,13 +1,16 @@
 """Identifies and encodes the files of an import."""
 
+import os
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 import xxhash
 
 from dualgap.data.listing import translate_errors
 from dualgap.data.locations import Location, RemotePath, format_location, parse_location
-from dualgap.data.readers import describe_source, open_source, read_source
+from dualgap.data.parallel import run_in_order
+from dualgap.data.readers import MAX_THREAD_COUNT, describe_source, open_source, read_source
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError
 from dualgap.ingest.importer import Segments
@@ -15,7 +18,7 @@ from dualgap.ingest.segments import encode_segments
 from dualgap.protocol.import_planning import SourceDescription, SourceFile
 from dualgap.storage.digests import compute_digest
 
-HASH_CHUNK_BYTES = 2**18
+HASH_CHUNK_BYTES = 2**23
 FINGERPRINT_SAMPLE_BYTES = 2**16
 
 
@@ -41,16 +44,28 @@ def inspect_file(path: Location, name: str) -> SourceFile:
     return SourceFile(name, status.st_size, compute_digest(repr(attributes).encode() + head + tail))
 
 
-def describe_file(path: Location, name: str, options: ReadOptions) -> SourceDescription:
-    """The digest covers row_parameters, because other values of them give other rows."""
+def describe_file(
+    path: Location, name: str, options: ReadOptions, thread_count: int = 1
+) -> SourceDescription:
+    """The digest covers row_parameters, because other values of them give other rows.
+
+    Threads read the file, because a virtual machine can take 3 s per GB to fill its page cache.
+    """
+
+    def read_chunk(offset: int) -> bytes:
+        with path.open("rb") as file:
+            file.seek(offset)
+            return file.read(HASH_CHUNK_BYTES)
+
     specification, row_count, feature_count, row_parameters = describe_source(path, options)
     hasher = xxhash.xxh3_128()
     if row_parameters:
         hasher.update(msgspec.json.encode(row_parameters, order="sorted"))
     with translate_errors(path), path.open("rb") as file:
-        buffer = memoryview(bytearray(HASH_CHUNK_BYTES))
-        while byte_count := file.readinto(buffer):
-            hasher.update(buffer[:byte_count])
+        offsets = range(0, file.seek(0, os.SEEK_END), HASH_CHUNK_BYTES)
+        tasks = (partial(read_chunk, offset) for offset in offsets)
+        for chunk in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
+            hasher.update(chunk)
     return SourceDescription(name, hasher.hexdigest(), specification, row_count, feature_count)
 
 

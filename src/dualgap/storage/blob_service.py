@@ -60,7 +60,7 @@ class BlobService:
         self._router = router
         self._blobs = blobs
         self._admit_write = admit_write
-        self._store = PackStore(disk, is_durable=True)
+        self._store = PackStore(disk)
         self._index_loaded = asyncio.Event()
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
         self._bulk_writes = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)

@@ -51,12 +51,11 @@ class _Pack:
 
 
 class PackStore:
-    """load_index must complete before any other call. Only a durable store calls fsync."""
+    """load_index must complete before any other call."""
 
-    def __init__(self, disk: Disk, is_durable: bool) -> None:
+    def __init__(self, disk: Disk) -> None:
         self.entries: dict[Digest, PackEntry] = {}
         self._disk = disk
-        self._is_durable = is_durable
         self._packs: dict[str, _Pack] = {}
         self._next_pack_index = 0
         self._shared_name: str | None = None
@@ -78,7 +77,7 @@ class PackStore:
                         continue
                     has_duplicate = True
                 self._insert_entry(digest, entry)
-            if has_duplicate and self._is_durable:
+            if has_duplicate:
                 self._disk.sync_file(name)
 
     async def write_blobs(self, blobs: Sequence[StampedBlob]) -> None:
@@ -209,8 +208,7 @@ class PackStore:
 
     def _write_parts(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         self._disk.write_file(name, offset, parts)
-        if self._is_durable:
-            self._disk.sync_file(name)
+        self._disk.sync_file(name)
 
     async def _delete_unused_pack(self, name: str) -> None:
         pack = self._packs.get(name)

@@ -51,7 +51,7 @@ class ImportDirectory:
         path = format_location(self._locate_path(request.file.name))
         with self._use_pool() as pool:
             results = await pool.collect_replies(
-                DescribeFiles([os.fsencode(path)], request.options)
+                DescribeFiles([os.fsencode(path)], request.options, self._context.thread_count)
             )
         return replace(results[0][1], name=request.file.name)
 
