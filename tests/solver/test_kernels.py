@@ -71,7 +71,16 @@ def test_features_are_numbered_by_first_occurrence(random):
         assert numbering.number_features(features).tolist() == numbers
     assert numbering.get_features().tolist() == list(expected)
     numbers, missing = numbering.find_numbers(np.array([2**30, 2**30 - 1], np.uint32))
-    assert (numbers[1], missing.tolist()) == (0, [0])
+    assert (numbers.tolist(), missing.tolist()) == ([MISSING, 0], [0])
+
+
+def test_numbering_accepts_larger_features_when_every_slot_is_in_use(random):
+    numbering, features = FeatureNumbering(), random.permutation(1024).astype(np.uint32)
+    assert numbering.number_features(features).tolist() == list(range(1024))
+    added = np.array([features[5] + 1024, features[5], 2**29 + features[5]], np.uint32)
+    assert numbering.find_numbers(added)[0].tolist() == [MISSING, 5, MISSING]
+    assert numbering.number_features(added).tolist() == [1024, 5, 1025]
+    assert numbering.number_features(features).tolist() == list(range(1024))
 
 
 def test_table_sum_equals_the_integer_sum_and_omits_zeros(random):

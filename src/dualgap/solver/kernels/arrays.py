@@ -30,6 +30,6 @@ def extend_array(array: NDArray[Any], length: int) -> NDArray[Any]:
     """Return array, or a copy that zeros extend to at least length rows."""
     if length <= len(array):
         return array
-    extended = allocate_aligned((max(length, len(array) * 3 // 2), *array.shape[1:]), array.dtype)
+    extended = allocate_aligned((max(length, 2 * len(array)), *array.shape[1:]), array.dtype)
     extended[: len(array)] = array
     return extended

@@ -3,44 +3,37 @@
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-
-def _get_address(context: Any, builder: Any, array: Any, value: Any, index: Any) -> Any:
-    """Return the address of array[index], counted in elements of a contiguous array."""
-    assert array.layout == "C"
-    return builder.gep(context.make_array(array)(context, builder, value).data, [index])
+from dualgap.kernels import compile_inline_kernel
 
 
-def _build_prefetch(builder: Any, address: Any, is_write: bool) -> None:
-    function_type = ir.FunctionType(ir.VoidType(), [address.type] + 3 * [cgutils.int32_t])
-    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-    # The last two constants mean: into every cache level, data cache.
-    builder.call(function, [address, *map(cgutils.int32_t, (int(is_write), 3, 1))])
+def call_llvm(builder: Any, name: str, result_type: Any, *arguments: Any) -> Any:
+    function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
+    function = cgutils.get_or_insert_function(builder.module, function_type, name)
+    return builder.call(function, arguments)
 
 
-def _type_prefetch_element(typing_context: Any, array: Any, index: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        address = _get_address(context, builder, array, *arguments)
-        _build_prefetch(builder, builder.bitcast(address, cgutils.voidptr_t), False)
-        return context.get_dummy_value()
-
-    return types.void(array, types.int64), generate_code
+def get_address(context: Any, builder: Any, signature: Any, arguments: Any, pointee: Any) -> Any:
+    """Return the address of array.flat[index], which are the first two arguments."""
+    assert signature.args[0].layout == "C"
+    array = context.make_array(signature.args[0])(context, builder, arguments[0])
+    return builder.bitcast(builder.gep(array.data, [arguments[1]]), pointee.as_pointer())
 
 
-def _type_prefetch_address(typing_context: Any, address: Any, is_write: Any) -> Any:
+def _type_prefetch(typing_context: Any, address: Any, is_write: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         pointer = builder.inttoptr(arguments[0], cgutils.voidptr_t)
-        with builder.if_else(arguments[1]) as branches:
-            for branch, writes in zip(branches, (True, False), strict=True):
-                with branch:
-                    _build_prefetch(builder, pointer, writes)
+        # The last two constants mean: into every cache level, data cache.
+        constants = map(cgutils.int32_t, (int(is_write.literal_value), 3, 1))
+        call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, *constants)
         return context.get_dummy_value()
 
-    return types.void(types.int64, types.boolean), generate_code
+    return types.void(types.int64, is_write), generate_code
 
 
 def _type_pointer(typing_context: Any, address: Any, dtype: Any) -> Any:
@@ -52,7 +45,7 @@ def _type_pointer(typing_context: Any, address: Any, dtype: Any) -> Any:
 
 def _type_shared_add(typing_context: Any, array: Any, index: Any, value: Any, flag: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        address = _get_address(context, builder, array, *arguments[:2])
+        address = get_address(context, builder, signature, arguments, arguments[2].type)
         operation = "add" if isinstance(array.dtype, types.Integer) else "fadd"
         with builder.if_else(arguments[3]) as (is_shared, is_private):
             with is_shared:
@@ -79,10 +72,9 @@ def _type_multiply_add(typing_context: Any, left: Any, right: Any, addend: Any) 
 
 # left * right + addend with one rounding, also on a CPU that has no instruction for it.
 fuse_multiply_add: Callable[[float, float, float], float] = intrinsic(_type_multiply_add)
-# prefetch_element(array, index) never faults, so index may be out of bounds.
-prefetch_element: Callable[[Any, Any], None] = intrinsic(_type_prefetch_element)
-# prefetch_address(address, is_write) can take the line from other cores before it is needed.
-prefetch_address: Callable[[Any, bool], None] = intrinsic(_type_prefetch_address)
+# prefetch_address(address, is_write) never faults. With is_write, which must be a constant, it
+# takes the line from other cores before it is needed.
+prefetch_address: Callable[[Any, bool], None] = intrinsic(prefer_literal=True)(_type_prefetch)
 # create_pointer(address, dtype) can be indexed like an array, without any check.
 create_pointer: Callable[[Any, Any], Any] = intrinsic(_type_pointer)
 # add_element(array, index, value, is_shared) adds to array.flat[index], atomically if is_shared.
@@ -96,3 +88,9 @@ cast_to_bits: Callable[[float], int] = _define_unary(
 cast_to_float: Callable[[Any], float] = _define_unary(
     types.float64(types.int64), lambda builder, value: builder.bitcast(value, ir.DoubleType())
 )
+
+
+@compile_inline_kernel
+def prefetch_element(array: Any, index: Any) -> None:
+    """index counts in the flattened array, and may be out of bounds."""
+    prefetch_address(np.int64(array.ctypes.data) + array.itemsize * np.int64(index), False)

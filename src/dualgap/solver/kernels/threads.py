@@ -1,5 +1,6 @@
 """Runs kernels, which release the GIL, on all of a worker's threads."""
 
+import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import TypeVar
@@ -15,27 +16,34 @@ class Threads:
         self.count = count
         self._executor = ThreadPoolExecutor(max(1, count - 1), "solver")
 
-    def run_tasks(self, function: Callable[[int], Result], task_count: int) -> list[Result]:
-        """Return function(index) for up to count indices. All have ended when this raises."""
-        futures = [self._executor.submit(function, index) for index in range(1, task_count)]
-        try:
-            first = function(0)
-        finally:
-            wait(futures)
-        return [first, *(future.result() for future in futures)]
-
     def map_items(self, function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
         """Return the results in the order of items."""
-        pending = list(enumerate(items))[::-1]
-        results: dict[int, Result] = {}
+        pending = list(items)
+        return self.deal_items(lambda _, item: function(item), pending, len(pending))
 
-        def process_items(_: int) -> None:
+    def deal_items(
+        self, function: Callable[[int, Item], Result], items: Iterable[Item], max_thread_count: int
+    ) -> list[Result]:
+        """Return each function(thread index, item) in order. All have ended when this raises.
+
+        items advances, under a lock, only when a thread is ready for its next element.
+        """
+        pending, lock, results = enumerate(items), threading.Lock(), dict[int, Result]()
+
+        def run_thread(thread: int) -> None:
             while True:
-                try:
-                    index, item = pending.pop()
-                except IndexError:
+                with lock:
+                    task = next(pending, None)
+                if task is None:
                     return
-                results[index] = function(item)
+                results[task[0]] = function(thread, task[1])
 
-        self.run_tasks(process_items, min(self.count, len(pending)))
+        others = range(1, min(self.count, max_thread_count))
+        futures = [self._executor.submit(run_thread, thread) for thread in others]
+        try:
+            run_thread(0)
+        finally:
+            wait(futures)
+        for future in futures:
+            future.result()
         return [results[index] for index in range(len(results))]

@@ -16,6 +16,7 @@ from numba.extending import intrinsic, models, overload, register_model
 
 from dualgap.kernels import compile_inline_kernel
 from dualgap.solver.kernels.arrays import Floats
+from dualgap.solver.kernels.intrinsics import call_llvm, get_address
 
 LANE_COUNT = 8
 Vector: TypeAlias = Any
@@ -52,24 +53,6 @@ def _broadcast_scalar(builder: Any, value: Any, count: int) -> Any:
     return _shuffle_lanes(builder, vector, vector, [0] * count)
 
 
-def _create_mask(builder: Any, count: Any) -> Any:
-    lanes = _create_constant(count.type, range(LANE_COUNT))
-    return builder.icmp_signed("<", lanes, _broadcast_scalar(builder, count, LANE_COUNT))
-
-
-def _call_llvm(builder: Any, name: str, result_type: Any, *arguments: Any) -> Any:
-    function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
-    function = cgutils.get_or_insert_function(builder.module, function_type, name)
-    return builder.call(function, arguments)
-
-
-def _get_address(context: Any, builder: Any, signature: Any, arguments: Any, pointee: Any) -> Any:
-    """Return the address of array[index], which are the first two arguments."""
-    assert signature.args[0].layout == "C"
-    array = context.make_array(signature.args[0])(context, builder, arguments[0])
-    return builder.bitcast(builder.gep(array.data, [arguments[1]]), pointee.as_pointer())
-
-
 @_define_intrinsic
 def create_zeros(typing_context: Any, dtype: Any, lane_count: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -84,10 +67,11 @@ def load_lanes(typing_context: Any, array: Any, start: Any, count: Any) -> Any:
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         vector = context.get_value_type(signature.return_type)
-        address = _get_address(context, builder, signature, arguments, vector)
-        alignment, mask = cgutils.int32_t(1), _create_mask(builder, arguments[2])
+        address = get_address(context, builder, signature, arguments, vector)
+        lanes, alignment = _create_constant(cgutils.intp_t, range(LANE_COUNT)), cgutils.int32_t(1)
+        mask = builder.icmp_signed("<", lanes, _broadcast_scalar(builder, arguments[2], LANE_COUNT))
         name = f"llvm.masked.load.v{LANE_COUNT}f64.p0"
-        return _call_llvm(builder, name, vector, address, alignment, mask, vector(None))
+        return call_llvm(builder, name, vector, address, alignment, mask, vector(None))
 
     assert array.dtype == types.float64
     return _VectorType(types.float64)(array, types.int64, types.int64), generate_code
@@ -99,7 +83,7 @@ def load_vector(typing_context: Any, array: Any, start: Any) -> Any:
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         vector = context.get_value_type(signature.return_type)
-        return builder.load(_get_address(context, builder, signature, arguments, vector), align=1)
+        return builder.load(get_address(context, builder, signature, arguments, vector), align=1)
 
     return _VectorType(types.float64)(array, types.int64), generate_code
 
@@ -107,7 +91,7 @@ def load_vector(typing_context: Any, array: Any, start: Any) -> Any:
 @_define_intrinsic
 def store_vector(typing_context: Any, array: Any, start: Any, vector: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        address = _get_address(context, builder, signature, arguments, arguments[2].type)
+        address = get_address(context, builder, signature, arguments, arguments[2].type)
         builder.store(arguments[2], address, align=1)
         return context.get_dummy_value()
 

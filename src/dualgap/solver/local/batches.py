@@ -62,10 +62,11 @@ BATCH_SIZE, FIELD_COUNT = 64, 28
 )
 _TERMS = 10 * BATCH_SIZE
 SCRATCH = _TERMS + SUM_COUNT * BATCH_SIZE
+SCRATCH_FIELDS = range(SCRATCH, FIELD_COUNT * BATCH_SIZE, BATCH_SIZE)
 # The columns of list_rows.
 ADDRESS, POSITION, BLOCK = range(3)
 # Prefetch distances in rows. The second stage reads what the first has fetched.
-_ROW_DISTANCE, _RECORD_DISTANCE = 80, 6
+ROW_DISTANCE, _RECORD_DISTANCE = 80, 6
 _UNCACHED_ENTRY_COUNT = 8
 # A run is block << RUN_SHIFT | the index of its first row in that block.
 RUN_SHIFT, _ROW_MASK = 32, 2**32 - 1
@@ -117,12 +118,13 @@ def prefetch_rows(
 ) -> Entries:
     """Fetch an upcoming row, and the records of a nearer one, whose entries are returned."""
     for line in range(3):
-        prefetch_address(rows[np.uint64(index + _ROW_DISTANCE), ADDRESS] + 64 * line, False)
+        prefetch_address(rows[np.uint64(index + ROW_DISTANCE), ADDRESS] + 64 * line, False)
     entries = read_entries(rows[np.uint64(index + _RECORD_DISTANCE), ADDRESS])
     for entry in range(entries.shared_count):
         _prefetch_record(shared, entries.shared[entry], is_write)
     for entry in range(0 if is_spread is None else entries.unspread_count):
-        _prefetch_record(shared, entries.private[entry], is_write)
+        number = entries.private[entry]
+        _prefetch_record(private if is_private(number, is_spread) else shared, number, is_write)
     for entry in range(min(entries.private_count, _UNCACHED_ENTRY_COUNT)):
         _prefetch_record(private, entries.private[entry], is_write)
     for entry in range(entries.valued_count):
@@ -140,13 +142,22 @@ def prefetch_slots(entries: Entries, private: Integers, shared: Integers) -> Non
 
 @compile_inline_kernel
 def _prefetch_record(records: Any, number: int, is_write: bool) -> None:
-    prefetch_address(np.int64(records.ctypes.data) + records.strides[0] * number, is_write)
+    address = np.int64(records.ctypes.data) + records.strides[0] * number
+    if is_write:
+        prefetch_address(address, True)
+    else:
+        prefetch_address(address, False)
 
 
 @compile_kernel()
-def list_rows(table: RowTable, runs: Integers, run_length: int) -> tuple[Integers, int]:
-    """Return the rows of runs, padded with the last one for prefetching, and their number."""
-    rows = np.empty((len(runs) * run_length + _ROW_DISTANCE, 3), np.int64)
+def list_rows(
+    table: RowTable, runs: Integers, run_length: int, dense_count: int
+) -> tuple[Integers, int, Floats, Floats]:
+    """Return the rows of runs, their number, and both arrays of a batch.
+
+    The last row repeats ROW_DISTANCE times, for prefetching.
+    """
+    rows = np.empty((len(runs) * run_length + ROW_DISTANCE, 3), np.int64)
     count = 0
     for run in runs:  # These cache misses overlap, unlike those of the next loop.
         offsets = table.addresses[run >> RUN_SHIFT, OFFSETS_ADDRESS] + 4 * (run & _ROW_MASK)
@@ -160,10 +171,11 @@ def list_rows(table: RowTable, runs: Integers, run_length: int) -> tuple[Integer
             rows[count, ADDRESS] = words + 8 * np.int64(offsets[row])
             rows[count, POSITION], rows[count, BLOCK] = first_row + row, block
             count += 1
-    for index in range(count, count + _ROW_DISTANCE):
+    for index in range(count, count + ROW_DISTANCE):
         for column in range(3):
             rows[index, column] = rows[count - 1, column]
-    return rows, count
+    batch, dense = np.empty(FIELD_COUNT * BATCH_SIZE), np.empty((dense_count, BATCH_SIZE))
+    return rows[: count + ROW_DISTANCE], count, batch, dense
 
 
 @compile_kernel(_nrt=False)
@@ -277,8 +289,7 @@ def sum_dense_products(
     """Return both limbs of the exact sum of field * values."""
     high_sum = low_sum = 0
     for index in range(size):
-        coefficient = batch[np.uint64(field + index)]
-        high, low = split_product(coefficient, values[index], scales)
+        high, low = split_product(batch[np.uint64(field + index)], values[index], scales)
         high_sum += high
         low_sum += low
     return high_sum, low_sum
@@ -298,14 +309,10 @@ def transform_dense(transposed: Floats, dense: Floats, size: int, result: Floats
             first = second = third = fourth = create_zeros(np.float64, LANE_COUNT)
             for column in range(len(dense)):
                 factors, values = load_vector(transposed, column * width + lane), dense[column]
-                first, second = (
-                    first + factors * values[np.uint64(index)],
-                    second + factors * values[np.uint64(index + 1)],
-                )
-                third, fourth = (
-                    third + factors * values[np.uint64(index + 2)],
-                    fourth + factors * values[np.uint64(index + 3)],
-                )
+                first = first + factors * values[np.uint64(index)]
+                second = second + factors * values[np.uint64(index + 1)]
+                third = third + factors * values[np.uint64(index + 2)]
+                fourth = fourth + factors * values[np.uint64(index + 3)]
             store_vector(result, index * width + lane, first)
             store_vector(result, (index + 1) * width + lane, second)
             store_vector(result, (index + 2) * width + lane, third)

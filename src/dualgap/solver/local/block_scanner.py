@@ -1,10 +1,10 @@
 """Runs the kernels of scans.py over whole blocks, on all threads, until a time limit."""
 
-import threading
-from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import compute_factor
@@ -14,6 +14,7 @@ from dualgap.solver.local.batches import RUN_SHIFT, RowSettings
 from dualgap.solver.local.matrix import PRIVATE_COUNT, BlockSelection, LocalMatrix
 from dualgap.solver.local.pass_runner import Clock, choose_call_size, list_runs
 from dualgap.solver.local.scans import (
+    RUN_LENGTH,
     Scan,
     SparseSums,
     StatisticsSettings,
@@ -25,11 +26,12 @@ from dualgap.solver.local.scans import (
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
 
-# A kernel call processes a group of whole blocks, in runs of this length.
-_MIN_GROUP_ROWS, _RUN_LENGTH = 4096, 256
+# A kernel call processes a group of whole blocks.
+_MIN_GROUP_ROWS = 4096
 # A scan that lags its clock by this much will not finish in time, so others take over at once.
 _MAX_LAG = 0.2
 NO_WEIGHTS = np.zeros((0, 1))
+Result = TypeVar("Result")
 
 
 def never_expire() -> float:
@@ -57,54 +59,36 @@ class BlockScanner:
     ) -> None:
         self.table = table = matrix.create_table(selection)
         self._matrix, self._selection = matrix, selection
-        group_size = max(
-            _MIN_GROUP_ROWS, choose_call_size(int(table.first_rows[-1]), matrix.threads.count)
-        )
+        call_size = choose_call_size(int(table.first_rows[-1]), matrix.threads.count)
         # A group has blocks that are all retired or all current.
-        keys = np.stack(
-            [table.first_rows[:-1] // group_size, [item.is_retired for item in selection]]
-        )
-        self._starts = [
-            *np.flatnonzero(np.diff(keys, prepend=-1).any(axis=0)).tolist(),
-            len(selection),
-        ]
+        groups = table.first_rows[:-1] // max(_MIN_GROUP_ROWS, call_size)
+        keys = 2 * groups + [item.is_retired for item in selection]
+        self._starts = [*np.flatnonzero(np.diff(keys, prepend=-1)).tolist(), len(selection)]
         self._thread_count = max(1, min(matrix.threads.count, len(self._starts) - 1))
         settings = settings._replace(is_shared=self._thread_count > 1)
-        self._scan = Scan(
-            settings, table, np.zeros(0, np.int64), _RUN_LENGTH, dense_weights, sparse_weights
-        )
+        runs = list_runs(table.first_rows, RUN_LENGTH)
+        self._scan = Scan(settings, table, runs, 1.0, dense_weights, sparse_weights)
 
     def evaluate_rows(
         self, repair: DualRepair, duals: Integers, clock: Clock
     ) -> tuple[int, Floats]:
-        sums = [np.zeros(SUM_COUNT) for _ in range(self._thread_count)]
-        count = self._scan_blocks(
-            lambda thread, scan, _: evaluate_rows(scan, repair, duals, sums[thread]), clock
-        )
-        return count, np.sum(sums, axis=0)
+        count, sums = self._scan_blocks(lambda _, scan: evaluate_rows(scan, repair, duals), clock)
+        return count, sum(sums, np.zeros(SUM_COUNT))
 
     def compute_slack_factor(self, duals: Integers) -> Floats:
         size = len(self._scan.dense_weights)
         factors = np.zeros((self._thread_count, size, size))
-        self._scan_blocks(
-            lambda thread, scan, _: add_slack_factor(scan, duals, factors[thread]), never_expire
-        )
+        self._scan_blocks(lambda thread, scan: add_slack_factor(scan, duals, factors[thread]))
         return compute_factor(*factors)
 
     def add_square_sums(self, square_sums: Floats) -> float:
         """Add S_kj by number, or subtract that of retired blocks. Return the change of weight."""
-        square_sums = square_sums[: self._matrix.numbering.count]
-        frequent, weights = (
-            np.zeros((self._thread_count, len(square_sums[:PRIVATE_COUNT]))),
-            [],
+        sums = square_sums[: self._matrix.numbering.count]
+        private = self._create_private_sums(sums)
+        _, weights = self._scan_blocks(
+            lambda thread, scan: add_square_sums(scan, private[thread], sums)
         )
-        self._scan_blocks(
-            lambda thread, scan, sign: weights.append(
-                add_square_sums(scan, sign, frequent[thread], square_sums)
-            ),
-            never_expire,
-        )
-        square_sums[:PRIVATE_COUNT] += frequent.sum(axis=0)
+        sums[:PRIVATE_COUNT] += private.sum(axis=0)
         return sum(weights)
 
     def add_statistics(
@@ -117,59 +101,39 @@ class BlockScanner:
         clock: Clock,
     ) -> tuple[int, Statistics]:
         """Change duals as scans.add_statistics does, and add the sparse columns to sums."""
-        scales, count, size = problem.scales, PRIVATE_COUNT, problem.dense_count
+        scales, size, shift = problem.scales, problem.dense_count, problem.starting_margin_shift
         dense_scales = np.array(scales.dense).reshape(-1, 2)
-        shift = problem.starting_margin_shift
         settings = StatisticsSettings(
-            1.0, dual_factor, float(quantum), shift, scales.sparse, scales.squares, dense_scales
+            dual_factor, float(quantum), shift, scales.sparse, scales.squares, dense_scales
         )
-        frequent = [
-            SparseSums(*(np.zeros(item[:count].shape, np.int64) for item in sums))
-            for _ in range(self._thread_count)
-        ]
-        parts = [
-            Statistics(
-                np.zeros((VALUED_LIMB_COUNT, size), np.int64),
-                np.zeros((size, size)),
-                np.zeros(SUM_COUNT),
-            )
-            for _ in frequent
-        ]
+        binary, valued = map(self._create_private_sums, sums)
+        dense_sums = [np.zeros((VALUED_LIMB_COUNT, size), np.int64) for _ in binary]
+        factors = [np.zeros((size, size)) for _ in binary]
 
-        def add_rows(thread: int, scan: Scan, sign: float) -> None:
-            add_statistics(
-                scan, settings._replace(sign=sign), duals, frequent[thread], sums, *parts[thread]
-            )
+        def add_rows(thread: int, scan: Scan) -> Floats:
+            private, dense = SparseSums(binary[thread], valued[thread]), dense_sums[thread]
+            return add_statistics(scan, settings, duals, private, sums, dense, factors[thread])
 
-        block_count = self._scan_blocks(add_rows, clock)
-        for private in frequent:
-            sums.binary[:count] += private.binary
-            sums.valued[:count] += private.valued
-        dense_sums, factors, row_sums = zip(*parts, strict=True)
-        return block_count, Statistics(
-            np.sum(dense_sums, axis=0), compute_factor(*factors), np.sum(row_sums, axis=0)
-        )
+        block_count, row_sums = self._scan_blocks(add_rows, clock)
+        sums.binary[:PRIVATE_COUNT] += binary.sum(axis=0)
+        sums.valued[:PRIVATE_COUNT] += valued.sum(axis=0)
+        total = sum(row_sums, np.zeros(SUM_COUNT))
+        return block_count, Statistics(np.sum(dense_sums, axis=0), compute_factor(*factors), total)
 
-    def _scan_blocks(self, function: Callable[[int, Scan, float], None], clock: Clock) -> int:
-        lock, group_count = threading.Lock(), 0
+    def _create_private_sums(self, sums: NDArray[Any]) -> NDArray[Any]:
+        return np.zeros((self._thread_count, *sums[:PRIVATE_COUNT].shape), sums.dtype)
 
-        def run_thread(thread: int) -> None:
-            nonlocal group_count
-            while True:
-                with lock:
-                    progress = group_count / (len(self._starts) - 1)
-                    if progress == 1 or (progress and clock() >= min(1, progress + _MAX_LAG)):
-                        return
-                    start, stop = self._starts[group_count : group_count + 2]
-                    group_count += 1
-                runs = list_runs(self.table.first_rows[start : stop + 1], _RUN_LENGTH) + (
-                    start << RUN_SHIFT
-                )
-                function(
-                    thread,
-                    self._scan._replace(runs=runs),
-                    -1.0 if self._selection[start].is_retired else 1.0,
-                )
+    def _scan_blocks(
+        self, function: Callable[[int, Scan], Result], clock: Clock = never_expire
+    ) -> tuple[int, list[Result]]:
+        def list_scans() -> Iterator[Scan]:
+            offsets = self._scan.runs.searchsorted(np.array(self._starts) << RUN_SHIFT).tolist()
+            for group, start in enumerate(self._starts[:-1]):
+                if group and clock() >= min(1, group / (len(self._starts) - 1) + _MAX_LAG):
+                    return
+                runs = self._scan.runs[offsets[group] : offsets[group + 1]]
+                sign = -1.0 if self._selection[start].is_retired else 1.0
+                yield self._scan._replace(runs=runs, sign=sign)
 
-        self._matrix.threads.run_tasks(run_thread, self._thread_count)
-        return self._starts[group_count]
+        results = self._matrix.threads.deal_items(function, list_scans(), self._thread_count)
+        return self._starts[len(results)], results

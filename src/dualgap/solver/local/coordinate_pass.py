@@ -38,13 +38,13 @@ from dualgap.solver.local.batches import (
     BATCH_SIZE,
     DUAL,
     DUAL_SCALE,
-    FIELD_COUNT,
     LABEL,
     LOWER,
     MARGIN,
     NEW_DUAL,
     POSITION,
-    SCRATCH,
+    ROW_DISTANCE,
+    SCRATCH_FIELDS,
     UPPER,
     WEIGHT,
     RowSettings,
@@ -69,23 +69,12 @@ from dualgap.solver.parameters import DualRepair
 
 # All that the pass needs for one feature, in half a cache line. weight is that of the base model.
 # change is the exact change of the binary limb of v. An offset starts within +-threshold.
-RECORD_TYPE = np.dtype(
-    [
-        ("weight", "f8"),
-        ("change", "i8"),
-        ("threshold", "f4"),
-        ("slope", "f4"),
-        ("offset", "f4"),
-        ("gain", "f4"),
-    ],
-    align=True,
-)
+_FLOAT_FIELDS = [(name, "f4") for name in ("threshold", "slope", "offset", "gain")]
+RECORD_TYPE = np.dtype([("weight", "f8"), ("change", "i8"), *_FLOAT_FIELDS], align=True)
 # Lanes of load_fields(record, "threshold").
 _SLOPE, _OFFSET, _GAIN = 1, 2, 3
 # _STEP is the unrounded step per unit of row weight. The last three are terms of PassMeasures.
-(_MATCHING_MARGIN, _LOCAL_MARGIN, _CURVATURE, _STEP, _MEASURES) = range(
-    SCRATCH, SCRATCH + 5 * BATCH_SIZE, BATCH_SIZE
-)
+_MATCHING_MARGIN, _LOCAL_MARGIN, _CURVATURE, _STEP, _MEASURES = SCRATCH_FIELDS[:5]
 MEASURE_COUNT = 3
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
 Sums = tuple[float, float, float]
@@ -159,9 +148,7 @@ def visit_runs(
     state: ThreadState,
 ) -> int:
     """Take a step for each row of runs, none of which may repeat, and return their number."""
-    rows, row_count = list_rows(table, runs, settings.run_length)
-    batch = np.empty(FIELD_COUNT * BATCH_SIZE)
-    dense = np.empty((len(model.weights), BATCH_SIZE))
+    rows, row_count, batch, dense = list_rows(table, runs, settings.run_length, len(model.weights))
     transformed = np.empty((BATCH_SIZE, len(model.slopes)))
     for start in range(0, row_count, BATCH_SIZE):
         size = min(BATCH_SIZE, row_count - start)
@@ -169,18 +156,7 @@ def visit_runs(
         transform_dense(model.transform, dense, size, transformed)
         _match_margins(settings.rows.loss, size, batch)
         _take_steps(
-            settings,
-            rows,
-            start,
-            size,
-            progress,
-            1.0 / row_count,
-            batch,
-            transformed,
-            model,
-            duals,
-            shared,
-            state,
+            settings, rows, start, size, progress, batch, transformed, model, duals, shared, state
         )
         for column in range(len(dense)):
             scales = ProductScales(model.scales[column, 0], model.scales[column, 1])
@@ -208,7 +184,6 @@ def _take_steps(
     start: int,
     size: int,
     progress: Progress,
-    row_share: float,
     batch: Floats,
     transformed: Floats,
     model: DenseModel,
@@ -217,7 +192,7 @@ def _take_steps(
     state: ThreadState,
 ) -> None:
     loss, offsets, width = settings.rows.loss, state.dense_offsets, len(model.slopes)
-    inverse_quantum = 1.0 / settings.quantum
+    inverse_quantum, row_share = 1.0 / settings.quantum, 1.0 / (len(rows) - ROW_DISTANCE)
     for index in range(size):
         entries = read_entries(rows[np.uint64(start + index), ADDRESS])
         share = (start + index + 1) * row_share
@@ -227,36 +202,29 @@ def _take_steps(
         changes = squares = create_zeros(np.float64, LANE_COUNT)
         for lane in range(0, width, LANE_COUNT):
             values = load_vector(transformed, index * width + lane)
-            changes = changes + values * (
-                load_vector(model.slopes, lane) * private + load_vector(offsets, lane)
-            )
+            model_change = load_vector(model.slopes, lane) * private + load_vector(offsets, lane)
+            changes = changes + values * model_change
             squares = squares + values * values
         margin, weight = batch[MARGIN + index] + sums[0], batch[WEIGHT + index]
         local_margin = margin + sums[1] + sum_lanes(changes)
-        curvature = (model.gain * sum_lanes(squares) + sums[2]) * (
-            weight * settings.curvature_factor
-        )
+        curvature = model.gain * sum_lanes(squares) + sums[2]
+        curvature *= weight * settings.curvature_factor
         old_dual, label = batch[DUAL + index], batch[LABEL + index]
-        dual, matching_margin = (
-            old_dual * batch[DUAL_SCALE + index],
-            batch[_MATCHING_MARGIN + index],
-        )
+        dual = old_dual * batch[DUAL_SCALE + index]
         if settings.is_repair:
             slope = sum_products(transformed, index * width, model.slopes, 0, width)
             # With this dither, steps below the quantum are rounded without bias.
             dither = ((start + index) * _GOLDEN_RATIO % 1.0 - 0.5) * batch[DUAL_SCALE + index]
             step = slope * compute_dual_slack(loss, dual, label) + dither * settings.quantum
         else:
-            step = compute_coordinate_step(
-                loss, dual, label, matching_margin, local_margin, curvature
-            )
+            matching = batch[_MATCHING_MARGIN + index]
+            step = compute_coordinate_step(loss, dual, label, matching, local_margin, curvature)
         count = np.rint(step * (weight * (inverse_quantum / settings.rows.dual_unit)))
         # These are exact, because quantum is a power of two: duals stay feasible for any step.
         min_count = np.ceil((batch[LOWER + index] - old_dual) * inverse_quantum)
         max_count = np.floor((batch[UPPER + index] - old_dual) * inverse_quantum)
-        change = settings.quantum * (
-            min(max_count, max(min_count, count)) if count == count else 0.0
-        )
+        count = min(max_count, max(min_count, count)) if count == count else 0.0
+        change = settings.quantum * count
         batch[MARGIN + index], batch[_LOCAL_MARGIN + index] = margin, local_margin
         batch[_CURVATURE + index], batch[_STEP + index] = curvature, step
         batch[NEW_DUAL + index] = old_dual + change
@@ -290,16 +258,14 @@ def _sum_row(
     common: float,
 ) -> Sums:
     """Return the base margin, its local change and the curvature."""
-    sums, records = (0.0, 0.0, 0.0), state.private.records
+    sums, records, start = (0.0, 0.0, 0.0), state.private.records, entries.unspread_count
     if has_thresholds:
-        for entry in range(entries.unspread_count, entries.private_count):
+        for entry in range(start, entries.private_count):
             sums = _add_entry(sums, records[entries.private[entry]], True, 1.0, private)
         for entry in range(entries.shared_count):
             sums = _add_entry(sums, shared.records[entries.shared[entry]], True, 1.0, common)
     else:
-        own = _sum_records(
-            records, entries.private, entries.unspread_count, entries.private_count, private
-        )
+        own = _sum_records(records, entries.private, start, entries.private_count, private)
         other = _sum_records(shared.records, entries.shared, 0, entries.shared_count, common)
         sums = own[0] + other[0], own[1] + other[1], own[2] + other[2]
     for entry in range(entries.unspread_count):
@@ -373,11 +339,8 @@ def _update_records(
 def _measure_steps(settings: PassSettings, size: int, batch: Floats, measures: Floats) -> None:
     loss = settings.rows.loss
     for index in range(size):
-        weight, label, scale = (
-            batch[WEIGHT + index],
-            batch[LABEL + index],
-            batch[DUAL_SCALE + index],
-        )
+        weight, label = batch[WEIGHT + index], batch[LABEL + index]
+        scale = batch[DUAL_SCALE + index]
         dual, curvature = batch[NEW_DUAL + index] * scale, batch[_CURVATURE + index]
         step = (batch[NEW_DUAL + index] - batch[DUAL + index]) * scale
         margin, error = batch[_LOCAL_MARGIN + index] + curvature * step, step - batch[_STEP + index]

@@ -82,6 +82,18 @@ class BlockGroup(NamedTuple):
     row_counts: Mapping[int, int]
 
 
+class _NumberedRows(NamedTuple):
+    """The arrays of Rows, with numbers and slots in place of features."""
+
+    binary_offsets: Integers
+    valued_offsets: Integers
+    values: Floats
+    labels: Floats
+    binary: Indices
+    valued: Indices
+    slots: Indices
+
+
 class Entries(NamedTuple):
     """Pointers to the parts of a packed row, and their lengths.
 
@@ -135,7 +147,7 @@ class LocalMatrix:
         self.threads = threads
         self.blocks: dict[int, PackedBlock] = {}
         self.numbering, self.slots = FeatureNumbering(), FeatureNumbering()
-        self._run_counts = np.zeros(PRIVATE_COUNT + 1, np.uint32)
+        self._run_counts = np.zeros(PRIVATE_COUNT, np.uint32)
         self.removed_nonzero_count = 0
         self._last_table: tuple[list[BlockSelection], RowTable] | None = None
         for table in (self.numbering, self.slots):
@@ -152,34 +164,28 @@ class LocalMatrix:
         tables = self.numbering, self.numbering, self.slots
 
         def find_numbers(rows: Rows) -> list[tuple[Indices, Indices, Integers]]:
-            binary, valued = (
-                _require_writable(indices).view(np.uint32)
-                for indices in (rows.binary_indices, rows.valued_indices)
-            )
+            binary = _require_writable(rows.binary_indices).view(np.uint32)
+            valued = _require_writable(rows.valued_indices).view(np.uint32)
             pairs = zip(tables, (binary, valued, valued), strict=True)
             return [(features, *table.find_numbers(features)) for table, features in pairs]
 
-        def pack_rows(index: int) -> tuple[Indices, Integers]:
-            rows = all_rows[index]
-            numbers = (numbers for _, numbers, _ in lookups[index])
+        def number_rows(rows: Rows, lookup: list[Any]) -> _NumberedRows:
+            for table, result in zip(tables, lookup, strict=True):
+                table.add_missing(*result)
             arrays = rows.binary_offsets, rows.valued_offsets, rows.values, rows.labels
-            inputs: list[Any] = [*map(_require_writable, arrays), *numbers]
-            return _pack_rows(len(self.dense_features), is_spread, *inputs)
+            return _NumberedRows(*map(_require_writable, arrays), *(item[1] for item in lookup))
 
         def create_blocks(index: int) -> dict[int, PackedBlock]:
             offsets, source = packed[index]
             words[index][:] = source
             return _create_blocks(groups[index], offsets, words[index])
 
-        lookups = self.threads.map_items(find_numbers, all_rows)
-        for rows, lookup in zip(all_rows, lookups, strict=True):
-            for table, result in zip(tables, lookup, strict=True):
-                table.add_missing(*result)
-            counts = self._run_counts[: self.numbering.count + 1]
-            _count_runs(_require_writable(rows.binary_offsets), lookup[0][1], counts)
-            _count_runs(_require_writable(rows.valued_offsets), lookup[1][1], counts)
+        numbered = list(map(number_rows, all_rows, self.threads.map_items(find_numbers, all_rows)))
+        counts = self._run_counts[: self.numbering.count]
+        self.threads.map_items(partial(_count_runs, self.threads.count, counts), numbered)
         is_spread = self.find_spread_features(self.threads.count)
-        packed = self.threads.map_items(pack_rows, range(len(groups)))
+        pack_rows = partial(_pack_rows, len(self.dense_features), is_spread)
+        packed = self.threads.map_items(pack_rows, numbered)
         # NumPy requests huge pages only for a large array. They save page faults and TLB misses.
         ends = np.cumsum([0, *(len(source) for _, source in packed)])
         words = np.split(np.empty(ends[-1], np.int64), ends[1:])
@@ -189,7 +195,7 @@ class LocalMatrix:
     def find_spread_features(self, thread_count: int) -> Flags:
         """Return a flag for each private number, and then False for all other numbers."""
         is_spread = (self._run_counts >= _RUNS_PER_THREAD * thread_count) | (thread_count == 1)
-        return np.append(is_spread[:PRIVATE_COUNT], False)
+        return np.append(is_spread, False)
 
     def remove_blocks(self, keys: Iterable[int]) -> None:
         self.removed_nonzero_count += sum(self.blocks.pop(key).nonzero_count for key in keys)
@@ -199,14 +205,10 @@ class LocalMatrix:
         """The result is valid until one of its blocks is removed."""
         if self._last_table is None or self._last_table[0] != selection:
             blocks = [self.blocks[item.key] for item in selection]
-            self._last_table = (
-                list(selection),
-                RowTable(
-                    np.array([block.addresses for block in blocks], np.int64).reshape(-1, 4),
-                    np.cumsum([0, *(block.row_count for block in blocks)]),
-                    np.array([item.weight_scales for item in selection], np.float64).reshape(-1, 2),
-                ),
-            )
+            addresses = np.array([block.addresses for block in blocks], np.int64).reshape(-1, 4)
+            first_rows = np.cumsum([0, *(block.row_count for block in blocks)])
+            scales = np.array([item.weight_scales for item in selection], np.float64).reshape(-1, 2)
+            self._last_table = list(selection), RowTable(addresses, first_rows, scales)
         return self._last_table[1]
 
 
@@ -242,29 +244,25 @@ def _find_frequent_features(blocks: Sequence[Rows]) -> Indices:
 
 
 @compile_kernel()
-def _count_runs(offsets: Integers, numbers: Indices, counts: Indices) -> None:
-    """Add to the count of each private number the runs in whose sampled rows it occurs."""
+def _count_runs(thread_count: int, counts: Indices, rows: _NumberedRows) -> None:
+    """Count the runs in whose sampled rows each number occurs, until it is spread.
+
+    The counts only steer the steps, so threads may overwrite each other's increments.
+    """
     next_runs = np.zeros_like(counts)
-    for row in range(0, len(offsets) - 1, _SAMPLE_ROW_STRIDE):
-        for entry in range(np.uint64(offsets[row]), np.uint64(offsets[row + 1])):
-            number = np.uint64(min(numbers[entry], len(counts) - 1))
-            counts[number] += next_runs[number] <= row // MAX_RUN_LENGTH
-            next_runs[number] = row // MAX_RUN_LENGTH + 1
+    parts = (rows.binary_offsets, rows.binary), (rows.valued_offsets, rows.valued)
+    for offsets, numbers in parts:
+        for row in range(0, len(rows.labels), _SAMPLE_ROW_STRIDE):
+            for number in numbers[offsets[row] : offsets[row + 1]]:
+                if number < len(counts) and counts[number] < _RUNS_PER_THREAD * thread_count:
+                    counts[number] += next_runs[number] <= row // MAX_RUN_LENGTH
+                    next_runs[number] = row // MAX_RUN_LENGTH + 1
 
 
 @compile_kernel()
-def _pack_rows(
-    dense_count: int,
-    is_spread: Flags,
-    binary_offsets: Integers,
-    valued_offsets: Integers,
-    values: Floats,
-    labels: Floats,
-    binary: Indices,
-    valued: Indices,
-    slots: Indices,
-) -> tuple[Indices, Integers]:
+def _pack_rows(dense_count: int, is_spread: Flags, rows: _NumberedRows) -> tuple[Indices, Integers]:
     """Return the offsets of the rows, and their words, which are part of a larger array."""
+    binary_offsets, valued_offsets, values, labels, binary, valued, slots = rows
     offsets, dense = np.zeros(len(labels) + 1, np.uint32), np.zeros(1 + dense_count)
     words = np.empty(len(labels) * (4 + dense_count) + len(binary) // 2 + 2 * len(valued), np.int64)
     shared, private = np.empty(len(binary) + 1, np.uint32), np.empty(len(binary) + 1, np.uint16)

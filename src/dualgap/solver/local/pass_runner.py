@@ -1,7 +1,6 @@
 """The order in which a worker's threads visit its rows, and how a pass meets its time limit."""
 
-import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -79,8 +78,8 @@ class PassRunner:
             transform=transposed, slopes=slopes, gain=thread_count * model.gain
         )
         is_spread = matrix.find_spread_features(thread_count)
-        self._states = self._threads.run_tasks(
-            lambda _: self._create_state(is_spread, thread_count), thread_count
+        self._states = self._threads.map_items(
+            lambda _: self._create_state(is_spread, thread_count), range(thread_count)
         )
         self._private_progress = [0.0] * thread_count
         self.progress = 0.0
@@ -93,64 +92,41 @@ class PassRunner:
         """
         is_first_visit, thread_count = self.progress == 0, len(self._states)
         call_size = choose_call_size(len(runs) * run_length, thread_count) // run_length
-        settings, lock, run_count = (
-            self._settings._replace(run_length=run_length),
-            threading.Lock(),
-            0,
-        )
+        settings = self._settings._replace(run_length=run_length)
 
-        elapsed = 0.0
+        def list_calls() -> Iterator[tuple[Integers, float, float]]:
+            for start in range(0, len(runs), call_size):
+                share, before = min(1.0, (start + call_size) / len(runs)), self.progress
+                elapsed = clock()
+                if is_first_visit:
+                    elapsed += _LAG_FACTOR * max(0.0, elapsed - share)
+                    self.progress = min(
+                        1.0, max(before, share, min(_MAX_SLOPE_RATE * share, elapsed))
+                    )
+                yield runs[start : start + call_size], before, self.progress - before
+                if elapsed >= 1:
+                    return
 
-        def take_runs(thread: int) -> tuple[Integers, Progress] | None:
-            nonlocal run_count, elapsed
-            start, before, private = run_count, self.progress, self._private_progress[thread]
-            if start == len(runs) or elapsed >= 1:
-                return None
-            run_count = min(len(runs), start + call_size)
-            share, elapsed = run_count / len(runs), clock()
-            if is_first_visit:
-                elapsed += _LAG_FACTOR * max(0.0, elapsed - share)
-                self.progress = min(1.0, max(before, share, min(_MAX_SLOPE_RATE * share, elapsed)))
-            increase = self.progress - before
-            self._private_progress[thread] += thread_count * increase
-            return runs[start:run_count], Progress(
-                before, increase, private, thread_count * increase
+        def visit_part(thread: int, call: tuple[Integers, float, float]) -> int:
+            part, before, increase = call
+            progress = Progress(
+                before, increase, self._private_progress[thread], thread_count * increase
             )
+            self._private_progress[thread] += progress.private_increase
+            states = self._duals, self._model, self._shared, self._states[thread]
+            return visit_runs(settings, self._table, part, progress, is_first_visit, *states)
 
-        def run_thread(thread: int) -> int:
-            row_count, state = 0, self._states[thread]
+        for state in self._states:
             state.measures[1:] = 0  # Only row_movement sums over all passes.
-            while True:
-                with lock:
-                    task = take_runs(thread)
-                if task is None:
-                    return row_count
-                row_count += visit_runs(
-                    settings,
-                    self._table,
-                    *task,
-                    is_first_visit,
-                    self._duals,
-                    self._model,
-                    self._shared,
-                    state,
-                )
-
-        row_count = sum(self._threads.run_tasks(run_thread, thread_count))
-        return run_count, row_count
+        row_counts = self._threads.deal_items(visit_part, list_calls(), thread_count)
+        return min(len(runs), len(row_counts) * call_size), sum(row_counts)
 
     def revisit_rows(
-        self,
-        is_changed: Flags,
-        share: float,
-        generator: np.random.Generator,
-        clock: Clock,
+        self, is_changed: Flags, share: float, generator: np.random.Generator, clock: Clock
     ) -> None:
         """Most duals of hinge loss stay at a limit, so solving for the others costs little."""
-        positions, measures = (
-            np.flatnonzero(is_changed),
-            [state.measures.copy() for state in self._states],
-        )
+        positions = np.flatnonzero(is_changed)
+        measures = [state.measures.copy() for state in self._states]
         blocks = self._table.first_rows.searchsorted(positions, "right") - 1
         runs = blocks << RUN_SHIFT | positions - self._table.first_rows[blocks]
         for _ in range(min(_MAX_REVISIT_COUNT, int(share * len(is_changed) / max(1, len(runs))))):
@@ -160,10 +136,10 @@ class PassRunner:
 
     def merge_threads(self) -> ThreadState:
         """Add the changes of the private features to shared, and return the other sums."""
-        total = self._states[0]
+        total, (_, words, valued_sums) = self._states[0], self._shared
         for state in self._states:
-            self._shared.words[: len(state.private.words), 1] += state.private.words[:, 1]
-            self._shared.valued_sums[:PRIVATE_COUNT] += state.private.valued_sums
+            words[:PRIVATE_COUNT, 1] += state.private.words[:, 1]
+            valued_sums[:PRIVATE_COUNT] += state.private.valued_sums
         for state in self._states[1:]:
             for name in ("dense_sums", "row_sums", "measures"):
                 getattr(total, name)[:] += getattr(state, name)

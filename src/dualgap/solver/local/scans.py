@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import add_factor_rows
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import (
@@ -24,7 +25,6 @@ from dualgap.solver.local.batches import (
     BATCH_SIZE,
     DUAL,
     DUAL_SCALE,
-    FIELD_COUNT,
     LABEL,
     LOWER,
     MARGIN,
@@ -46,18 +46,19 @@ from dualgap.solver.parameters import DualRepair
 
 # The dual of a row that no job has seen.
 UNSET_DUAL = -(2**62)
+RUN_LENGTH = 256
 # The coefficients of the four channels.
 _COEFFICIENTS = SCRATCH
 
 
 class Scan(NamedTuple):
     """The rows of runs, and a model. The first column of sparse_weights has the weight of each
-    number. If it is empty, all are 0."""
+    number. If it is empty, all are 0. sign is -1 to subtract the rows from sums."""
 
     settings: RowSettings
     table: RowTable
     runs: Integers
-    run_length: int
+    sign: float
     dense_weights: Floats
     sparse_weights: Floats
 
@@ -66,10 +67,9 @@ class StatisticsSettings(NamedTuple):
     """A stored dual is multiplied by dual_factor, and a new one is a multiple of quantum.
     It fits the row's margin plus margin_shift.
 
-    sign is -1 to subtract the rows. dense_scales has the ProductScales of each dense column.
+    dense_scales has the ProductScales of each dense column.
     """
 
-    sign: float
     dual_factor: float
     quantum: float
     margin_shift: float
@@ -110,18 +110,19 @@ def _load_margins(
 
 @compile_kernel(inline="always")
 def _start_scan(scan: Scan) -> tuple[Integers, int, Floats, Floats]:
-    rows, row_count = list_rows(scan.table, scan.runs, scan.run_length)
-    dense = np.empty((len(scan.dense_weights), BATCH_SIZE))
-    return rows, row_count, np.empty(FIELD_COUNT * BATCH_SIZE), dense
+    return list_rows(scan.table, scan.runs, RUN_LENGTH, len(scan.dense_weights))
 
 
 @compile_kernel()
-def evaluate_rows(scan: Scan, repair: DualRepair, duals: Integers, row_sums: Floats) -> None:
+def evaluate_rows(scan: Scan, repair: DualRepair, duals: Integers) -> Floats:
+    """Return the row sums."""
     rows, row_count, batch, dense = _start_scan(scan)
+    row_sums = np.zeros(SUM_COUNT)
     for start in range(0, row_count, BATCH_SIZE):
         size = min(BATCH_SIZE, row_count - start)
         _load_margins(scan, rows, start, size, duals, batch, dense)
         add_row_sums(scan.settings, repair, size, batch, row_sums)
+    return row_sums
 
 
 @compile_kernel()
@@ -134,20 +135,23 @@ def add_slack_factor(scan: Scan, duals: Integers, factor: Floats) -> None:
         for index in range(size):
             dual = batch[DUAL + index] * batch[DUAL_SCALE + index]
             slack = compute_dual_slack(scan.settings.loss, dual, batch[LABEL + index])
-            batch[SCRATCH + index] = np.sqrt(batch[WEIGHT + index] * slack)
-        _scale_dense_rows(batch, size, dense)
-        add_factor_rows(factor, dense, size)
+            batch[SCRATCH + index] = batch[WEIGHT + index] * slack
+        _add_weighted_rows(batch, SCRATCH, size, dense, factor)
 
 
 @compile_inline_kernel
-def _scale_dense_rows(batch: Floats, size: int, dense: Floats) -> None:
+def _add_weighted_rows(batch: Floats, field: int, size: int, dense: Floats, factor: Floats) -> None:
+    """field has the weights. This overwrites it and dense."""
+    for index in range(size):
+        batch[np.uint64(field + index)] = np.sqrt(batch[np.uint64(field + index)])
     for column in range(len(dense)):
         for index in range(size):
-            dense[column, index] *= batch[SCRATCH + index]
+            dense[column, index] *= batch[np.uint64(field + index)]
+    add_factor_rows(factor, dense, size)
 
 
 @compile_kernel()
-def add_square_sums(scan: Scan, sign: float, private: Floats, shared: Floats) -> float:
+def add_square_sums(scan: Scan, private: Floats, shared: Floats) -> float:
     """Add weight_i * x_ij^2 for each number, and return the sum of the weights."""
     rows, row_count, batch, dense = _start_scan(scan)
     settings, no_duals, weight_sum = scan.settings, np.empty(0, np.int64), 0.0
@@ -157,7 +161,7 @@ def add_square_sums(scan: Scan, sign: float, private: Floats, shared: Floats) ->
         for index in range(size):
             prefetch_rows(rows, start + index, private, shared, None, True)
             entries = read_entries(rows[start + index, ADDRESS])
-            weight = sign * batch[WEIGHT + index]
+            weight = scan.sign * batch[WEIGHT + index]
             weight_sum += weight
             for entry in range(entries.private_count):
                 private[entries.private[entry]] += weight
@@ -181,32 +185,30 @@ def add_statistics(
     shared: SparseSums,
     dense_sums: Integers,
     factor: Floats,
-    row_sums: Floats,
-) -> None:
-    """Make duals feasible, deriving unset ones from the model, and add the rows to every sum."""
+) -> Floats:
+    """Make duals feasible, deriving unset ones from the model, and add the rows to every sum.
+
+    Return the row sums.
+    """
     rows, row_count, batch, dense = _start_scan(scan)
-    settings = scan.settings
+    settings, row_sums = scan.settings, np.zeros(SUM_COUNT)
     for start in range(0, row_count, BATCH_SIZE):
         size = min(BATCH_SIZE, row_count - start)
         _load_margins(scan, rows, start, size, duals, batch, dense)
-        _start_duals(settings, statistics, size, batch)
+        _start_duals(scan, statistics, size, batch)
         for index in range(size):
             duals[rows[start + index, POSITION]] = np.int64(batch[DUAL + index])
         _add_sparse_sums(settings, statistics, rows, start, size, batch, private, shared)
         _add_dense_sums(statistics.dense_scales, size, batch, dense, dense_sums)
-        if statistics.sign > 0:
+        if scan.sign > 0:
             add_row_sums(settings, DualRepair(1.0, 0.0, 0.0), size, batch, row_sums)
-            for index in range(size):
-                batch[SCRATCH + index] = np.sqrt(batch[WEIGHT + index])
-            _scale_dense_rows(batch, size, dense)
-            add_factor_rows(factor, dense, size)
+            _add_weighted_rows(batch, WEIGHT, size, dense, factor)
+    return row_sums
 
 
 @compile_kernel(_nrt=False)
-def _start_duals(
-    settings: RowSettings, statistics: StatisticsSettings, size: int, batch: Floats
-) -> None:
-    sign, quantum = statistics.sign, statistics.quantum
+def _start_duals(scan: Scan, statistics: StatisticsSettings, size: int, batch: Floats) -> None:
+    settings, sign, quantum = scan.settings, scan.sign, statistics.quantum
     for index in range(size):
         lower, upper = batch[LOWER + index], batch[UPPER + index]
         derivative, _ = compute_derivatives(
