@@ -5,6 +5,7 @@ import numpy as np
 from dualgap.kernels import compile_inline_kernel, compile_kernel
 from dualgap.solver.kernels.arrays import Indices, Integers, extend_array
 from dualgap.solver.kernels.intrinsics import prefetch_element
+from dualgap.solver.kernels.threads import ONE_THREAD, Threads
 
 MISSING = np.uint32(2**32 - 1)
 # In entries. A miss with a nested page walk takes as long as many hits.
@@ -20,8 +21,8 @@ class FeatureNumbering:
     find_numbers may run in several threads at once, but not during any other method.
     """
 
-    def __init__(self) -> None:
-        self.count = 0
+    def __init__(self, threads: Threads = ONE_THREAD) -> None:
+        self.count, self._threads = 0, threads
         self._features: Indices = np.zeros(0, np.uint32)
         self._slots: Indices = np.full(1, MISSING)
         self._max_feature = 0
@@ -39,9 +40,11 @@ class FeatureNumbering:
         """Complete the result of find_numbers, with new numbers where necessary."""
         added, max_count = features[missing], self.count + len(missing)
         self._max_feature = int(added.max(initial=self._max_feature))
-        self._features = extend_array(self._features, max_count)
+        self._features = extend_array(self._features, max_count, self._threads)
         if min(2 * max_count, self._max_feature + 1) > len(self._slots):
-            self._slots = np.full(2 ** min(3 * max_count, self._max_feature).bit_length(), MISSING)
+            bit_count = min(3 * max_count, self._max_feature).bit_length()
+            self._slots = np.empty(2**bit_count, np.uint32)
+            self._threads.copy_array(self._slots, MISSING)
             _add_features(self._slots, self._features, 0, self.get_features())
         numbers[missing], self.count = _add_features(self._slots, self._features, self.count, added)
 

@@ -3,8 +3,12 @@
 import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, wait
-from typing import TypeVar
+from typing import Any, TypeVar
 
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+_HUGE_PAGE_SIZE = 2**21
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
@@ -20,6 +24,14 @@ class Threads:
         """Return the results in the order of items."""
         pending = list(items)
         return self.deal_items(lambda _, item: function(item), pending, len(pending))
+
+    def copy_array(self, target: NDArray[Any], source: ArrayLike) -> None:
+        """Use all threads: in a virtual machine, the first touch of 1 GB can take 4 s."""
+        count = min(self.count, 1 + target.nbytes // _HUGE_PAGE_SIZE)
+        parts = (
+            np.array_split(item, count) for item in (target, np.broadcast_to(source, target.shape))
+        )
+        self.map_items(lambda pair: np.copyto(*pair), zip(*parts, strict=True))
 
     def deal_items(
         self, function: Callable[[int, Item], Result], items: Iterable[Item], max_thread_count: int
@@ -47,3 +59,6 @@ class Threads:
         for future in futures:
             future.result()
         return [results[index] for index in range(len(results))]
+
+
+ONE_THREAD = Threads()

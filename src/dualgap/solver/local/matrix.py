@@ -146,7 +146,7 @@ class LocalMatrix:
         self.dense_features = dense_features
         self.threads = threads
         self.blocks: dict[int, PackedBlock] = {}
-        self.numbering, self.slots = FeatureNumbering(), FeatureNumbering()
+        self.numbering, self.slots = FeatureNumbering(threads), FeatureNumbering(threads)
         self._run_counts = np.zeros(PRIVATE_COUNT, np.uint32)
         self.removed_nonzero_count = 0
         self._last_table: tuple[list[BlockSelection], RowTable] | None = None

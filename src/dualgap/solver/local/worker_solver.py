@@ -102,7 +102,8 @@ class WorkerSolver:
         ]
         changes = [*removed, *(item for item in selection if item not in self._summed)]
         self._summed, self._summed_labels = set(selection), labels
-        self._square_sums = extend_array(self._square_sums, self.matrix.numbering.count)
+        count, threads = self.matrix.numbering.count, self.matrix.threads
+        self._square_sums = extend_array(self._square_sums, count, threads)
         dense_count = len(self.matrix.dense_features)
         settings = RowSettings(
             0, labels[0], labels[1] - labels[0], 0.0, 1.0, 1.0, dense_count, False
