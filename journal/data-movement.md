@@ -92,6 +92,7 @@ three changes, the 99th percentile on 6 workers and 8 servers was 0.03 to 0.05 s
 ## Audit
 
 One worker with 4 threads, 10M rows and 17M features, where a round takes 3.3 s: 16.3 and 16.7 s before, 8.5 to 10.6 s after.
-The hash table of feature numbers grew serially, into new pages; an audit holds all weights anyway, so it uses a direct table.
+The hash table of feature numbers grew serially, into new pages. A direct table for the audit removed that. The workers' own
+numbering then became nearly as fast (8.5 and 9.3 s, against 7.9 and 8.8 s), so the audit uses it again.
 Not measurable on one machine: a shard could be audited by the slow worker, and each worker built all 160,000 blocks.
 In the client, 1M rows take 1.25 to 1.35 s of CPU, against 1.0 to 1.25 s in 0.1.0.

@@ -17,7 +17,6 @@ from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.block import DenseBlock, choose_dense_repair
 from dualgap.solver.kernels.arrays import Floats, Indices, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
-from dualgap.solver.kernels.numbering import MISSING, FeatureNumbering
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import create_row_settings
 from dualgap.solver.local.block_scanner import BlockScanner, never_expire
@@ -53,29 +52,6 @@ class ShardAudit(msgspec.Struct, frozen=True):
     summary: ColumnSummary
 
 
-class _DirectNumbering(FeatureNumbering):
-    """A table of number + 1 by feature. Growing a hash table is serial, and took half an audit."""
-
-    def __init__(self, feature_count: int) -> None:
-        super().__init__()
-        self._table = np.zeros(feature_count, np.uint32)
-
-    def find_numbers(self, features: Indices) -> tuple[Indices, Integers]:
-        numbers = self._table.take(features) - np.uint32(1)
-        return numbers, np.flatnonzero(numbers == MISSING)
-
-    def add_missing(self, features: Indices, numbers: Indices, missing: Integers) -> None:
-        table, requested = self._table, features.take(missing)
-        added = requested[table.take(requested) == 0]
-        table[added] = positions = np.arange(len(added), dtype=np.uint32)
-        added = added[table.take(added) == positions]  # One occurrence of each.
-        start, self.count = self.count, self.count + len(added)
-        table[added] = np.arange(start, self.count) + 1
-        self._features = extend_array(self._features, self.count)
-        self._features[start : self.count] = added
-        numbers[missing] = table.take(requested) - 1
-
-
 class RowAuditor:
     """Takes any blocks of a job, a few at a time. weights and intercept are the stored model.
 
@@ -96,8 +72,6 @@ class RowAuditor:
             [intercept] * problem.objective.fit_intercept, weights[list(problem.dense_features)]
         )
         self._matrix = LocalMatrix(problem.dense_features, threads)
-        self._matrix.numbering = _DirectNumbering(problem.feature_count)
-        self._matrix.numbering.number_features(np.array(problem.dense_features, np.uint32))
         # Pages that no feature reaches take no memory, and growing the array would copy it.
         capacity = min(problem.feature_count, problem.nonzero_count)
         self._sums = SparseSums(
