@@ -66,8 +66,8 @@ SCRATCH_FIELDS = range(SCRATCH, FIELD_COUNT * BATCH_SIZE, BATCH_SIZE)
 # The columns of list_rows.
 ADDRESS, POSITION, BLOCK = range(3)
 # Prefetch distances in rows. The second stage reads what the first has fetched.
-ROW_DISTANCE, _RECORD_DISTANCE = 80, 6
-_UNCACHED_ENTRY_COUNT = 8
+ROW_DISTANCE, _RECORD_DISTANCE = 80, 4
+_UNCACHED_ENTRY_COUNT = 4
 # A run is block << RUN_SHIFT | the index of its first row in that block.
 RUN_SHIFT, _ROW_MASK = 32, 2**32 - 1
 

@@ -29,7 +29,7 @@ from dualgap.solver.kernels.threads import Threads
 # An addition to a record that another core has used costs 20 times as much as one to a copy.
 PRIVATE_COUNT = 2**16 - 1
 # The records of lower numbers stay in the L2 cache, so a row lists them last.
-_CACHED_COUNT = 2**12
+_CACHED_COUNT = 2**13
 # A pass deals runs of up to this many consecutive rows to its threads.
 MAX_RUN_LENGTH, _RUNS_PER_THREAD = 64, 2
 _SAMPLE_ENTRY_COUNT, _SAMPLE_ROW_STRIDE = 2**21, 8
