@@ -69,8 +69,16 @@ Workers loaded a partition only when it was complete, so a third of the loading 
 announce each segment. On 6 separate workers the job then waited 0.16 s. The leader keeps one summary per partition: a running
 merge of small samples drops a column near the density threshold for good, and the job would then load all rows again.
 
-The import of 4M rows on one machine is slower than in 0.1.0 because it includes this loading: 4.5 of 14 CPU seconds, against
-8 in all before. The work left the first job, and deferring it would only move it back. Not fixed.
+The import of 4M rows on one machine is slower than in 0.1.0 because it includes this loading, which is a third of its CPU
+time. The work left the first job, and deferring it would only move it back. Seconds with 4 workers, in alternating runs:
+
+| | Import | First job |
+|---|---|---|
+| 3a6c01a | 2.09, 1.78, 1.69 | 2.81, 1.48, 2.46 |
+| Format 1 with preloading | 3.01, 3.70, 2.76 | 1.75, 1.61, 1.56 |
+| Now | 3.45, 4.02, 3.46 | 1.31, 1.71, 1.26 |
+
+The encoder kernel adds 0.28 s for importing Numba before the first file is read. Not fixed.
 
 ## Absent servers and slow reads
 
