@@ -193,7 +193,7 @@ def test_worker_that_waits_for_a_paused_server_keeps_its_share(experiment):
     experiment.simulation.run_scenario(run_job)
 
 
-def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(experiment):
+def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(experiment, monkeypatch):
     def delay_announcement(source, target, name):
         is_delayed = (target, name) == ("worker-0", "RunAttempt")
         return 5.0 if is_delayed and experiment.states[-1].jobs[-1].round_count == 3 else 0
@@ -205,6 +205,7 @@ def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(experiment)
         assert counts[5:9] == [WORKER_COUNT - 1] * 4
         assert WORKER_COUNT in counts[9:]
 
+    monkeypatch.setattr("dualgap.scheduling.throughput.IDLE_ROUNDS", 1)
     experiment.cluster.bus.rules.append(delay_announcement)
     experiment.simulation.run_scenario(run_job)
     assert not experiment.evicted_ids

@@ -176,5 +176,7 @@ def test_without_balancing_only_a_worker_without_a_share_is_relieved():
     assignment.update_targets(shares, balances_workers=False)
     assert not assignment.list_loaders()
     assignment.update_targets(shares | {"worker-0001": 0}, balances_workers=False)
-    block_ids = assignment.owned_blocks["worker-0001"]
-    assert assignment.count_moving_blocks(range(len(TABLE))) == len(block_ids)
+    block_ids = {*assignment.owned_blocks["worker-0001"]}
+    loaders = assignment.list_loaders()
+    assert loaders
+    assert all(block_ids.issuperset(assignment.start_load(key)) for key in loaders)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from dualgap.scheduling.assignment import BALANCE_TOLERANCE
-from dualgap.scheduling.throughput import MAX_SAMPLE_COUNT, SAMPLE_COUNT, Throughput
+from dualgap.scheduling.throughput import IDLE_ROUNDS, MAX_SAMPLE_COUNT, SAMPLE_COUNT, Throughput
 from dualgap.scheduling.timing import compute_final_limit, compute_time_limit
 
 NORMAL = dict.fromkeys("abcde", 3.0)
@@ -55,8 +55,8 @@ def test_few_shares_change_when_all_times_vary_by_chance():
     assert sum(abs(share - 1) > BALANCE_TOLERANCE for share in shares) <= 10
 
 
-@pytest.mark.parametrize(("slow_count", "expected_trials"), [(1, [1]), (4, [1, 3, 7, 15])])
-def test_worker_without_a_share_gets_ever_fewer_trials(slow_count, expected_trials):
+@pytest.mark.parametrize("slow_count", [1, 4])
+def test_worker_without_a_share_gets_trials_until_it_has_recovered(slow_count):
     """The worker is slow in its first slow_count attempts."""
     throughput, idle_count, trials = record_attempts(NORMAL | {"a": 15.0}), 0, []
     while (share := throughput.compute_shares("abcde")["a"]) < 1:
@@ -66,7 +66,7 @@ def test_worker_without_a_share_gets_ever_fewer_trials(slow_count, expected_tria
         else:
             idle_count += 1
             throughput.record_attempt(dict.fromkeys("bcde", 3.0))
-    assert trials == expected_trials
+    assert trials == [IDLE_ROUNDS * (index + 1) for index in range(slow_count)]
 
 
 def test_only_worker_gets_a_share_however_slow():

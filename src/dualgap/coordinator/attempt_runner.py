@@ -115,7 +115,7 @@ class AttemptRunner:
         """Rows that two passes in a row omit cost several rounds, and other phases need all."""
         pool, count_unowned = self._pool, self._pool.scheduler.count_unowned_blocks
         await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds())
-        await pool.wait_for_lent_blocks()
+        await pool.wait_for_moves()
         max_count = pool.table.current_count // 2 if phase == "pass" else 0
         await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
 

@@ -27,8 +27,9 @@ MAX_ABSENCE_SECONDS = 4.0
 MAX_CONSECUTIVE_ERRORS = 2
 MAX_PERMANENT_ERRORS = 5
 MAX_MEMORY_FRACTION = 0.8
-# Balancing costs MOVE_ROUNDS. It starts once imbalance has cost as much, or will within JOB_ROUNDS.
-MOVE_ROUNDS, JOB_ROUNDS = 2.0, 5
+# Balancing starts once imbalance has cost as many rounds as it will, counting JOB_ROUNDS to come.
+# It costs most if the receivers must read duals, which are stored in chunks of many blocks.
+MOVE_ROUNDS, DUAL_MOVE_ROUNDS, JOB_ROUNDS = 2, 10, 5
 # These end a load that no quorum of faster loads exposes as late.
 LOAD_TIMEOUT_DEADLINES, MIN_LOAD_BYTES_PER_SECOND = 8, 1e6
 
@@ -69,6 +70,7 @@ class WorkerPool:
         self._load_lock = asyncio.Lock()
         # The last time at which fewer than a quorum of the workers had finished loading.
         self._loading_time = 0.0
+        self._move_end_time = 0.0
         self._late_loaders: set[str] = set()
         self._lent_blocks: dict[str, Sequence[int]] = {}
         self._needs_plan, self._imbalance = True, 0.0
@@ -101,29 +103,31 @@ class WorkerPool:
         self._permanent_errors[node_id] += not self._term.is_error_transient(error)
 
     def rebalance_blocks(self) -> None:
-        """Apply the estimates after an attempt. Blocks move in the background."""
+        """Apply the estimates after an attempt. Blocks may start to move."""
         self._term.worker_history.lost_rounds += self._imbalance
         self._needs_plan = True
         self.update_workers()
 
     def lend_blocks(self, block_ids: Mapping[str, Iterable[int]], max_seconds: float) -> None:
         """Have others load these blocks of each worker, if that takes at most max_seconds."""
-        shares = {key: item for key, item in self.shares.items() if item and key not in block_ids}
+        shares = {key: item for key, item in self.shares.items() if key not in block_ids}
+        shares = {key: item for key, item in shares.items() if item >= SLOW_SHARE}
         owned = self.scheduler.owned_blocks
         lent = {key: set(part).intersection(owned.get(key, ())) for key, part in block_ids.items()}
-        ids = [block_id for part in lent.values() for block_id in part]
-        if not (ids and shares) or self._estimate_spread_seconds(ids) > max_seconds:
+        if not (shares and (ids := [block_id for part in lent.values() for block_id in part])):
             return
-        for key, part in lent.items():
-            self._lent_blocks[key] = sorted(part.union(self._lent_blocks.get(key, ())))
-        self.scheduler.spread_blocks(ids, shares)
-        self._start_loaders()
+        byte_count = self.table.byte_counts[ids].sum() / len(shares)
+        if (seconds := self._throughput.estimate_load_seconds(byte_count)) <= max_seconds:
+            for key, part in lent.items():
+                self._lent_blocks[key] = sorted(part.union(self._lent_blocks.get(key, ())))
+            self.scheduler.spread_blocks(ids, shares)
+            self._extend_move_time(seconds)
+            self._start_loaders()
 
-    async def wait_for_lent_blocks(self) -> None:
-        """A block stays with its owner for the next attempt if its receiver is slow too."""
-        if ids := [block_id for part in self._lent_blocks.values() for block_id in part]:
-            timeout = 2 * self._estimate_spread_seconds(ids) + self._timing.get_round_seconds() / 2
-            await self.wait_until(lambda: not self.scheduler.count_moving_blocks(ids), timeout)
+    async def wait_for_moves(self) -> None:
+        """A load would delay the attempt. A block stays with its owner if its receiver is late."""
+        timeout = self._move_end_time - self._term.membership.time
+        await self.wait_until(lambda: not self.scheduler.list_loaders(), timeout)
 
     def return_blocks(self) -> None:
         """Give the lent blocks back, except to workers without a share."""
@@ -176,19 +180,20 @@ class WorkerPool:
         slow_ids = [key for key in scheduler.owned_blocks if not shares[key]]
         self.lend_blocks({key: scheduler.owned_blocks[key] for key in slow_ids}, math.inf)
         self._imbalance = 0.0 if self._lent_blocks else scheduler.compute_imbalance(shares)
-        is_due = JOB_ROUNDS * self._imbalance > max(0.0, MOVE_ROUNDS - history.lost_rounds)
-        # An idle worker does not wait for that if it loads its share within a round.
-        if self._imbalance and any(shares[key] for key in shares.keys() - scheduler.owned_blocks):
-            seconds = self._throughput.estimate_load_seconds(self._byte_count / len(shares))
-            is_due |= seconds < self._timing.get_round_seconds()
-        if is_due:
-            history.lost_rounds = self._imbalance = 0.0
+        has_duals = any(group.chain for group in self.manifest.groups)
+        cost = DUAL_MOVE_ROUNDS if has_duals else MOVE_ROUNDS
+        seconds = self._throughput.estimate_load_seconds(self._byte_count / len(shares))
+        if is_due := JOB_ROUNDS * self._imbalance > max(0.0, cost - history.lost_rounds):
+            history.lost_rounds = 0.0
+            self._extend_move_time(seconds)
+        # An idle worker starts at once if it loads its share within a round.
+        elif self._imbalance and seconds < self._timing.get_round_seconds():
+            is_due = any(shares[key] for key in shares.keys() - scheduler.owned_blocks)
         scheduler.update_targets(shares, balances_workers=is_due)
 
-    def _estimate_spread_seconds(self, block_ids: list[int]) -> float:
-        """Return the time in which all workers but one load block_ids."""
-        byte_count = self.table.byte_counts[block_ids].sum() / max(1, len(self.workers) - 1)
-        return self._throughput.estimate_load_seconds(byte_count)
+    def _extend_move_time(self, load_seconds: float) -> None:
+        seconds = 2 * load_seconds + self._timing.get_round_seconds() / 2
+        self._move_end_time = max(self._move_end_time, self._term.membership.time + seconds)
 
     def _compute_shares(self) -> dict[str, float]:
         """A worker's rows must fit its memory, however fast it is."""

@@ -65,10 +65,6 @@ class BlockAssignment:
     def count_unowned_blocks(self) -> int:
         return int(np.count_nonzero(self._find_unowned()))
 
-    def count_moving_blocks(self, block_ids: ArrayLike) -> int:
-        """Count the blocks among block_ids whose target has not loaded them yet."""
-        return int(np.count_nonzero((self._owners != self._targets)[np.asarray(block_ids, int)]))
-
     def list_loaders(self, of_unowned_blocks: bool = False) -> list[str]:
         """Return the workers that have blocks to load."""
         is_selected = self._find_unowned() if of_unowned_blocks else self._targets != self._owners
@@ -123,8 +119,10 @@ class BlockAssignment:
 
     def compute_imbalance(self, shares: Mapping[str, float]) -> float:
         """Return the fraction of all costs by which workers exceed BALANCE_TOLERANCE."""
-        quotas = self._get_weights(shares) / sum(shares.values())
-        costs = np.bincount(self._targets, self._costs * self._is_active, len(quotas))
+        weights = self._get_weights(shares)
+        costs = np.bincount(self._targets, self._costs * self._is_active, len(weights))
+        weights[(costs == 0) & (weights > 0)] = 1.0  # An idle worker may have recovered.
+        quotas = weights / weights.sum()
         deficits, margins = quotas - costs / costs.sum(), BALANCE_TOLERANCE * quotas
         return max(float((sign * deficits - margins).clip(0).sum()) for sign in (1, -1))
 

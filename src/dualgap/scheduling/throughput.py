@@ -19,9 +19,8 @@ INITIAL_NOISE = 0.55
 # A slower worker would delay a round even with few rows, and gets none. A faster one needs memory.
 MIN_SHARE, MAX_SHARE = 0.25, 1.3
 SLOW_SHARE = 0.5
-# Workers without a share get TRIAL_SHARE once their idle time amounts to one attempt of all others.
-# After a failed trial, a worker waits twice as long, up to MAX_BACKOFF_FACTOR times.
-MAX_BACKOFF_FACTOR, TRIAL_SHARE, MIN_SPEED = 16, 0.3, 1e-3
+# Workers without a share get TRIAL_SHARE once their idle time amounts to IDLE_ROUNDS of all others.
+IDLE_ROUNDS, TRIAL_SHARE, MIN_SPEED = 4, 0.3, 1e-3
 # Loads compete with an import and with each other, so only a large difference is the worker's own.
 LOAD_NOISE_FACTOR = 3.0
 
@@ -42,7 +41,7 @@ class Throughput:
         self._samples: dict[str, deque[float]] = {}
         self._noise = INITIAL_NOISE
         self._loads: dict[str, tuple[int, float]] = {}
-        self._idle_counts, self._trial_counts = Counter[str](), Counter[str]()
+        self._idle_counts = Counter[str]()
 
     def get_speed(self, worker_id: str) -> float | None:
         """Return the estimate from attempts, if there is one."""
@@ -94,15 +93,11 @@ class Throughput:
             # One sample ends a trial, whatever the noise.
             noise = 0.0 if self._speeds.get(worker_id) == TRIAL_SHARE else self._noise
             self._speeds[worker_id] = estimate_speed(self._samples[worker_id], noise)
-            if self._speeds[worker_id] > TRIAL_SHARE:
-                del self._trial_counts[worker_id]
         slow_ids = [key for key, speed in self._speeds.items() if speed < TRIAL_SHARE]
         for worker_id in (idle_ids := [key for key in slow_ids if key not in seconds]):
             self._idle_counts[worker_id] += len(idle_ids)
-            factor = min(MAX_BACKOFF_FACTOR, 2 ** self._trial_counts[worker_id])
-            if self._idle_counts[worker_id] >= factor * len(seconds):
+            if self._idle_counts[worker_id] >= IDLE_ROUNDS * len(seconds):
                 self._reset_speed(worker_id, TRIAL_SHARE)
-                self._trial_counts[worker_id] += 1
 
     def record_miss(self, worker_id: str) -> None:
         """Take the share of a worker whose rows would lose whole rounds."""
