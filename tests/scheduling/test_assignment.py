@@ -167,16 +167,9 @@ def test_new_worker_gets_its_share_when_each_other_owes_less_than_a_block():
     assert count_blocks(loads) == pytest.approx(20, abs=4)
 
 
-def test_without_balancing_only_a_worker_without_a_share_is_relieved():
+def test_imbalance_counts_only_the_costs_beyond_the_tolerance():
     shares = create_shares(10)
     assignment = create_assignment(TABLE, shares)
     assert assignment.compute_imbalance(shares | {"worker-0000": 0.85}) == 0
     shares["worker-0000"] = 0.5
     assert assignment.compute_imbalance(shares) == pytest.approx(0.1 - 1.25 * 0.5 / 9.5, rel=0.05)
-    assignment.update_targets(shares, balances_workers=False)
-    assert not assignment.list_loaders()
-    assignment.update_targets(shares | {"worker-0001": 0}, balances_workers=False)
-    block_ids = {*assignment.owned_blocks["worker-0001"]}
-    loaders = assignment.list_loaders()
-    assert loaders
-    assert all(block_ids.issuperset(assignment.start_load(key)) for key in loaders)

@@ -90,8 +90,8 @@ class AttemptRunner:
             time_limit_seconds=time_limit,
             timeout=timing.get_transfer_timeout(),
         )
-        attempt = Attempt(request, groups, selected_ids)
-        attempt.wait_seconds = get_time() - wait_start_time
+        attempt = Attempt(request, groups)
+        attempt.selected_ids, attempt.wait_seconds = selected_ids, get_time() - wait_start_time
         with TaskSet() as tasks:
             # On shared cores the first workers finish first, which must not look like throughput.
             for key in random.Random(request.attempt_id[1]).sample(list(groups), len(groups)):
@@ -191,10 +191,10 @@ class AttemptRunner:
             await pool.changes.wait_for_notification(self._term.get_tick_seconds())
 
     def _compute_time_limit(self, attempt: Attempt, seconds: Iterable[float]) -> float:
-        worker_count = max(1, len(attempt.groups))
+        count = len(attempt.groups)
         if may_omit_rows(attempt.request):
-            return limits.compute_time_limit(limits.PASS_LIMIT_FACTOR, seconds, worker_count)
-        limit = limits.compute_time_limit(limits.SCAN_LIMIT_FACTOR, seconds, worker_count)
+            return limits.compute_time_limit(limits.PASS_LIMIT_FACTOR, seconds, count)
+        limit = limits.compute_time_limit(limits.SCAN_LIMIT_FACTOR, seconds, count)
         return max(limit, self._timing.get_round_seconds())
 
     def _record_failures(self, attempt: Attempt) -> None:

@@ -19,6 +19,7 @@ from dualgap.node.leader_link import list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply
 from dualgap.protocol.membership import Member
+from dualgap.scheduling.throughput import SLOW_SHARE
 from dualgap.transport.calls import Access, Request
 
 _CHANGE_HANDLERS: dict[type[Request[Any]], Callable[[Operations, Any], Awaitable[Any]]] = {
@@ -165,13 +166,9 @@ class Leader:
         self._update_server_set()
         report = await self._collector.confirm_report()
         members = self._term.registry.list_known_nodes()
-        slow_ids = set(self._jobs.runner.workers.list_slow_workers() if self._jobs.runner else ())
         return api.ClusterStatus(
             leader=self._term.context.node_id,
-            nodes=tuple(
-                self._get_node_status(members[node_id], node_id in slow_ids)
-                for node_id in sorted(members)
-            ),
+            nodes=tuple(self._get_node_status(members[node_id]) for node_id in sorted(members)),
             server_set=self._server_set,
             under_replicated_blob_count=report.under_replicated_count if report else None,
             missing_blob_count=report.missing_count if report else None,
@@ -179,9 +176,10 @@ class Leader:
             active_jobs=self._jobs.list_active_jobs(),
         )
 
-    def _get_node_status(self, member: Member, is_slow: bool) -> api.NodeStatus:
+    def _get_node_status(self, member: Member) -> api.NodeStatus:
         identity, runner = member.identity, self._jobs.runner
         owned_blocks = runner.workers.scheduler.owned_blocks if runner else {}
+        shares = runner.workers.shares if runner else {}
         return api.NodeStatus(
             node_id=identity.node_id,
             role=identity.role,
@@ -194,5 +192,5 @@ class Leader:
             sent_byte_count=member.sent_byte_count or 0,
             received_byte_count=member.received_byte_count,
             block_count=len(owned_blocks.get(identity.node_id, ())),
-            is_slow=is_slow,
+            is_slow=shares.get(identity.node_id, 1.0) < SLOW_SHARE,
         )

@@ -85,9 +85,6 @@ class WorkerPool:
             self._term.worker_history.record_blocks(self.workers[worker_id], keys)
         self._term.membership.absence_seconds = IDLE_ABSENCE_SECONDS
 
-    def list_slow_workers(self) -> list[str]:
-        return [worker_id for worker_id, share in self.shares.items() if share < SLOW_SHARE]
-
     def record_commit(self, manifest: Manifest) -> None:
         self.manifest, self.last_error = manifest, None
         self.group_index = GroupIndex(manifest.groups)
@@ -110,8 +107,8 @@ class WorkerPool:
 
     def lend_blocks(self, block_ids: Mapping[str, Iterable[int]], max_seconds: float) -> None:
         """Have others load these blocks of each worker, if that takes at most max_seconds."""
-        shares = {key: item for key, item in self.shares.items() if key not in block_ids}
-        shares = {key: item for key, item in shares.items() if item >= SLOW_SHARE}
+        others = (key for key in self.shares if key not in block_ids)
+        shares = {key: self.shares[key] for key in others if self.shares[key] >= SLOW_SHARE}
         owned = self.scheduler.owned_blocks
         lent = {key: set(part).intersection(owned.get(key, ())) for key, part in block_ids.items()}
         if not (shares and (ids := [block_id for part in lent.values() for block_id in part])):
@@ -173,6 +170,7 @@ class WorkerPool:
             self._start_loaders()
 
     def _update_targets(self) -> None:
+        """Balance once that repays its cost, or if an idle worker can load within a round."""
         scheduler, history, shares = self.scheduler, self._term.worker_history, self.shares
         if scheduler.count_unowned_blocks():
             timely = {key: share for key, share in shares.items() if key not in self._late_loaders}
@@ -180,16 +178,15 @@ class WorkerPool:
         slow_ids = [key for key in scheduler.owned_blocks if not shares[key]]
         self.lend_blocks({key: scheduler.owned_blocks[key] for key in slow_ids}, math.inf)
         self._imbalance = 0.0 if self._lent_blocks else scheduler.compute_imbalance(shares)
-        has_duals = any(group.chain for group in self.manifest.groups)
-        cost = DUAL_MOVE_ROUNDS if has_duals else MOVE_ROUNDS
+        has_idle_worker = any(shares[key] for key in shares.keys() - scheduler.owned_blocks)
+        cost = DUAL_MOVE_ROUNDS if any(item.chain for item in self.manifest.groups) else MOVE_ROUNDS
         seconds = self._throughput.estimate_load_seconds(self._byte_count / len(shares))
-        if is_due := JOB_ROUNDS * self._imbalance > max(0.0, cost - history.lost_rounds):
+        if JOB_ROUNDS * self._imbalance > max(0.0, cost - history.lost_rounds):
             history.lost_rounds = 0.0
             self._extend_move_time(seconds)
-        # An idle worker starts at once if it loads its share within a round.
-        elif self._imbalance and seconds < self._timing.get_round_seconds():
-            is_due = any(shares[key] for key in shares.keys() - scheduler.owned_blocks)
-        scheduler.update_targets(shares, balances_workers=is_due)
+            scheduler.update_targets(shares)
+        elif self._imbalance and has_idle_worker and seconds < self._timing.get_round_seconds():
+            scheduler.update_targets(shares)
 
     def _extend_move_time(self, load_seconds: float) -> None:
         seconds = 2 * load_seconds + self._timing.get_round_seconds() / 2
@@ -208,7 +205,7 @@ class WorkerPool:
     def _evict_worker(self, worker_id: str, reason: str) -> None:
         logger.warning("worker_evicted worker=%s reason=%r", worker_id, reason)
         self._term.membership.suspend_node(worker_id, self._timing.get_deadline_seconds())
-        self._throughput.forget_worker(worker_id)
+        self._throughput.reset_speed(worker_id, 1.0)
         self.scheduler.remove_worker(worker_id)
         del self.workers[worker_id], self._consecutive_errors[worker_id]
         self.shares.pop(worker_id, None)

@@ -18,15 +18,10 @@ class Attempt:
     worker processes. wait_seconds preceded the start, while workers loaded blocks.
     """
 
-    def __init__(
-        self,
-        request: RunAttempt,
-        groups: Mapping[str, tuple[DualGroup, ...]],
-        selected_ids: Mapping[str, tuple[int, ...]] | None = None,
-    ) -> None:
+    def __init__(self, request: RunAttempt, groups: Mapping[str, tuple[DualGroup, ...]]) -> None:
         self.request = request
         self.groups = groups
-        self.selected_ids = selected_ids or {}
+        self.selected_ids: dict[str, tuple[int, ...]] = {}
         self.deadline_seconds = self.wait_seconds = 0.0
         self.pending_workers = dict.fromkeys(groups)
         self.included: dict[str, WorkerResult] = {}

@@ -1,6 +1,5 @@
 """Decides which worker loads and owns each block of a job."""
 
-import sys
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 
@@ -126,12 +125,11 @@ class BlockAssignment:
         deficits, margins = quotas - costs / costs.sum(), BALANCE_TOLERANCE * quotas
         return max(float((sign * deficits - margins).clip(0).sum()) for sign in (1, -1))
 
-    def update_targets(self, shares: Mapping[str, float], balances_workers: bool = True) -> None:
-        """Give every block an owner, and only then relieve workers without a share, or balance."""
+    def update_targets(self, shares: Mapping[str, float]) -> None:
+        """Give every block an owner as soon as possible, and only then balance the workers."""
         weights, is_unowned = self._get_weights(shares), self._find_unowned()
         if not is_unowned.any():
-            tolerance = BALANCE_TOLERANCE if balances_workers else sys.maxsize
-            return self._balance_targets(self._is_active, weights, tolerance)
+            return self._balance_targets(self._is_active, weights, BALANCE_TOLERANCE)
         is_waiting = is_unowned & (self._loaders == NO_WORKER)
         is_cached = is_waiting & (weights[self._holders] > 0)
         self._targets[is_cached] = self._holders[is_cached]
@@ -191,14 +189,12 @@ class BlockAssignment:
         self.__dict__.pop("owned_blocks", None)
 
     def _find_unowned(self) -> Flags:
-        is_unowned: Flags = self._is_active & (self._owners == NO_WORKER)
-        return is_unowned
+        return np.asarray(self._is_active & (self._owners == NO_WORKER))
 
     def _get_weights(self, shares: Mapping[str, float]) -> Floats:
         indices = [self._get_index(worker_id) for worker_id in sorted(shares)]
-        weights = np.zeros(len(self._worker_indices))
-        weights[indices] = [shares[worker_id] for worker_id in sorted(shares)]
-        return weights
+        weights = [shares[worker_id] for worker_id in sorted(shares)]
+        return np.bincount(indices, weights, len(self._worker_indices)).astype(float)
 
     def _get_index(self, worker_id: str) -> int:
         return self._worker_indices.setdefault(worker_id, len(self._worker_indices))

@@ -18,11 +18,11 @@ class WorkerHistory:
         self.round_seconds: dict[str, float] = {}
         self.lost_rounds = 0.0
         self.throughput = Throughput()
-        self._block_keys: dict[NodeIdentity, list[NDArray[np.uint64]]] = {}
+        self._block_keys: dict[NodeIdentity, bytearray] = {}
 
     def record_blocks(self, worker: NodeIdentity, keys: NDArray[np.uint64]) -> None:
         """Note that worker has the blocks with these keys in memory."""
-        self._block_keys.setdefault(worker, []).append(keys)
+        self._block_keys.setdefault(worker, bytearray()).extend(keys.tobytes())
 
     def take_blocks(
         self, table: BlockTable, workers: Mapping[str, NodeIdentity]
@@ -33,8 +33,8 @@ class WorkerHistory:
         """
         block_keys, self._block_keys = self._block_keys, {}
         pairs = []
-        for worker, parts in block_keys.items():
-            block_ids = table.find_blocks(np.concatenate(parts))
+        for worker, keys in block_keys.items():
+            block_ids = table.find_blocks(np.frombuffer(keys, np.uint64))
             worker_id = worker.node_id if workers.get(worker.node_id) == worker else ""
             pairs.append((worker_id, block_ids[block_ids != ABSENT_BLOCK]))
         return pairs

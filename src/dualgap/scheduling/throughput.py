@@ -49,7 +49,7 @@ class Throughput:
 
     def restore_speed(self, worker_id: str, speed: float) -> None:
         """Adopt a result of an earlier leader's get_speed."""
-        self._reset_speed(worker_id, speed)
+        self.reset_speed(worker_id, speed)
         if speed > TRIAL_SHARE:
             self._samples[worker_id].extend([math.log(speed)] * MAX_SAMPLE_COUNT)
 
@@ -93,20 +93,16 @@ class Throughput:
             # One sample ends a trial, whatever the noise.
             noise = 0.0 if self._speeds.get(worker_id) == TRIAL_SHARE else self._noise
             self._speeds[worker_id] = estimate_speed(self._samples[worker_id], noise)
-        slow_ids = [key for key, speed in self._speeds.items() if speed < TRIAL_SHARE]
-        for worker_id in (idle_ids := [key for key in slow_ids if key not in seconds]):
+        idle_ids = [key for key in self._speeds.keys() - seconds if self._speeds[key] < TRIAL_SHARE]
+        for worker_id in idle_ids:
             self._idle_counts[worker_id] += len(idle_ids)
             if self._idle_counts[worker_id] >= IDLE_ROUNDS * len(seconds):
-                self._reset_speed(worker_id, TRIAL_SHARE)
+                self.reset_speed(worker_id, TRIAL_SHARE)
 
     def record_miss(self, worker_id: str) -> None:
         """Take the share of a worker whose rows would lose whole rounds."""
-        self._reset_speed(worker_id, MIN_SPEED)
+        self.reset_speed(worker_id, MIN_SPEED)
 
-    def forget_worker(self, worker_id: str) -> None:
-        for estimates in (self._speeds, self._samples, self._loads, self._idle_counts):
-            estimates.pop(worker_id, None)
-
-    def _reset_speed(self, worker_id: str, speed: float) -> None:
+    def reset_speed(self, worker_id: str, speed: float) -> None:
         self._speeds[worker_id], self._idle_counts[worker_id] = speed, 0
         self._samples[worker_id] = deque(maxlen=MAX_SAMPLE_COUNT)

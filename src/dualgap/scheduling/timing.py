@@ -37,7 +37,7 @@ def compute_time_limit(factor: float, seconds: Iterable[float], worker_count: in
 
     It grows with the spread of the times, which is large when workers queue for a resource.
     """
-    ordered, quorum = sorted(seconds), count_quorum(worker_count)
+    ordered, quorum = sorted(seconds), max(1, count_quorum(worker_count))
     if len(ordered) < quorum:
         return math.inf
     lower, upper = ordered[quorum // 2], ordered[quorum - 1]
@@ -55,8 +55,7 @@ class Timing:
 
     def __init__(self, previous_deadline_seconds: float | None, min_round_seconds: float) -> None:
         """The arguments apply until the first round has been recorded."""
-        self.reload_seconds = 0.0
-        self.absence_seconds = 0.0
+        self.reload_seconds = self.absence_seconds = 0.0
         deadline_seconds = previous_deadline_seconds or 2 * IDLE_ABSENCE_SECONDS
         self._initial_seconds = max(deadline_seconds / ROUNDS_PER_DEADLINE, min_round_seconds)
         self._round_seconds = deque[float](maxlen=5)
