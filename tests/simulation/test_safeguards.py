@@ -40,9 +40,8 @@ MAX_SEED_COUNT = 500
 
 
 def acknowledge_before_fsync(monkeypatch):
-    original = PackStore.__init__
     monkeypatch.setattr(
-        PackStore, "__init__", lambda store, disk, **_: original(store, disk, False)
+        PackStore, "_write_parts", lambda store, *arguments: store._disk.write_file(*arguments)
     )
 
 
