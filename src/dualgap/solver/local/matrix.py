@@ -293,11 +293,11 @@ def _pack_rows(dense_count: int, is_spread: Flags, rows: _NumberedRows) -> tuple
         entries = read_entries(words[offsets[row] :].ctypes.data)
         for index in range(shared_count):
             entries.shared[index] = shared[index]
+        # Entries that are not spread come first, and then those that need a prefetch.
         unspread_count = spread_count = 0
         for index in range(private_count):
-            entries.private[unspread_count] = private[np.uint64(spread_count)] = number = private[
-                index
-            ]
+            number = private[index]
+            entries.private[unspread_count] = private[np.uint64(spread_count)] = number
             unspread_count += not is_spread[number]
             spread_count += is_spread[number]
         entries.private[-1] = first = unspread_count
