@@ -295,16 +295,11 @@ def sum_dense_products(
     return high_sum, low_sum
 
 
-def transpose_transform(transform: Floats) -> Floats:
-    """Return the argument of transform_dense, whose rows are padded to whole vectors."""
-    return np.pad(transform.T, [(0, 0), (0, -len(transform) % LANE_COUNT)]).copy()
-
-
 @compile_kernel(_nrt=False)
 def transform_dense(transposed: Floats, dense: Floats, size: int, result: Floats) -> None:
-    """Give result a row T x_i for each row of the batch. Four rows share each load of T."""
+    """Give result a row T x_i for each row of the batch. transposed is padded to whole vectors."""
     width = transposed.shape[1]
-    for index in range(0, size, 4):
+    for index in range(0, size, 4):  # Four rows share each load of T.
         for lane in range(0, width, LANE_COUNT):
             first = second = third = fourth = create_zeros(np.float64, LANE_COUNT)
             for column in range(len(dense)):

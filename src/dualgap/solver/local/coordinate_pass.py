@@ -116,8 +116,9 @@ class SparseState(NamedTuple):
 
 
 class ThreadState(NamedTuple):
-    """What one thread changes alone. dense_sums has the two limbs of each column's change."""
+    """Only shared is common to all threads. dense_sums has both limbs of each column's change."""
 
+    shared: SparseState
     private: SparseState
     is_spread: Flags
     dense_offsets: Floats
@@ -144,7 +145,6 @@ def visit_runs(
     is_first_visit: bool,
     duals: Integers,
     model: DenseModel,
-    shared: SparseState,
     state: ThreadState,
 ) -> int:
     """Take a step for each row of runs, none of which may repeat, and return their number."""
@@ -155,9 +155,7 @@ def visit_runs(
         load_batch(settings.rows, table, rows, start, size, duals, model.weights, batch, dense)
         transform_dense(model.transform, dense, size, transformed)
         _match_margins(settings.rows.loss, size, batch)
-        _take_steps(
-            settings, rows, start, size, progress, batch, transformed, model, duals, shared, state
-        )
+        _take_steps(settings, rows, start, size, progress, batch, transformed, model, duals, state)
         for column in range(len(dense)):
             scales = ProductScales(model.scales[column, 0], model.scales[column, 1])
             new = sum_dense_products(batch, NEW_DUAL, size, dense[column], scales)
@@ -188,7 +186,6 @@ def _take_steps(
     transformed: Floats,
     model: DenseModel,
     duals: Integers,
-    shared: SparseState,
     state: ThreadState,
 ) -> None:
     loss, offsets, width = settings.rows.loss, state.dense_offsets, len(model.slopes)
@@ -198,7 +195,7 @@ def _take_steps(
         share = (start + index + 1) * row_share
         private = progress.private + share * progress.private_increase
         common = progress.shared + share * progress.shared_increase
-        sums = _sum_row(entries, settings.has_thresholds, state, shared, private, common)
+        sums = _sum_row(entries, settings.has_thresholds, state, private, common)
         changes = squares = create_zeros(np.float64, LANE_COUNT)
         for lane in range(0, width, LANE_COUNT):
             values = load_vector(transformed, index * width + lane)
@@ -230,52 +227,48 @@ def _take_steps(
         batch[NEW_DUAL + index] = old_dual + change
         # These execute during the step's latency, and a misprediction below does not discard them.
         upcoming = prefetch_rows(
-            rows, start + index, state.private.words, shared.words, state.is_spread, True
+            rows, start + index, state.private.words, state.shared.words, state.is_spread, True
         )
-        prefetch_slots(upcoming, state.private.valued_sums, shared.valued_sums)
+        prefetch_slots(upcoming, state.private.valued_sums, state.shared.valued_sums)
         if change != 0.0:
             duals[np.uint64(rows[np.uint64(start + index), POSITION])] = np.int64(old_dual + change)
             dense_step = change * (settings.rows.dual_unit * model.gain)
             for lane in range(0, width, LANE_COUNT):
                 values = load_vector(transformed, index * width + lane)
                 store_vector(offsets, lane, load_vector(offsets, lane) + values * dense_step)
-            _update_records(settings, entries, old_dual, change, state, shared)
+            _update_records(settings, entries, old_dual, change, state)
 
 
 @compile_kernel(inline="always")
-def _get_record(state: ThreadState, shared: SparseState, number: int) -> Any:
-    records = state.private.records if is_private(number, state.is_spread) else shared.records
+def _get_record(state: ThreadState, number: int) -> Any:
+    records = state.private.records if is_private(number, state.is_spread) else state.shared.records
     return records[number]
 
 
 @compile_inline_kernel
 def _sum_row(
-    entries: Entries,
-    has_thresholds: bool,
-    state: ThreadState,
-    shared: SparseState,
-    private: float,
-    common: float,
+    entries: Entries, has_thresholds: bool, state: ThreadState, private: float, common: float
 ) -> Sums:
     """Return the base margin, its local change and the curvature."""
-    sums, records, start = (0.0, 0.0, 0.0), state.private.records, entries.unspread_count
+    records, shared = state.private.records, state.shared.records
+    sums, start = (0.0, 0.0, 0.0), entries.unspread_count
     if has_thresholds:
         for entry in range(start, entries.private_count):
             sums = _add_entry(sums, records[entries.private[entry]], True, 1.0, private)
         for entry in range(entries.shared_count):
-            sums = _add_entry(sums, shared.records[entries.shared[entry]], True, 1.0, common)
+            sums = _add_entry(sums, shared[entries.shared[entry]], True, 1.0, common)
     else:
         own = _sum_records(records, entries.private, start, entries.private_count, private)
-        other = _sum_records(shared.records, entries.shared, 0, entries.shared_count, common)
+        other = _sum_records(shared, entries.shared, 0, entries.shared_count, common)
         sums = own[0] + other[0], own[1] + other[1], own[2] + other[2]
     for entry in range(entries.unspread_count):
         number = entries.private[entry]
         progress = private if is_private(number, state.is_spread) else common
-        sums = _add_entry(sums, _get_record(state, shared, number), has_thresholds, 1.0, progress)
+        sums = _add_entry(sums, _get_record(state, number), has_thresholds, 1.0, progress)
     for entry in range(entries.valued_count):
         number, value = entries.valued[entry], entries.values[entry]
         progress = private if is_private(number, state.is_spread) else common
-        sums = _add_entry(sums, _get_record(state, shared, number), has_thresholds, value, progress)
+        sums = _add_entry(sums, _get_record(state, number), has_thresholds, value, progress)
     return sums
 
 
@@ -302,16 +295,11 @@ def _add_entry(sums: Sums, record: Any, has_threshold: bool, value: float, progr
 
 @compile_inline_kernel
 def _update_records(
-    settings: PassSettings,
-    entries: Entries,
-    old_dual: float,
-    change: float,
-    state: ThreadState,
-    shared: SparseState,
+    settings: PassSettings, entries: Entries, old_dual: float, change: float, state: ThreadState
 ) -> None:
     step, integer = np.float32(change * settings.rows.dual_unit), np.int64(change)
     for entry in range(entries.unspread_count):
-        record = _get_record(state, shared, entries.private[entry])
+        record = _get_record(state, entries.private[entry])
         record.offset += record.gain * step
         state.private.records[entries.private[entry]].change += integer
     for entry in range(entries.unspread_count, entries.private_count):
@@ -319,14 +307,15 @@ def _update_records(
         record.offset += record.gain * step
         record.change += integer
     for entry in range(entries.shared_count):
-        number = entries.shared[entry]
-        shared.records[number].offset += shared.records[number].gain * step
-        add_element(shared.words, 4 * np.int64(number) + 1, integer, settings.rows.is_shared)
+        number = np.int64(entries.shared[entry])
+        record = state.shared.records[entries.shared[entry]]
+        record.offset += record.gain * step
+        add_element(state.shared.words, 4 * number + 1, integer, settings.rows.is_shared)
     for entry in range(entries.valued_count):
         value, slot = entries.values[entry], np.int64(entries.slots[entry])
-        record = _get_record(state, shared, entries.valued[entry])
+        record = _get_record(state, entries.valued[entry])
         record.offset += np.float32(record.gain * (step * value))
-        sums = state.private.valued_sums if slot < PRIVATE_COUNT else shared.valued_sums
+        sums = state.private.valued_sums if slot < PRIVATE_COUNT else state.shared.valued_sums
         is_shared = settings.rows.is_shared and slot >= PRIVATE_COUNT
         old = split_product(old_dual, value, settings.scales)
         new = split_product(old_dual + change, value, settings.scales)

@@ -7,7 +7,8 @@ import numpy as np
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.kernels.arrays import Flags, Integers, Records, allocate_aligned
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
-from dualgap.solver.local.batches import RUN_SHIFT, transpose_transform
+from dualgap.solver.kernels.vectors import LANE_COUNT
+from dualgap.solver.local.batches import RUN_SHIFT
 from dualgap.solver.local.coordinate_pass import (
     MEASURE_COUNT,
     RECORD_TYPE,
@@ -72,10 +73,11 @@ class PassRunner:
     ) -> None:
         self._threads, self._settings, self._table = matrix.threads, settings, table
         self._duals, self._shared = duals, shared
-        transposed = transpose_transform(model.transform)
-        slopes = np.pad(model.slopes, (0, transposed.shape[1] - len(model.slopes)))
+        padding = 0, -len(model.slopes) % LANE_COUNT
         self._model = model._replace(
-            transform=transposed, slopes=slopes, gain=thread_count * model.gain
+            transform=np.pad(model.transform.T, [(0, 0), padding]).copy(),
+            slopes=np.pad(model.slopes, padding),
+            gain=thread_count * model.gain,
         )
         is_spread = matrix.find_spread_features(thread_count)
         self._states = self._threads.map_items(
@@ -113,7 +115,7 @@ class PassRunner:
                 before, increase, self._private_progress[thread], thread_count * increase
             )
             self._private_progress[thread] += progress.private_increase
-            states = self._duals, self._model, self._shared, self._states[thread]
+            states = self._duals, self._model, self._states[thread]
             return visit_runs(settings, self._table, part, progress, is_first_visit, *states)
 
         for state in self._states:
@@ -153,6 +155,7 @@ class PassRunner:
         # Aligned arrays do not share a cache line with those of another thread.
         floats, integers = np.dtype(np.float64), np.dtype(np.int64)
         return ThreadState(
+            self._shared,
             create_sparse_state(records, len(self._shared.valued_sums[:PRIVATE_COUNT])),
             is_spread,
             allocate_aligned(self._model.slopes.shape, floats),
