@@ -87,7 +87,8 @@ class WorkerJob:
             raise UnavailableError("the attempt assigns blocks that this worker has not loaded")
         block_ids = sorted(request.selected_block_ids or assigned_ids)
         selected = self._select_blocks(block_ids)
-        await store.load_rows(selected.blocks, self._problem.class_labels)
+        if not store.has_blocks(selected):
+            await store.load_rows(selected.blocks, self._problem.class_labels)
         duals = await store.get_duals(request.groups, self._blocks, selected)
         timer.end_phase("load")
         payloads, model_byte_count = list[ModelPayloads](), 0
@@ -97,7 +98,7 @@ class WorkerJob:
         staged_group, dual_content = None, b""
         with TaskSet() as tasks:
             async with store.lock:
-                if not store.blocks.keys() >= set(selected.keys):
+                if not store.has_blocks(selected):
                     raise UnavailableError("another job has replaced the rows of this attempt")
                 if len(duals) > 1:
                     duals = [await run_blocking(store.solver.concatenate_duals, duals)]
@@ -167,7 +168,7 @@ class WorkerJob:
         selected, store = self._select_blocks(block_ids), self._store
         last_updates = updates if request.phase == "pass" else None
         async with store.lock:
-            if store.blocks.keys() >= set(selected.keys):
+            if store.has_blocks(selected):
                 await run_blocking(
                     store.solver.apply_model, self._problem, payloads, selected.items, last_updates
                 )

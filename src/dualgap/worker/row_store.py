@@ -41,6 +41,8 @@ class Selection:
         self.keys = [block.key for block in self.blocks]
         self.items = list(map(select_block, self.blocks))
         self.starts = [0, *accumulate(block.reference.row_count for block in self.blocks)]
+        # The value of RowStore.blocks that last had all keys.
+        self.checked_blocks: Mapping[int, Block] | None = None
         self.current_count = sum(not block.is_retired for block in self.blocks)
 
 
@@ -57,6 +59,12 @@ class RowStore:
         self._block_cache = block_cache
         self._load_lock = asyncio.Lock()
         self._duals: dict[Digest | None, list[DualArray]] = {}
+
+    def has_blocks(self, selected: Selection) -> bool:
+        """blocks is only ever replaced, so an earlier result holds until then."""
+        if selected.checked_blocks is not self.blocks and self.blocks.keys() >= set(selected.keys):
+            selected.checked_blocks = self.blocks
+        return selected.checked_blocks is self.blocks
 
     async def release_blocks(
         self, is_released: Callable[[int], bool], dense_features: tuple[int, ...] | None = None

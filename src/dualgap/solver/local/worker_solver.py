@@ -64,9 +64,9 @@ class WorkerSolver:
         # S_kj and the sum of the weights over the blocks of _summed, under _summed_labels.
         self._square_sums: Floats = np.zeros(0)
         self._weight_sum = 0.0
-        self._summed: set[BlockSelection] = set()
+        self._summed: dict[int, BlockSelection] = {}
         self._summed_labels = 0.0, 1.0
-        self._last_selection: list[BlockSelection] = []
+        self._last_selection: list[BlockSelection] | None = None
 
     def add_groups(
         self,
@@ -77,38 +77,44 @@ class WorkerSolver:
         """selection has the blocks of groups. labels are the job's class labels, if known."""
         self.matrix.add_groups(groups)
         self._model.reserve_records()
-        added = (item for item in selection if not item.is_retired)
-        self.select_blocks([*self._summed, *added], labels or self._summed_labels)
+        added = [item for item in selection if not item.is_retired]
+        self._update_sums([], added, labels or self._summed_labels)
 
     def remove_blocks(self, keys: Collection[int]) -> None:
-        self.select_blocks(
-            [item for item in self._summed if item.key not in keys], self._summed_labels
-        )
-        self.matrix.remove_blocks(keys)
+        if keys:
+            self._update_sums(sorted(self._summed.keys() & keys), [], self._summed_labels)
+            self.matrix.remove_blocks(keys)
 
     def select_blocks(
         self, selection: Sequence[BlockSelection], labels: tuple[float, float]
     ) -> None:
         """Prepare for passes over selection. Only blocks that differ from the last one are read."""
-        if (selection, labels) == (self._last_selection, self._summed_labels):
-            return
+        if (selection, labels) != (self._last_selection, self._summed_labels):
+            items, summed = {item.key: item for item in selection}, self._summed
+            removed = [key for key, item in summed.items() if items.get(key) != item]
+            added = [item for item in selection if summed.get(item.key) != item]
+            self._update_sums(removed, added, labels)
         self._last_selection = list(selection)
+
+    def _update_sums(
+        self, removed_keys: list[int], added: list[BlockSelection], labels: tuple[float, float]
+    ) -> None:
+        changes = [self._summed.pop(key)._replace(is_retired=True) for key in removed_keys]
         if labels != self._summed_labels and any(
-            len({*item.weight_scales}) > 1 for item in self._summed
+            len({*item.weight_scales}) > 1 for item in (*changes, *self._summed.values())
         ):
-            self._summed, self._square_sums, self._weight_sum = set(), np.zeros(0), 0.0
-        removed = [
-            item._replace(is_retired=True) for item in sorted(self._summed.difference(selection))
-        ]
-        changes = [*removed, *(item for item in selection if item not in self._summed)]
-        self._summed, self._summed_labels = set(selection), labels
+            changes, self._square_sums, self._weight_sum = (
+                [*self._summed.values()],
+                np.zeros(0),
+                0.0,
+            )
+        self._summed.update((item.key, item) for item in added)
+        self._summed_labels, self._last_selection = labels, None
         count, threads = self.matrix.numbering.count, self.matrix.threads
         self._square_sums = extend_array(self._square_sums, count, threads)
-        dense_count = len(self.matrix.dense_features)
-        settings = RowSettings(
-            0, labels[0], labels[1] - labels[0], 0.0, 1.0, 1.0, dense_count, False
-        )
-        if changes:
+        dense_count, (negative, positive) = len(self.matrix.dense_features), labels
+        settings = RowSettings(0, negative, positive - negative, 0.0, 1.0, 1.0, dense_count, False)
+        if changes := changes + added:
             scanner = BlockScanner(self.matrix, changes, settings, np.zeros(dense_count))
             self._weight_sum += scanner.add_square_sums(self._square_sums)
 
