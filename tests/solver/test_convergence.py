@@ -1,5 +1,7 @@
 """Every objective certifies on hard inputs, with absent workers, and in the fallback."""
 
+from dataclasses import astuple
+
 import numpy as np
 import pytest
 
@@ -18,8 +20,8 @@ from benchmarks.simulation import count_rounds, create_job
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.errors import NotCertifiedError
-from dualgap.solver.controller import safeguard
-from dualgap.solver.controller.tuning import TUNINGS
+from dualgap.solver.controller import rho, safeguard
+from dualgap.solver.controller.tuning import Constant, Tuning
 from dualgap.solver.parameters import StepKind
 from tests.solver.problems import generate_rows
 
@@ -102,8 +104,8 @@ def test_fallback_alone_certifies(monkeypatch, loss, penalty):
 @pytest.mark.parametrize("factor", [1e-4, 1e6])
 @pytest.mark.parametrize("loss", LOSSES)
 def test_controller_recovers_from_a_wrong_first_rho(monkeypatch, loss, factor):
-    for name, tuning in TUNINGS.items():
-        monkeypatch.setitem(TUNINGS, name, tuning._replace(cold_rho=factor * tuning.cold_rho))
+    values = (factor * value for value in astuple(vars(Tuning)["cold_rho"]))
+    monkeypatch.setattr(rho, "Tuning", type("Scaled", (Tuning,), {"cold_rho": Constant(*values)}))
     rows = generate_rows(loss)
     assert_certified(create_job([rows], create_objective(rows, loss, "l2"), 3), rows, 1000)
 

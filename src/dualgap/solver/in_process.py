@@ -49,7 +49,6 @@ class Round(NamedTuple):
     bounds: Bounds | None
     gap: float | None
     is_certified: bool
-    update_byte_count: int
 
 
 class InProcessJob:
@@ -82,20 +81,13 @@ class InProcessJob:
             self._retired = previous.blocks.keys() - blocks.keys()
             self._pending = set(blocks.keys() ^ previous.blocks.keys())
             self.blocks.update((key, previous.blocks[key]) for key in self._retired)
-        dense_weights = (
-            select_dense_weights(problem, intercept, features, weights[features])
-            if previous
-            else None
-        )
-        state = create_solver_state(
-            problem, dense_weights, previous.head.state if previous else None
-        )
+        state = create_solver_state(problem)
+        if previous:
+            dense_weights = select_dense_weights(problem, intercept, features, weights[features])
+            state = create_solver_state(problem, dense_weights, previous.head.state)
         duals = {key: np.full(rows.row_count, UNSET_DUAL) for key, rows in self.blocks.items()}
-        duals.update(
-            (key, values)
-            for key, values in (previous.head.duals if previous else {}).items()
-            if key in duals
-        )
+        if previous:
+            duals.update((key, previous.head.duals[key]) for key in duals.keys() & previous.blocks)
         self.head: Version = Version(state, shards, duals, None)
         self.assign_blocks([[*assignment[0], *sorted(self._retired)], *assignment[1:]])
 
@@ -114,20 +106,16 @@ class InProcessJob:
         """Return the weights and the intercept, by default of the head."""
         version, weights = version or self.head, np.zeros(self.problem.feature_count)
         for shard in version.shards:
-            weights[
-                shard.columns.positions.astype(int) * self.problem.shard_count + shard.index
-            ] = shard.weights
+            features = shard.columns.positions.astype(int) * self.problem.shard_count + shard.index
+            weights[features] = shard.weights
         intercept, pairs = get_dense_model(self.problem, version.state)
         weights[list(self.problem.dense_features)] = [weight for _, weight in pairs]
         return weights, intercept
 
     def run_round(self, absent: Collection[int] = (), slow: Collection[int] = ()) -> Round:
         """Commit one round, unless it certifies its base. Slow workers have no time at all."""
-        problem, base, parameters = (
-            self.problem,
-            self.head,
-            plan_step(self.problem, self.head.state),
-        )
+        problem, base = self.problem, self.head
+        parameters = plan_step(problem, base.state)
         self._round_count += 1
         steps = {
             worker: step
@@ -146,20 +134,17 @@ class InProcessJob:
 
         results = dict(zip(steps, self._threads.map_items(run_worker, steps), strict=True))
         reports, bounds, gap = [result.report for result in results.values()], None, None
-        byte_count = sum(len(update) for result in results.values() for update in result.updates)
-        if (
-            base.state.is_model
-            and sum(report.processed_row_count for report in reports) == problem.row_count
-        ):
+        row_count = sum(report.processed_row_count for report in reports)
+        if base.state.is_model and row_count == problem.row_count:
             row_sums = np.sum([report.row_sums for report in reports], axis=0).tolist()
             bounds = compute_bounds(problem, summarize_model(problem, base.state)[0], row_sums)
             self.best_dual = max(self.best_dual, bounds.dual)
             if (gap := bounds.primal - self.best_dual) <= problem.target_gap:
                 if decision := calibrate_intercept(problem, base.state, row_sums):
                     self.head = base._replace(state=decision.state, step=decision.step)
-                return Round(base, parameters, reports, bounds, gap, decision is None, byte_count)
+                return Round(base, parameters, reports, bounds, gap, decision is None)
         self._commit_results(parameters, steps, results)
-        return Round(base, parameters, reports, bounds, gap, False, byte_count)
+        return Round(base, parameters, reports, bounds, gap, False)
 
     def run_rounds(self, max_round_count: int) -> Iterator[Round]:
         """Yield rounds until one certifies its base. A job's count of rounds omits that one."""

@@ -25,7 +25,7 @@ class ProximalParameters(NamedTuple):
     l1 and l2 are the solver's penalties, in sum-loss units. The dense block has
     rho = dense_share * curvature * its Gram matrix, plus intercept_rho for the intercept.
     Unless sigma is 0, it replaces S_j / S_kj, as in textbook CoCoA+. gain_factor multiplies the
-    workers' gains and slopes.
+    workers' gains and slopes where rho_j / H_j is well above gain_damping.
     """
 
     l1: float = 0.0
@@ -39,6 +39,8 @@ class ProximalParameters(NamedTuple):
     intercept_rho: float = 0.0
     sigma: float = 0.0
     gain_factor: float = 1.0
+    gain_damping: float = 0.0
+    dense_gain_factor: float = 1.0
     local_momentum: float = 0.0
     momentum_damping: float = 0.0
     weight_resolution: float = 0.0
@@ -87,12 +89,14 @@ class PassParameters(msgspec.Struct, frozen=True):
 
     curvature_factor in (0.5, 1] over-relaxes the coordinate steps, which remain ascent steps.
     After pass_count passes, the rows whose dual changed get up to revisit_share of one more.
+    A step's curvature omits the features whose point is within inactive_share of their threshold.
     """
 
     quantum: int = 1
     curvature_factor: float = 1.0
     pass_count: int = 1
     revisit_share: float = 0.0
+    inactive_share: float = 0.0
 
 
 class StepParameters(msgspec.Struct, frozen=True):

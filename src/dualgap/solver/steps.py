@@ -66,8 +66,6 @@ from dualgap.solver.problem import Problem
 _MAX_CALIBRATION_ERROR = 0.004
 # Workers prepare a REPAIR step once the rest of the gap is below this multiple of its target.
 _REPAIR_PREPARATION_RATIO = 8.0
-# A smaller residual of the dense block is left to SOLVE steps, which also reduce the rest.
-_MIN_REPAIR_RATIO = 1.0
 # A REPAIR step is repeated, which removes its rounding errors, if its cost fell to this share.
 _MIN_REPAIR_PROGRESS = 0.1
 # After a repair that did not certify, the next waits for this fraction of the steps so far.
@@ -82,7 +80,7 @@ class SolverState(msgspec.Struct, frozen=True):
     """All of a job's state outside its shards and duals.
 
     kind, proximal and passes are of the next step, and next_repair_step is the first step count at
-    which it may be a REPAIR. sparse_summary covers all shards. residuals are the last estimates.
+    which it may be a REPAIR. sparse_summary covers all shards. row_residuals has the last two F.
     starting_sums are the row sums of the statistics so far, and thread_count the largest number
     of threads in one of their steps.
     """
@@ -93,7 +91,7 @@ class SolverState(msgspec.Struct, frozen=True):
     controller: Controller
     dense: DenseState
     sparse_summary: ColumnSummary | None = None
-    residuals: tuple[Residuals, ...] = ()
+    row_residuals: tuple[float, float] = math.inf, math.inf
     starting_sums: tuple[float, ...] = (0.0,) * SUM_COUNT
     thread_count: int = 1
     repair: DenseRepair = DenseRepair()
@@ -155,19 +153,16 @@ def choose_dual_repair(problem: Problem, state: SolverState) -> DualRepair:
 
 def plan_step(problem: Problem, state: SolverState) -> StepParameters:
     if not state.is_model:
-        return StepParameters(
-            state.kind, state.proximal, DenseParameters(state.dense.weights), state.passes
-        )
+        dense = DenseParameters(state.dense.weights)
+        return StepParameters(state.kind, state.proximal, dense, state.passes)
     repair = choose_dual_repair(problem, state)
     dense = DenseBlock(problem, state.dense, state.proximal).create_parameters()
     if state.kind == StepKind.REPAIR:
         dense = replace(dense, direction=state.repair.direction)
         return StepParameters(state.kind, state.proximal, dense, PassParameters(), repair, True)
-    row, feature, dense_residual = estimate_next_residuals(
-        problem, replace(state, repair=DenseRepair())
-    )
+    row, feature, rest = estimate_next_residuals(problem, replace(state, repair=DenseRepair()))
     is_near = row + feature < _REPAIR_PREPARATION_RATIO * problem.target_gap
-    measures_gram = is_near and dense_residual > _MIN_REPAIR_RATIO * problem.target_gap
+    measures_gram = is_near and rest > problem.target_gap
     measures_gram |= state.metric.is_due(problem, state.controller.safeguard)
     return StepParameters(state.kind, state.proximal, dense, state.passes, repair, measures_gram)
 
@@ -183,9 +178,8 @@ def estimate_residuals(problem: Problem, state: SolverState, row_residual: float
 
 def estimate_next_residuals(problem: Problem, state: SolverState) -> Residuals:
     """Estimate those of state before any pass, assuming that F falls as in the step before."""
-    rows = [math.inf, math.inf, *(residuals.row for residuals in state.residuals)][-2:]
-    is_falling = 0 < rows[1] < rows[0] < math.inf
-    return estimate_residuals(problem, state, rows[1] ** 2 / rows[0] if is_falling else rows[1])
+    older, last = state.row_residuals
+    return estimate_residuals(problem, state, last**2 / older if last < older < math.inf else last)
 
 
 def estimate_gap(problem: Problem, state: SolverState, row_sums: Sequence[float]) -> float:
@@ -200,9 +194,8 @@ def estimate_gap(problem: Problem, state: SolverState, row_sums: Sequence[float]
 def compute_absent_share(
     problem: Problem, parameters: StepParameters, reports: Sequence[WorkerReport]
 ) -> float:
-    if parameters.is_statistics or (
-        sum(report.row_count * report.slope_share for report in reports) == problem.row_count
-    ):
+    row_count = sum(report.row_count * report.slope_share for report in reports)
+    if parameters.is_statistics or row_count == problem.row_count:
         return 0.0
     weight_sum = math.fsum(report.weight_sum * report.slope_share for report in reports)
     return max(0.0, 1 - weight_sum / problem.weight_sum)
@@ -217,10 +210,8 @@ def decide_step(
     is_statistics_complete: bool,
 ) -> Decision:
     block = DenseBlock(problem, state.dense, state.proximal)
-    dense, absent_share = (
-        block.add_reports(reports, state.kind),
-        compute_absent_share(problem, parameters, reports),
-    )
+    dense = block.add_reports(reports, state.kind)
+    absent_share = compute_absent_share(problem, parameters, reports)
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
     step = ShardStep(state.kind, state.proximal, absent_share=absent_share)
     if not np.isfinite(row_sums).all():
@@ -228,10 +219,10 @@ def decide_step(
             f"the objective is not finite (row sums={row_sums.tolist()}); "
             "rescale the features or the labels"
         )
-    choice = None
+    choice, thread_count = None, sum(report.thread_count for report in reports)
     if state.kind == StepKind.STATISTICS:
         row_sums += state.starting_sums
-        thread_count = max(state.thread_count, sum(report.thread_count for report in reports))
+        thread_count = max(state.thread_count, thread_count)
         state = replace(state, starting_sums=tuple(row_sums.tolist()), thread_count=thread_count)
         if not is_statistics_complete:
             return Decision(replace(state, dense=dense), replace(step, proximal=None))
@@ -240,14 +231,10 @@ def decide_step(
         is_warm = problem.is_warm and not step.resets_weights
         choice = start_controller(problem, _sum_reductions(reductions), thread_count, is_warm)
     elif state.kind == StepKind.SOLVE:
-        columns = _sum_reductions(
-            [*reductions, block.reduce_updates(block.solve_block(dense, absent_share)[0])]
-        )
+        columns = _sum_reductions([*reductions, block.reduce_updates(dense, absent_share)])
         signals = _create_signals(problem, state, reports, columns, row_sums, absent_share)
-        choice = update_controller(
-            problem, state.controller, signals, sum(report.thread_count for report in reports)
-        )
-        state = replace(state, residuals=(*state.residuals[-1:], signals.residuals))
+        choice = update_controller(problem, state.controller, signals, thread_count)
+        state = replace(state, row_residuals=(state.row_residuals[1], signals.residuals.row))
     elif sum(report.processed_row_count for report in reports) == problem.row_count:
         # A REPAIR step keeps the weights, so its row sums give their best intercept.
         step = replace(step, intercept_change=_compute_intercept_change(problem, row_sums.tolist()))
@@ -264,9 +251,13 @@ def decide_step(
     factor = None
     if parameters.measures_gram and sum(item.row_count for item in reports) == problem.row_count:
         factor = compute_factor(*(decode_matrix(report.dense_matrix) for report in reports))
-        if state.metric.is_due(problem, state.controller.safeguard):
-            state = _update_metric(problem, state, row_sums, factor)
-    repair, step_count = block.find_repair(dense, factor), state.controller.safeguard.step_count
+    step_count = state.controller.safeguard.step_count
+    if factor is not None and state.metric.is_due(problem, state.controller.safeguard):
+        penalty = summarize_model(problem, state)[0].penalty / problem.weight_sum
+        objective = float(row_sums[LOSS_SUM] / row_sums[WEIGHT_SUM]) + penalty
+        metric, updated = update_metric(problem, state.metric, step_count, objective, dense, factor)
+        state = replace(state, metric=metric, dense=updated)
+    repair = block.find_repair(dense, factor)
     if state.kind == StepKind.REPAIR and repair.cost >= _MIN_REPAIR_PROGRESS * state.repair.cost:
         repair = replace(repair, direction=b"")
         state = replace(state, next_repair_step=step_count + step_count // _REPAIR_INTERVAL_RATIO)
@@ -296,12 +287,8 @@ def calibrate_intercept(
     change, error = _compute_intercept_change(problem, row_sums), row_sums[GRADIENT_SUM]
     if not change or abs(error) <= _MAX_CALIBRATION_ERROR * problem.mean_label * problem.weight_sum:
         return None
-    step = ShardStep(
-        StepKind.CALIBRATE,
-        state.proximal,
-        repair=choose_dense_repair(problem, state.dense),
-        intercept_change=change,
-    )
+    repair = choose_dense_repair(problem, state.dense)
+    step = ShardStep(StepKind.CALIBRATE, state.proximal, repair=repair, intercept_change=change)
     dense = DenseBlock(problem, state.dense, state.proximal).apply_step(state.dense, step)
     return Decision(replace(state, dense=dense), step)
 
@@ -316,20 +303,6 @@ def _compute_intercept_change(problem: Problem, row_sums: Sequence[float]) -> fl
         return 0.0
     change = math.log(label * (1 - prediction) / (prediction * (1 - label)))
     return change * prediction * (1 - prediction) * problem.weight_sum / row_sums[CURVATURE_SUM]
-
-
-def _update_metric(
-    problem: Problem, state: SolverState, row_sums: Floats, slack_factor: Floats
-) -> SolverState:
-    penalty = summarize_model(problem, state)[0].penalty / problem.weight_sum
-    metric, factor = update_metric(
-        state.metric,
-        state.controller.safeguard.step_count,
-        float(row_sums[LOSS_SUM] / row_sums[WEIGHT_SUM]) + penalty,
-        decode_matrix(state.dense.factor),
-        slack_factor / math.sqrt(problem.curvature),
-    )
-    return replace(state, metric=metric, dense=replace(state.dense, factor=factor.tobytes()))
 
 
 def _sum_reductions(reductions: Sequence[ShardReduction]) -> ShardReduction:

@@ -10,7 +10,7 @@ import math
 
 from dualgap.solver.controller.safeguard import Safeguard
 from dualgap.solver.controller.signals import Signals
-from dualgap.solver.controller.tuning import convert_l1, get_tuning
+from dualgap.solver.controller.tuning import Tuning, convert_l1
 from dualgap.solver.parameters import ShardReduction
 from dualgap.solver.problem import Problem
 
@@ -35,7 +35,7 @@ def choose_first_scale(
 ) -> float:
     """Return a mean of the scale at which the rows' steps have a curvature of 1, and of that at
     which rho_j equals the penalty."""
-    tuning = get_tuning(problem)
+    tuning = Tuning(problem)
     power = 1 - tuning.rho_exponent
     dense_sum = max(1, problem.dense_count) * (problem.curvature * problem.weight_sum) ** power
     row_scale = thread_count * (columns.ratio_sum + dense_sum) / problem.row_count
@@ -49,9 +49,10 @@ def choose_hessian_share(
 ) -> float:
     """The peak falls with the error, but rises if F is large while the weights hardly move."""
     # The first F is that of duals which were derived from the model.
-    if step_count > 1 and signals.residuals.row < problem.target_gap:
+    tuning = Tuning(problem)
+    if step_count > 1 and signals.residuals.row < tuning.residual_share * problem.target_gap:
         return 0.0  # A peak reduces only F, and delays R by a step.
-    peak: float = get_tuning(problem).peak_share
+    peak: float = tuning.peak_share
     peak *= (min_error / problem.constant_loss) ** _ERROR_EXPONENT
     peak *= (1 + signals.residuals.row / signals.movement) ** _RESIDUAL_EXPONENT
     return min(peak, _MAX_PEAK) * _CYCLE[(step_count - 1) % len(_CYCLE)]
@@ -66,14 +67,14 @@ def compute_scale_change(
     gain = 1 / (1 + safeguard.step_count / _GAIN_HALF_LIFE)
     if safeguard.has_diverged:
         return gain * _DIVERGENCE_INCREASE
-    tuning = get_tuning(problem)
+    tuning = Tuning(problem)
     # Rounding suppresses dual steps. Without its term, a coarse quantum would drive rho to 0.
     dual_movement = max(signals.dual_movement, min(signals.rounding_residual, signals.movement))
     imbalance = math.log(dual_movement / signals.movement)
     bounded = min(_MAX_IMBALANCE, max(-_MAX_IMBALANCE, imbalance))
     change = tuning.bias + tuning.movement_weight * bounded
     change += tuning.curvature_weight * math.log(signals.row_curvature)
-    if (row := signals.residuals.row) > problem.target_gap:
+    if (row := signals.residuals.row) > tuning.residual_share * problem.target_gap:
         ratio = row / (_FROZEN_RATIO * (dual_movement + signals.movement))
         change += tuning.residual_weight * max(0.0, math.log(ratio))
     change = min(_MAX_INCREASE, max(-_MAX_DECREASE, change))

@@ -16,7 +16,7 @@ from dualgap.solver.controller.precision import (
 )
 from dualgap.solver.controller.safeguard import Safeguard, observe_progress
 from dualgap.solver.controller.signals import Signals
-from dualgap.solver.controller.tuning import get_tuning
+from dualgap.solver.controller.tuning import Tuning
 from dualgap.solver.parameters import AnchorRule, PassParameters, ProximalParameters, ShardReduction
 from dualgap.solver.problem import Problem
 
@@ -62,7 +62,7 @@ def plan_statistics(problem: Problem) -> Choice:
         problem.l2,
         curvature=problem.curvature,
         rho_scale=1.0,
-        rho_exponent=get_tuning(problem).rho_exponent,
+        rho_exponent=Tuning(problem).rho_exponent,
     )
     passes = PassParameters(choose_starting_quantum(problem))
     return Choice(Controller(), AnchorRule(), proximal, passes)
@@ -122,7 +122,7 @@ def _choose_local_momentum(
     share = max(0.0, 1 - signals.absent_share / _MAX_ABSENT_SHARE) * (
         controller.local_momentum >= 0
     )
-    return share * get_tuning(problem).local_momentum * step / (step + _MOMENTUM_DELAY)
+    return share * Tuning(problem).local_momentum * step / (step + _MOMENTUM_DELAY)
 
 
 def _choose_settings(
@@ -152,7 +152,7 @@ def _choose_anchored_settings(
     proximal: ProximalParameters,
     quantum: int,
 ) -> Choice:
-    tuning, safeguard = get_tuning(problem), controller.safeguard
+    tuning, safeguard = Tuning(problem), controller.safeguard
     step, step_share = safeguard.step_count, safeguard.step_share
     # The fallback has none of the heuristics that these factors multiply.
     enabled = float(step_share == 1)
@@ -161,13 +161,16 @@ def _choose_anchored_settings(
     hessian_share = acceleration**3 * controller.hessian_share
     dense_scale = controller.rho_scale / max(_MIN_DENSE_ACCELERATION, acceleration) ** 2
     dense_scale *= (problem.curvature * problem.weight_sum) ** (tuning.rho_exponent - 1)
+    gain, dense_gain = (tuning.gain_factor, tuning.dense_gain) if step else (tuning.first_gain,) * 2
     margin = tuning.margin_share * step_share * problem.target_gap * problem.weight_sum
     proximal = proximal._replace(
         l1_margin=margin / controller.margin_norm if controller.margin_norm else 0.0,
         rho_scale=controller.rho_scale,
         hessian_share=hessian_share,
         dense_share=tuning.dense_rho * dense_scale + _DENSE_PEAK_SHARE * hessian_share,
-        gain_factor=1 + acceleration * ((tuning.gain_factor if step else tuning.first_gain) - 1),
+        gain_factor=1 + acceleration * (gain - 1),
+        gain_damping=tuning.gain_damping,
+        dense_gain_factor=1 + acceleration * (dense_gain - 1),
         local_momentum=acceleration * controller.local_momentum,
         momentum_damping=tuning.momentum_damping,
     )
@@ -183,5 +186,8 @@ def _choose_anchored_settings(
     )
     pass_count = count_passes(problem)
     curvature_factor = 1 + acceleration * (tuning.curvature_factor - 1) / pass_count
-    passes = PassParameters(quantum, curvature_factor, pass_count, tuning.revisit_share)
+    inactive_share = acceleration * tuning.inactive_share
+    passes = PassParameters(
+        quantum, curvature_factor, pass_count, tuning.revisit_share, inactive_share
+    )
     return Choice(controller, rule, proximal, passes)

@@ -4,114 +4,61 @@ All are dimensionless, and none can make a certificate false.
 """
 
 import math
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from dualgap.solver.problem import Problem
 
 
-class Tuning(NamedTuple):
+@dataclass(frozen=True)
+class Constant:
+    """The values for a smooth loss with only L2, for one with only L1, and for hinge loss."""
+
+    l2: float
+    l1: float
+    hinge: float
+
+    def __get__(self, tuning: "Tuning", _: object) -> float:
+        return self.hinge if tuning.is_hinge else self.l2 + tuning.l1_share * (self.l1 - self.l2)
+
+
+class Tuning:
+    """The constants of a smooth loss move from l2 to l1 with the share of that penalty."""
+
     # See rho.py. The values of rho are relative.
-    rho_exponent: float
-    cold_rho: float
-    warm_rho: float
-    dense_rho: float
-    peak_share: float
+    rho_exponent = Constant(0.5, 0.47, 0.57)
+    cold_rho = Constant(1.8, 4.5, 1.7)
+    warm_rho = Constant(0.45, 1.2, 2.8)
+    dense_rho = Constant(0.6, 1.2, 0.38)
+    peak_share = Constant(2.2, 8.0, 0.17)
+    # The share of the target gap that F may keep.
+    residual_share = Constant(1.0, 0.3, 1.0)
     # The terms of the change of log(rho_scale): a constant, and a weight for each signal.
-    bias: float
-    movement_weight: float
-    curvature_weight: float
-    residual_weight: float
+    bias = Constant(-0.082, -0.16, -0.12)
+    movement_weight = Constant(0.16, 0.013, 0.14)
+    curvature_weight = Constant(0.021, 0.018, 0.0)
+    residual_weight = Constant(0.0, 0.25, 0.0)
     # See ProximalParameters and PassParameters. The first step has its own gain_factor.
-    first_gain: float
-    gain_factor: float
-    curvature_factor: float
-    local_momentum: float
-    momentum_damping: float
-    revisit_share: float
+    first_gain = Constant(1.1, 0.76, 0.82)
+    gain_factor = Constant(0.71, 0.61, 0.61)
+    gain_damping = Constant(0.01, 0.03, 0.0)
+    dense_gain = Constant(0.9, 1.0, 0.61)
+    curvature_factor = Constant(0.51, 0.53, 0.86)
+    inactive_share = Constant(0.6, 0.6, 0.0)
+    local_momentum = Constant(0.9, 0.96, 1.0)
+    momentum_damping = Constant(0.6, 0.12, 2.8)
+    revisit_share = Constant(0.0, 0.0, 1.0)
     # See AnchorRule.
-    momentum: float
-    dense_momentum: float
-    anchor_damping: float
+    momentum = Constant(0.58, 0.15, 0.21)
+    dense_momentum = Constant(0.87, 0.31, 0.3)
+    anchor_damping = Constant(0.0, 0.0, 0.65)
     # The share of the target gap that the L1 margin costs.
-    margin_share: float
+    margin_share = Constant(0.2, 0.045, 0.2)
 
-
-TUNINGS = {
-    "l2": Tuning(
-        rho_exponent=0.5,
-        cold_rho=1.8,
-        warm_rho=0.45,
-        dense_rho=0.6,
-        peak_share=2.2,
-        bias=-0.082,
-        movement_weight=0.16,
-        curvature_weight=0.021,
-        residual_weight=0.0,
-        first_gain=1.1,
-        gain_factor=0.71,
-        curvature_factor=0.51,
-        local_momentum=0.9,
-        momentum_damping=0.6,
-        revisit_share=0.0,
-        momentum=0.58,
-        dense_momentum=0.87,
-        anchor_damping=0.0,
-        margin_share=0.2,
-    ),
-    "l1": Tuning(
-        rho_exponent=0.47,
-        cold_rho=4.5,
-        warm_rho=1.2,
-        dense_rho=1.2,
-        peak_share=8.0,
-        bias=-0.16,
-        movement_weight=0.013,
-        curvature_weight=0.018,
-        residual_weight=0.25,
-        first_gain=0.76,
-        gain_factor=0.61,
-        curvature_factor=0.53,
-        local_momentum=0.96,
-        momentum_damping=0.12,
-        revisit_share=0.0,
-        momentum=0.15,
-        dense_momentum=0.31,
-        anchor_damping=0.0,
-        margin_share=0.045,
-    ),
-    "hinge": Tuning(
-        rho_exponent=0.57,
-        cold_rho=1.7,
-        warm_rho=2.8,
-        dense_rho=0.38,
-        peak_share=0.17,
-        bias=-0.12,
-        movement_weight=0.14,
-        curvature_weight=0.0,
-        residual_weight=0.0,
-        first_gain=0.82,
-        gain_factor=0.61,
-        curvature_factor=0.86,
-        local_momentum=1.0,
-        momentum_damping=2.8,
-        revisit_share=1.0,
-        momentum=0.21,
-        dense_momentum=0.3,
-        anchor_damping=0.65,
-        margin_share=0.2,
-    ),
-}
+    def __init__(self, problem: Problem) -> None:
+        self.is_hinge = problem.objective.loss == "hinge"
+        self.l1_share = convert_l1(problem) / (convert_l1(problem) + problem.l2)
 
 
 def convert_l1(problem: Problem) -> float:
     """Return the l2 that has the slope of l1 at a typical weight."""
     return problem.l1 * math.sqrt(problem.curvature / problem.constant_loss)
-
-
-def get_tuning(problem: Problem) -> Tuning:
-    """The constants of a smooth loss move from "l2" to "l1" with the share of that penalty."""
-    if problem.objective.loss == "hinge":
-        return TUNINGS["hinge"]
-    share = convert_l1(problem) / (convert_l1(problem) + problem.l2)
-    pairs = zip(TUNINGS["l2"], TUNINGS["l1"], strict=True)
-    return Tuning(*(first + share * (second - first) for first, second in pairs))

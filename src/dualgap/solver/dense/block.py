@@ -150,10 +150,8 @@ class DenseBlock:
         self._factor = compute_factor(self._rho_root, np.diag(np.sqrt(diagonal) + _MIN_NORM))
 
     def create_parameters(self) -> DenseParameters:
-        transform, momentum = (
-            invert_factor(self._factor),
-            compute_local_momentum(self.proximal, self.proximal.dense_share),
-        )
+        transform = invert_factor(self._factor)
+        momentum = compute_local_momentum(self.proximal, self.proximal.dense_share)
         drift = self._compute_drift() + momentum * transform @ decode_vector(self.state.change)
         return DenseParameters(self.state.weights, transform.tobytes(), drift.tobytes(), momentum)
 
@@ -167,12 +165,9 @@ class DenseBlock:
             matrices = (decode_matrix(report.dense_matrix) for report in reports)
             factor = compute_factor(decode_matrix(state.factor), *matrices)
             # Removed rows stay in the factor, which is scaled to the rows' present weight.
-            norms = np.sqrt(sum((row * row for row in factor), np.zeros(len(factor))))
-            if self.intercept_count and norms[0]:
-                factor *= (
-                    math.sqrt(create_dense_sums(self.problem, limbs).compute_square_sums()[0][0])
-                    / norms[0]
-                )
+            if self.intercept_count and factor[0, 0]:
+                square_sums, _ = create_dense_sums(self.problem, limbs).compute_square_sums()
+                factor *= math.sqrt(square_sums[0]) / abs(factor[0, 0])
             state = replace(state, factor=factor.tobytes())
         return replace(state, sums=limbs.tobytes())
 
@@ -183,7 +178,8 @@ class DenseBlock:
             shared -= absent_share * multiply_vector(self._factor.T.copy(), self._compute_drift())
         return self._solve_problem(shared)
 
-    def reduce_updates(self, solution: Floats) -> ShardReduction:
+    def reduce_updates(self, updated: DenseState, absent_share: float) -> ShardReduction:
+        solution, _ = self.solve_block(updated, absent_share)
         change = self._rho_root @ (solution - self.anchor[SOLUTION])
         return ShardReduction(
             margin_norm=float(np.sqrt(self._hessians) @ (abs(solution) * (self._l1 > 0))),
@@ -193,21 +189,18 @@ class DenseBlock:
     def apply_step(self, updated: DenseState, step: ShardStep) -> DenseState:
         """updated is the result of add_reports."""
         weights, anchor = self.weights.copy(), self.anchor
+        subgradient = decode_vector(self.state.subgradient)
         change = decode_sums(self.problem, updated).compute_shared() - self.sums.compute_shared()
         if step.kind == StepKind.STATISTICS:
             weights = _get_constant_model(self.problem) if step.resets_weights else weights
             anchor, change = create_anchor(weights), np.zeros_like(change)
-            updated = replace(
-                updated, subgradient=(self._l2 * weights + self._l1 * np.sign(weights)).tobytes()
-            )
+            subgradient = self._l2 * weights + self._l1 * np.sign(weights)
         elif step.kind == StepKind.SOLVE:
             weights, subgradient = self.solve_block(updated, step.absent_share)
             anchor = move_dense_anchor(step.rule, anchor, weights)
-            updated = replace(updated, subgradient=subgradient.tobytes())
         weights[: self.intercept_count] += step.intercept_change
-        return replace(
-            updated, weights=weights.tobytes(), anchor=anchor.tobytes(), change=change.tobytes()
-        )
+        arrays = weights, anchor, subgradient, change
+        return DenseState(updated.sums, updated.factor, *(item.tobytes() for item in arrays))
 
     def find_repair(self, updated: DenseState, factor: Floats | None) -> DenseRepair:
         """factor is the slack-weighted one of the duals of updated.

@@ -8,9 +8,11 @@ import math
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from dualgap.solver.controller.safeguard import Safeguard
 from dualgap.solver.dense.algebra import compute_factor
+from dualgap.solver.dense.block import DenseState, decode_matrix
 from dualgap.solver.kernels.arrays import Floats
 from dualgap.solver.problem import Problem
 
@@ -37,13 +39,19 @@ class MetricSchedule(msgspec.Struct, frozen=True):
 
 
 def update_metric(
-    schedule: MetricSchedule, step_count: int, objective: float, factor: Floats, measured: Floats
-) -> tuple[MetricSchedule, Floats]:
-    """Return the next schedule and factor, given the factor of the present curvature."""
+    problem: Problem,
+    schedule: MetricSchedule,
+    step_count: int,
+    objective: float,
+    state: DenseState,
+    slack_factor: Floats,
+) -> tuple[MetricSchedule, DenseState]:
+    factor = decode_matrix(state.factor)
     is_trusted = objective < _MAX_OBJECTIVE_RATIO * schedule.min_objective
     kept = math.sqrt(_KEPT_SHARE if is_trusted else 1.0) * factor
-    updated = compute_factor(kept, math.sqrt(1 - _KEPT_SHARE) * measured)
+    updated = compute_factor(kept, math.sqrt((1 - _KEPT_SHARE) / problem.curvature) * slack_factor)
     old, new = abs(np.diag(factor)), abs(np.diag(updated))
     has_changed = (np.maximum(old, new) > _MIN_CHANGE_RATIO * np.minimum(old, new)).any()
     next_step = step_count + (_INTERVAL if has_changed else step_count)
-    return MetricSchedule(next_step, min(objective, schedule.min_objective)), updated
+    schedule = MetricSchedule(next_step, min(objective, schedule.min_objective))
+    return schedule, replace(state, factor=updated.tobytes())

@@ -90,6 +90,7 @@ class PassSettings(NamedTuple):
     is_repair: bool
     quantum: float
     curvature_factor: float
+    inactive_share: float
     scales: ProductScales
     repair: DualRepair
 
@@ -195,7 +196,7 @@ def _take_steps(
         share = (start + index + 1) * row_share
         private = progress.private + share * progress.private_increase
         common = progress.shared + share * progress.shared_increase
-        sums = _sum_row(entries, settings.has_thresholds, state, private, common)
+        sums = _sum_row(entries, settings, state, private, common)
         changes = squares = create_zeros(np.float64, LANE_COUNT)
         for lane in range(0, width, LANE_COUNT):
             values = load_vector(transformed, index * width + lane)
@@ -247,16 +248,16 @@ def _get_record(state: ThreadState, number: int) -> Any:
 
 @compile_inline_kernel
 def _sum_row(
-    entries: Entries, has_thresholds: bool, state: ThreadState, private: float, common: float
+    entries: Entries, settings: PassSettings, state: ThreadState, private: float, common: float
 ) -> Sums:
     """Return the base margin, its local change and the curvature."""
     records, shared = state.private.records, state.shared.records
     sums, start = (0.0, 0.0, 0.0), entries.unspread_count
-    if has_thresholds:
+    if settings.has_thresholds:
         for entry in range(start, entries.private_count):
-            sums = _add_entry(sums, records[entries.private[entry]], True, 1.0, private)
+            sums = _add_entry(sums, records[entries.private[entry]], settings, 1.0, private)
         for entry in range(entries.shared_count):
-            sums = _add_entry(sums, shared[entries.shared[entry]], True, 1.0, common)
+            sums = _add_entry(sums, shared[entries.shared[entry]], settings, 1.0, common)
     else:
         own = _sum_records(records, entries.private, start, entries.private_count, private)
         other = _sum_records(shared, entries.shared, 0, entries.shared_count, common)
@@ -264,11 +265,11 @@ def _sum_row(
     for entry in range(entries.unspread_count):
         number = entries.private[entry]
         progress = private if is_private(number, state.is_spread) else common
-        sums = _add_entry(sums, _get_record(state, number), has_thresholds, 1.0, progress)
+        sums = _add_entry(sums, _get_record(state, number), settings, 1.0, progress)
     for entry in range(entries.valued_count):
         number, value = entries.valued[entry], entries.values[entry]
         progress = private if is_private(number, state.is_spread) else common
-        sums = _add_entry(sums, _get_record(state, number), has_thresholds, value, progress)
+        sums = _add_entry(sums, _get_record(state, number), settings, value, progress)
     return sums
 
 
@@ -283,13 +284,16 @@ def _sum_records(records: Records, numbers: Any, start: int, stop: int, progress
 
 
 @compile_inline_kernel
-def _add_entry(sums: Sums, record: Any, has_threshold: bool, value: float, progress: float) -> Sums:
-    change = record.offset + progress * record.slope
-    if has_threshold:
+def _add_entry(
+    sums: Sums, record: Any, settings: PassSettings, value: float, progress: float
+) -> Sums:
+    change, gain = record.offset + progress * record.slope, record.gain
+    if settings.has_thresholds:
         threshold = np.float64(record.threshold)
         point = record.weight + np.sign(record.weight) * threshold + change
         change = apply_soft_threshold(point, threshold) - record.weight
-    margin, curvature = value * record.weight, value * value * record.gain
+        gain *= abs(point) >= settings.inactive_share * threshold
+    margin, curvature = value * record.weight, value * value * gain
     return sums[0] + margin, sums[1] + value * change, sums[2] + curvature
 
 

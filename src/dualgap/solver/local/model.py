@@ -282,8 +282,8 @@ def _set_records(
             )
             # A weight of 0 starts at the point within its threshold that is nearest to the end.
             offset = 0.0 if weight else min(threshold, max(-threshold, slope))
-            slope -= offset
+            slope, gain = column.gain_factor * (slope - offset), column.gain_factor * gain
         record = records[number]
         record.weight, record.change, record.threshold = weight, 0, threshold
-        record.slope, record.offset = proximal.gain_factor * slope, offset
-        record.gain = proximal.gain_factor * gain
+        record.slope, record.offset = slope, offset
+        record.gain = gain

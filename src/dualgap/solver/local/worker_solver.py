@@ -1,5 +1,6 @@
 """A worker's part of each step. Its state is a cache of rows, and carries over from job to job."""
 
+import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -189,6 +190,7 @@ class WorkerSolver:
             parameters.kind == StepKind.REPAIR,
             float(passes.quantum),
             passes.curvature_factor,
+            passes.inactive_share,
             problem.scales.sparse,
             parameters.repair,
         )
@@ -205,7 +207,11 @@ class WorkerSolver:
             runner.revisit_rows(duals != step.duals, passes.revisit_share, generator, clock)
         totals, factor = runner.merge_threads(), b""
         if parameters.measures_gram:
-            factor = self._create_scanner(step, False).compute_slack_factor(duals).tobytes()
+            # A late worker estimates the factor from the share of its blocks that it has time for.
+            sample = step.selection[: math.ceil(runner.progress * len(step.selection))]
+            scanner = self._create_scanner(step._replace(selection=sample), False)
+            scale = math.sqrt(len(duals) / max(1, scanner.table.first_rows[-1]))
+            factor = (scale * scanner.compute_slack_factor(duals)).tobytes()
         report = WorkerReport(
             len(duals),
             row_count,
@@ -274,7 +280,7 @@ class WorkerSolver:
             )
             change = transform @ create_dense_sums(problem, limbs).compute_shared()
             slopes -= dense.momentum * gain * change
-        factor = step.parameters.proximal.gain_factor
+        factor = step.parameters.proximal.dense_gain_factor
         scales = np.array(problem.scales.dense).reshape(-1, 2)
         slopes *= factor
         if step.parameters.kind == StepKind.REPAIR:

@@ -25,13 +25,17 @@ _MAGNITUDE_EXPONENT = 0.7
 
 
 class Column(NamedTuple):
-    """strength is l2 + rho. momentum is the share of its last change that a worker continues."""
+    """strength is l2 + rho. momentum is the share of its last change that a worker continues.
+
+    gain_factor tends to 1 for a frequent feature, whose local step is already a Newton step.
+    """
 
     hessian: float
     rho: float
     strength: float
     l1: float
     momentum: float
+    gain_factor: float
     weight_spacing: float
     drift_spacing: float
 
@@ -46,13 +50,15 @@ def compute_column(proximal: ProximalParameters, square_sum: float, mean_square:
     rho = proximal.rho_scale * cast_to_float(_ONE_BITS + np.int64(logarithm))
     rho += proximal.hessian_share * hessian
     strength = proximal.l2 + rho
+    ratio = strength / hessian
     spacing = proximal.weight_resolution / math.sqrt(hessian + proximal.l2)
     return Column(
         hessian,
         rho,
         strength,
         compute_solver_l1(proximal, hessian),
-        compute_local_momentum(proximal, strength / hessian),
+        compute_local_momentum(proximal, ratio),
+        1.0 + (proximal.gain_factor - 1.0) * ratio / (ratio + proximal.gain_damping),
         _round_spacing(spacing),
         _round_spacing(min(spacing, proximal.drift_resolution / strength)),
     )
