@@ -5,12 +5,13 @@ import math
 import msgspec
 from msgspec.structs import replace
 
+from dualgap.solver.controller.tuning import Tuning
 from dualgap.solver.kernels.fixed_point import floor_to_power_of_two
 from dualgap.solver.problem import Problem
 
 _STARTING_DUAL_BITS = 8
-# The squared quantum, the gap that it leaves, and the grids of the model, relative to the error.
-_QUANTUM_SHARE, _ROUNDING_SHARE, _WEIGHT_RESOLUTION, _DRIFT_RESOLUTION = 0.03, 0.005, 0.6, 0.6
+# The squared quantum, the gap that it leaves, and the grid of the drifts, relative to the error.
+_QUANTUM_SHARE, _ROUNDING_SHARE, _DRIFT_RESOLUTION = 0.03, 0.005, 0.6
 # On the finest grid, a column can contribute 2,048 times a typical margin.
 _MIN_RESOLUTION = 2.0**-50
 # Below this share of the target gap, the error falls by a bounded factor per step, so that one
@@ -69,7 +70,7 @@ def convert_quantum(problem: Problem, quantum: float) -> int:
 def choose_resolutions(problem: Problem, precision: Precision) -> tuple[float, float]:
     """Return weight_resolution and drift_resolution of ProximalParameters."""
     weight_per_column = problem.weight_sum / precision.column_count
-    resolution = _WEIGHT_RESOLUTION * math.sqrt(precision.error * weight_per_column)
+    resolution = Tuning(problem).weight_resolution * math.sqrt(precision.error * weight_per_column)
     if problem.objective.loss == "hinge":
         # Rounding the weights raises this loss by a term that is linear in the grid's spacing.
         resolution *= math.sqrt(precision.error)

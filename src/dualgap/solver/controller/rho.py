@@ -20,14 +20,14 @@ _PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
 # The cycle of hessian_share, relative to its peak.
 _CYCLE = 1.0, 0.087, 0.0
 _ERROR_EXPONENT, _RESIDUAL_EXPONENT, _MAX_PEAK = 0.68, 0.58, 2.5
+# A descent starts at this hessian_share, falls by this factor per step, and ends below this.
+_MAX_DESCENT_SHARE, _DESCENT_DECAY, _MIN_DESCENT_SHARE = 100.0, 0.2, 0.003
 # The limits of the change of log(rho_scale). Its gain halves in _GAIN_HALF_LIFE steps, and falls
 # with each stall, so that a delayed response cannot sustain an oscillation.
 _MAX_DECREASE, _MAX_INCREASE, _GAIN_HALF_LIFE, _MIN_GAIN = 0.7, 0.15, 50.0, 0.3
 # Beyond this imbalance rho_scale is far off, and has an additional gain that no stall reduces.
 _MAX_IMBALANCE, _EXCESS_GAIN = 2.5, 0.15
 _DIVERGENCE_INCREASE = 0.6
-# An F above this multiple of both movements is frozen, and needs a larger rho.
-_FROZEN_RATIO = 4.0
 
 
 def choose_first_scale(
@@ -44,16 +44,35 @@ def choose_first_scale(
     return scale * (tuning.warm_rho if is_warm else tuning.cold_rho)
 
 
+def choose_descent_share(
+    problem: Problem, last_share: float, step_count: int, min_error: float, signals: Signals
+) -> float:
+    """Return the hessian_share of a descent, or 0. A descent starts when F is frozen.
+
+    Workers whose rows differ disagree in the mean margin, whose curvature is H_j times the row
+    length. Only a rho of that size reconciles them, and an abrupt return would undo the gain.
+    """
+    if last_share:
+        return _DESCENT_DECAY * last_share * (_DESCENT_DECAY * last_share > _MIN_DESCENT_SHARE)
+    tuning = Tuning(problem)
+    max_residual = max(
+        tuning.frozen_ratio * (signals.movement + signals.dual_movement),
+        tuning.residual_share * problem.target_gap,
+    )
+    is_due = step_count > 1 and (step_count - 1) % len(_CYCLE) == 0
+    # An F above the smallest error oscillates, which the safeguard damps.
+    return _MAX_DESCENT_SHARE * (is_due and max_residual < signals.residuals.row < min_error)
+
+
 def choose_hessian_share(
     problem: Problem, step_count: int, min_error: float, signals: Signals
 ) -> float:
     """The peak falls with the error, but rises if F is large while the weights hardly move."""
-    # The first F is that of duals which were derived from the model.
     tuning = Tuning(problem)
+    # The first F is that of duals which were derived from the model.
     if step_count > 1 and signals.residuals.row < tuning.residual_share * problem.target_gap:
         return 0.0  # A peak reduces only F, and delays R by a step.
-    peak: float = tuning.peak_share
-    peak *= (min_error / problem.constant_loss) ** _ERROR_EXPONENT
+    peak: float = tuning.peak_share * (min_error / problem.constant_loss) ** _ERROR_EXPONENT
     peak *= (1 + signals.residuals.row / signals.movement) ** _RESIDUAL_EXPONENT
     return min(peak, _MAX_PEAK) * _CYCLE[(step_count - 1) % len(_CYCLE)]
 
@@ -74,9 +93,6 @@ def compute_scale_change(
     bounded = min(_MAX_IMBALANCE, max(-_MAX_IMBALANCE, imbalance))
     change = tuning.bias + tuning.movement_weight * bounded
     change += tuning.curvature_weight * math.log(signals.row_curvature)
-    if (row := signals.residuals.row) > tuning.residual_share * problem.target_gap:
-        ratio = row / (_FROZEN_RATIO * (dual_movement + signals.movement))
-        change += tuning.residual_weight * max(0.0, math.log(ratio))
     change = min(_MAX_INCREASE, max(-_MAX_DECREASE, change))
     change *= max(_MIN_GAIN, safeguard.acceleration)
     # Held slack stops the weights, which is no reason for a larger rho.

@@ -29,7 +29,7 @@ _MOMENTUM_DELAY, _MOMENTUM_HESSIAN_SHARE = 1.5, 0.1
 # The first pass may omit this share of the target gap. At this absent_share, the momentum is 0.
 _MAX_OMITTED_GAP_SHARE, _MAX_ABSENT_SHARE = 0.03, 0.2
 # Slack is held once it costs about this share of the target gap, and F is this much larger at most.
-_SLACK_SHARE, _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 0.55, 6.0, 10.0
+_SLACK_SHARE, _HOLD_EXPONENT, _MAX_HOLD_RESIDUAL_RATIO = 0.48, 10.0, 10.0
 # The running average of the weights moves by _AVERAGE_SCALE / t.
 _AVERAGE_SCALE, _MAX_AVERAGE_RATE = 7.0, 0.2
 
@@ -39,6 +39,7 @@ class Controller(msgspec.Struct, frozen=True):
 
     rho_scale: float = 1.0
     hessian_share: float = 0.0
+    descent_share: float = 0.0
     min_error: float = math.inf
     margin_norm: float = 0.0
     local_momentum: float = 0.0
@@ -89,10 +90,17 @@ def update_controller(
     cost = max(signals.slack_cost, row / _MAX_HOLD_RESIDUAL_RATIO)
     hold_share = min(1.0, _SLACK_SHARE * problem.target_gap / cost) ** _HOLD_EXPONENT
     change = rho.compute_scale_change(problem, safeguard, signals, hold_share)
-    min_error, error = min(controller.min_error, error), error + signals.dual_movement
+    step = safeguard.step_count
+    # A descent suppresses F and the movement only while it lasts.
+    min_error = min(controller.min_error, math.inf if controller.descent_share else error)
+    error += signals.dual_movement
+    descent_share = rho.choose_descent_share(
+        problem, controller.descent_share, step, min_error, signals
+    )
     controller = Controller(
-        controller.rho_scale * math.exp(change),
-        rho.choose_hessian_share(problem, safeguard.step_count, min_error, signals),
+        controller.rho_scale * math.exp(0.0 if controller.descent_share else change),
+        descent_share or rho.choose_hessian_share(problem, step, min_error, signals),
+        descent_share,
         min_error,
         signals.margin_norm,
         _choose_local_momentum(problem, controller, safeguard, signals),
@@ -113,15 +121,15 @@ def _choose_local_momentum(
     """The first pass moves each worker's share of v the most, and an omitted part would remain as
     that worker's error. A momentum of -1 equalizes the changes, so the worker catches up.
 
-    Any other momentum would continue an absence or that correction as if it were a disagreement.
+    Any other momentum would continue an absence, that correction or a descent as a disagreement.
     """
     step = safeguard.step_count
     omitted = signals.absent_share * signals.dual_movement
     if step == 1 and omitted > _MAX_OMITTED_GAP_SHARE * problem.target_gap:
         return -1.0
-    share = max(0.0, 1 - signals.absent_share / _MAX_ABSENT_SHARE) * (
-        controller.local_momentum >= 0
-    )
+    if controller.local_momentum < 0 or controller.descent_share:
+        return 0.0
+    share = max(0.0, 1 - signals.absent_share / _MAX_ABSENT_SHARE)
     return share * Tuning(problem).local_momentum * step / (step + _MOMENTUM_DELAY)
 
 

@@ -25,34 +25,37 @@ class Tuning:
     """The constants of a smooth loss move from l2 to l1 with the share of that penalty."""
 
     # See rho.py. The values of rho are relative.
-    rho_exponent = Constant(0.5, 0.47, 0.57)
-    cold_rho = Constant(1.8, 4.5, 1.7)
-    warm_rho = Constant(0.45, 1.2, 2.8)
-    dense_rho = Constant(0.6, 1.2, 0.38)
-    peak_share = Constant(2.2, 8.0, 0.17)
+    rho_exponent = Constant(0.5, 0.57, 0.57)
+    cold_rho = Constant(1.8, 2.0, 1.7)
+    warm_rho = Constant(0.45, 0.3, 2.8)
+    dense_rho = Constant(0.6, 1.6, 0.38)
+    peak_share = Constant(2.2, 1.5, 0.17)
+    # F is frozen above this multiple of the movements. With hinge loss it always exceeds them.
+    frozen_ratio = Constant(8.0, 8.0, math.inf)
     # The share of the target gap that F may keep.
-    residual_share = Constant(1.0, 0.3, 1.0)
+    residual_share = Constant(1.0, 0.49, 1.0)
     # The terms of the change of log(rho_scale): a constant, and a weight for each signal.
-    bias = Constant(-0.082, -0.16, -0.12)
-    movement_weight = Constant(0.16, 0.013, 0.14)
-    curvature_weight = Constant(0.021, 0.018, 0.0)
-    residual_weight = Constant(0.0, 0.25, 0.0)
+    bias = Constant(-0.082, -0.17, -0.12)
+    movement_weight = Constant(0.16, 0.0, 0.14)
+    curvature_weight = Constant(0.021, 0.049, 0.0)
     # See ProximalParameters and PassParameters. The first step has its own gain_factor.
-    first_gain = Constant(1.1, 0.76, 0.82)
-    gain_factor = Constant(0.71, 0.61, 0.61)
-    gain_damping = Constant(0.01, 0.03, 0.0)
-    dense_gain = Constant(0.9, 1.0, 0.61)
-    curvature_factor = Constant(0.51, 0.53, 0.86)
-    inactive_share = Constant(0.6, 0.6, 0.0)
-    local_momentum = Constant(0.9, 0.96, 1.0)
-    momentum_damping = Constant(0.6, 0.12, 2.8)
+    first_gain = Constant(1.1, 0.71, 0.82)
+    gain_factor = Constant(0.71, 0.6, 0.61)
+    gain_damping = Constant(0.0, 0.06, 0.0)
+    dense_gain = Constant(0.71, 1.2, 0.61)
+    curvature_factor = Constant(0.51, 0.66, 0.86)
+    inactive_share = Constant(0.9, 0.9, 0.0)
+    local_momentum = Constant(0.9, 0.7, 1.0)
+    momentum_damping = Constant(0.6, 0.059, 2.8)
     revisit_share = Constant(0.0, 0.0, 1.0)
     # See AnchorRule.
-    momentum = Constant(0.58, 0.15, 0.21)
-    dense_momentum = Constant(0.87, 0.31, 0.3)
+    momentum = Constant(0.58, 0.23, 0.21)
+    dense_momentum = Constant(0.6, 0.3, 0.3)
     anchor_damping = Constant(0.0, 0.0, 0.65)
+    # The grid of the weights, relative to the error.
+    weight_resolution = Constant(0.6, 0.3, 0.3)
     # The share of the target gap that the L1 margin costs.
-    margin_share = Constant(0.2, 0.045, 0.2)
+    margin_share = Constant(0.2, 0.1, 0.2)
 
     def __init__(self, problem: Problem) -> None:
         self.is_hinge = problem.objective.loss == "hinge"
