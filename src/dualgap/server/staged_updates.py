@@ -8,6 +8,7 @@ from dualgap.protocol.messages import SumUpdates
 from dualgap.solver.method.column_sums import ColumnSums
 from dualgap.solver.parameters import ProximalParameters, ShardReduction
 from dualgap.solver.shard.state import ShardState
+from dualgap.solver.shard.updates import UpdateSum
 
 # Small updates are summed in batches of this size, to save thread switches.
 EARLY_SUM_BYTES = 2**18
@@ -23,7 +24,7 @@ class StagedUpdates:
     def __init__(self, base: ShardState) -> None:
         self.base = base
         self.reduction: asyncio.Task[Reduction] | None = None
-        self._total = base.create_update_sum()
+        self._total: UpdateSum | None = None
         self._updates: dict[str, bytes] = {}
         self._summed_workers: set[str] = set()
         self._unsummed_byte_count = 0
@@ -60,19 +61,16 @@ class StagedUpdates:
             await self._early_sum
 
         def compute_reduction() -> Reduction:
-            self._sum_updates(set(request.included_workers))
-            self._updates.clear()
-            sums = self.base.add_updates(self._total)
-            del self._total
-            return (
-                self.base.reduce_updates(sums, request.proximal, request.absent_share),
-                sums,
-                request.proximal,
-            )
+            sums = self.base.add_updates(self._sum_updates(set(request.included_workers)))
+            self._updates, self._total = {}, None
+            reduction = self.base.reduce_updates(sums, request.proximal, request.absent_share)
+            return reduction, sums, request.proximal
 
         return await run_blocking(compute_reduction)
 
-    def _sum_updates(self, worker_ids: set[str]) -> None:
+    def _sum_updates(self, worker_ids: set[str]) -> UpdateSum:
+        self._total = self._total or self.base.create_update_sum()
         for worker_id in sorted(worker_ids ^ self._summed_workers):
             self._total.add_update(self._updates[worker_id], 1 if worker_id in worker_ids else -1)
         self._summed_workers = worker_ids
+        return self._total

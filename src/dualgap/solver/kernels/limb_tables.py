@@ -1,6 +1,7 @@
 """Sparse tables of the limbs of fixed_point.py, and their encoding."""
 
 from collections.abc import Sequence
+from functools import reduce
 from typing import NamedTuple
 
 import msgspec
@@ -18,6 +19,7 @@ from dualgap.solver.kernels.intrinsics import prefetch_element
 from dualgap.solver.kernels.numbering import MISSING
 
 _LOOKAHEAD = 32
+_MAX_NEW_ROW_SHARE = 0.25
 
 
 class LimbTable(NamedTuple):
@@ -53,21 +55,44 @@ def gather_table(
 
 
 class TableSum:
-    """The sum of tables with any indices. It omits rows whose sum is zero."""
+    """The sum of tables with any indices. Rows with new indices are inserted in batches."""
 
     def __init__(self, limb_count: int) -> None:
-        self._indices: Indices = np.zeros(0, np.uint32)
-        self._sums: Integers = np.zeros((0, limb_count), np.int64)
+        self._table = create_empty_table(limb_count)
+        self._new_rows: list[LimbTable] = []
+        self._new_row_count = 0
 
     def add_table(self, table: LimbTable, sign: int = 1) -> None:
-        limbs = np.array(table.limbs).reshape(self._sums.shape[1], len(table.indices))
-        capacity = len(self._indices) + len(table.indices)
-        indices, sums = np.empty(capacity, np.uint32), np.empty((capacity, len(limbs)), np.int64)
-        count = _merge_rows(self._indices, self._sums, table.indices, limbs, sign, indices, sums)
-        self._indices, self._sums = indices[:count], sums[:count]
+        ranks = find_ranks(table.indices, self._table.indices)
+        for sums, limb in zip(self._table.limbs, table.limbs, strict=True):
+            _add_limb(sums, ranks, limb.reshape(len(ranks)), sign)
+        if len(rows := np.flatnonzero(ranks == MISSING)):
+            limbs = [sign * limb[rows] for limb in table.limbs]
+            self._new_rows.append(LimbTable(table.indices[rows], limbs))
+            self._new_row_count += len(rows)
+        if self._new_row_count > _MAX_NEW_ROW_SHARE * len(self._table.indices):
+            self._insert_rows()
 
     def get_table(self) -> LimbTable:
-        return LimbTable(self._indices.copy(), [limb.copy() for limb in self._sums.T])
+        """Omit the rows whose sum is zero."""
+        self._insert_rows()
+        indices, limbs = self._table
+        rows = np.flatnonzero(reduce(np.bitwise_or, limbs))
+        return LimbTable(indices[rows], [limb[rows] for limb in limbs])
+
+    def _insert_rows(self) -> None:
+        if not self._new_rows:
+            return
+        tables, self._new_rows, self._new_row_count = [self._table, *self._new_rows], [], 0
+        indices = np.sort(np.concatenate([table.indices for table in tables]))
+        indices = indices[np.append(True, indices[1:] != indices[:-1])]
+        self._table = LimbTable(
+            indices, [np.zeros(len(indices), np.int64) for _ in tables[0].limbs]
+        )
+        for table in tables:
+            ranks = indices.searchsorted(table.indices).astype(np.uint32)
+            for sums, limb in zip(self._table.limbs, table.limbs, strict=True):
+                _add_limb(sums, ranks, limb, 1)
 
 
 def add_limb(sums: Integers, indices: Indices, limb: Integers, sign: int) -> None:
@@ -93,49 +118,8 @@ def find_ranks(indices: Indices, known: Indices) -> Indices:
 @compile_kernel()
 def _add_limb(sums: Integers, indices: Indices, limb: Integers, sign: int) -> None:
     for index in range(len(indices)):
-        sums[indices[index]] += sign * limb[index]
-
-
-@compile_kernel()
-def _merge_rows(
-    left_indices: Indices,
-    left_rows: Integers,
-    right_indices: Indices,
-    right_limbs: Integers,
-    sign: int,
-    indices: Indices,
-    rows: Integers,
-) -> int:
-    """Fill indices and rows with left + sign * right, and return their count."""
-    left = right = count = 0
-    while left < len(left_indices) and right < len(right_indices):
-        # Multiplying by the comparisons avoids an unpredictable branch.
-        left_index, right_index = left_indices[np.uint64(left)], right_indices[np.uint64(right)]
-        has_left, has_right = int(left_index <= right_index), int(right_index <= left_index)
-        union = 0
-        for limb in range(len(right_limbs)):
-            value = has_left * left_rows[np.uint64(left), limb]
-            value += has_right * sign * right_limbs[limb, np.uint64(right)]
-            rows[np.uint64(count), limb] = value
-            union |= value
-        indices[np.uint64(count)] = min(left_index, right_index)
-        left, right, count = left + has_left, right + has_right, count + (union != 0)
-    count = _append_rows(left_indices[left:], left_rows[left:], 1, indices, rows, count)
-    return _append_rows(right_indices[right:], right_limbs.T[right:], sign, indices, rows, count)
-
-
-@compile_kernel()
-def _append_rows(
-    added_indices: Indices, added: Integers, sign: int, indices: Indices, rows: Integers, count: int
-) -> int:
-    for row in range(len(added_indices)):
-        union = 0
-        for limb in range(rows.shape[1]):
-            rows[count, limb] = sign * added[row, limb]
-            union |= added[row, limb]
-        indices[count] = added_indices[row]
-        count += union != 0
-    return count
+        if indices[index] != MISSING:
+            sums[indices[index]] += sign * limb[index]
 
 
 @compile_kernel()

@@ -108,15 +108,19 @@ class ShardState:
         return msgspec.msgpack.encode(_StoredDuals(FORMAT_VERSION, limbs, anchor, self.summary))
 
     def create_update_sum(self) -> UpdateSum:
-        return StatisticsSum() if self.summary is None else DualSum(self.sums.binary.limbs[0])
+        binary, valued = self.sums.binary, self.sums.valued
+        if self.summary is not None:
+            return DualSum(binary.limbs[0])
+        total = StatisticsSum()
+        total.binary.add_table(binary)
+        total.valued.add_table(LimbTable(binary.indices[valued.indices], valued.limbs))
+        return total
 
     def add_updates(self, total: UpdateSum) -> ColumnSums:
-        """Return the sums of the next state. This uses up total."""
+        """Return the sums of the next state. total began with create_update_sum."""
         binary, valued = self.sums.binary, self.sums.valued
         if isinstance(total, StatisticsSum):
             # Columns whose rows have all been subtracted disappear.
-            total.binary.add_table(binary)
-            total.valued.add_table(LimbTable(binary.indices[valued.indices], valued.limbs))
             tables = total.binary.get_table(), total.valued.get_table()
             return create_shard_sums(self.sums.problem, *tables)
         changes, duals = total.valued.get_table(), np.array(valued.limbs[:DUAL_LIMB_COUNT])
