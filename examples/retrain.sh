@@ -20,17 +20,18 @@ window=("${files[@]:${#files[@]} - window_size - 1:window_size}")
 columns=(--label-column clicked --numeric-columns price --ignore-columns request_id --features 65536)
 
 # Only the files that are new to a dataset are parsed and stored.
-dualgap import "${window[@]}" --dataset clicks --replace "${columns[@]}"
-dualgap import "$holdout" --dataset holdout --replace "${columns[@]}"
+dualgap import "${window[@]}" --dataset hourly-window --replace "${columns[@]}"
+dualgap import "$holdout" --dataset hourly-holdout --replace "${columns[@]}"
 
 # The first run has no certified version to start from, and starts cold.
 version=$(
-  dualgap train --dataset clicks --model ctr-staging --l2 10/n --warm-start \
-    --job-id "ctr-$(basename "$holdout" .tsv)" --expected-partitions "$window_size" --json |
+  dualgap train --dataset hourly-window --model hourly-staging --l2 10/n --warm-start \
+    --job-id "hourly-$(basename "$holdout" .tsv)" --expected-partitions "$window_size" --json |
     python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])'
 )
 
-dualgap evaluate --dataset holdout --model ctr-staging --version "$version" --calibration-bins 10 --json |
+dualgap evaluate --dataset hourly-holdout --model hourly-staging --version "$version" \
+  --calibration-bins 10 --json |
   python3 "$(dirname "$0")/release_gate.py" "$min_auc"
 
-dualgap promote --model ctr --from "ctr-staging:$version"
+dualgap promote --model hourly --from "hourly-staging:$version"

@@ -13,7 +13,9 @@ from dualgap import ModelReader, predict_files
 
 if __name__ == "__main__":
     tls_directory = os.environ.get("DUALGAP_TLS_DIRECTORY") or None
-    with ModelReader(os.environ["DUALGAP_CLUSTER"], "ctr", tls_directory=tls_directory) as reader:
+    with ModelReader(
+        os.environ["DUALGAP_CLUSTER"], "hourly", tls_directory=tls_directory
+    ) as reader:
         for line in sys.stdin:
             model = reader.model  # One version scores the whole request.
             probabilities = np.concatenate(list(predict_files([line.strip()], model)))

@@ -103,18 +103,20 @@ def test_sliding_window_from_raw_logs_to_rollback(
         assert first["version"] == 1
 
         retrain_model(hour_count=6, min_auc=0.99, exit_status=1)
-        assert shared_client.get_version("ctr").version == 1
+        assert shared_client.get_version("hourly").version == 1
         retrain_model(hour_count=6, min_auc=0.6)
-        names = [Path(part.name).stem for part in shared_client.get_dataset("clicks").partitions]
+        names = [
+            Path(part.name).stem for part in shared_client.get_dataset("hourly-window").partitions
+        ]
         assert names == [f"hour-000{hour}" for hour in (1, 2, 3, 4)]
         cold, warm = (
-            job for job in shared_client.list_jobs() if job.options.model == "ctr-staging"
+            job for job in shared_client.list_jobs() if job.options.model == "hourly-staging"
         )
         assert warm.warm_start_version == cold.evaluated_version.version
         wait_until(lambda: score_requests()["version"] == 2)
         assert score_requests()["mean_probability"] != first["mean_probability"]
 
-        run_program("dualgap", "promote", "--model", "ctr", "--from", "ctr:1")
+        run_program("dualgap", "promote", "--model", "hourly", "--from", "hourly:1")
         wait_until(lambda: score_requests() == first | {"version": 3})
 
 
