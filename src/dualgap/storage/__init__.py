@@ -1,1 +1,1 @@
-"""Content-addressed blobs, replication and the metadata store."""
+"""Content-addressed blobs and their replication."""

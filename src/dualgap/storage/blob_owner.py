@@ -26,7 +26,7 @@ class RootAuthor(msgspec.Struct, frozen=True):
     leader: str
 
     def derive_cluster_id(self) -> str:
-        """Return the id that a cluster gets if this is its last root without one."""
+        """Return the id that a cluster gets if this is its first root."""
         return xxh3_64_hexdigest(self.leader.encode())
 
 
