@@ -62,3 +62,14 @@ def test_worker_that_misses_the_first_pass_catches_up(fault):
     job.run_round()
     job.run_round(**{fault: [0]})
     assert 2 + count_rounds(job, MAX_ROUND_COUNT) <= train_job(case, partitions)[1] + 2
+
+
+def test_workers_that_leave_after_a_pass_cost_few_rounds():
+    case = CASES[1]
+    partitions = generate_windows(case)[0]
+    job = create_case_job(case, partitions, WORKER_COUNT, block_row_count=1)
+    job.run_round()
+    job.run_round(absent=[WORKER_COUNT - 1])
+    moved, kept = [key for keys in job.assignment[:6] for key in keys], job.assignment[6:]
+    job.assign_blocks([[]] * 6 + [keys + moved[i :: len(kept)] for i, keys in enumerate(kept)])
+    assert 2 + count_rounds(job, MAX_ROUND_COUNT) <= train_job(case, partitions)[1] + 2

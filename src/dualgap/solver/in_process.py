@@ -115,7 +115,9 @@ class InProcessJob:
     def run_round(self, absent: Collection[int] = (), slow: Collection[int] = ()) -> Round:
         """Commit one round, unless it certifies its base. Slow workers have no time at all."""
         problem, base = self.problem, self.head
-        parameters = plan_step(problem, base.state)
+        sizes = [(worker, item.report.row_count) for worker, item in self._last_results.items()]
+        workers = {worker for worker, keys in enumerate(self.assignment) if keys}
+        parameters = plan_step(problem, base.state).scale_changes(sizes, workers)
         self._round_count += 1
         steps = {
             worker: step

@@ -1,6 +1,7 @@
 """The small messages of a step. Their size does not depend on the number of rows or features."""
 
 import enum
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -100,7 +101,11 @@ class PassParameters(msgspec.Struct, frozen=True):
 
 
 class StepParameters(msgspec.Struct, frozen=True):
-    """With measures_gram, reports include the dense Gram matrix, weighted by the duals' slack."""
+    """With measures_gram, reports include the dense Gram matrix, weighted by the duals' slack.
+
+    The workers' momenta cancel only if their last changes sum to that of v. If some have left
+    since, the others multiply theirs by change_scale.
+    """
 
     kind: StepKind
     proximal: ProximalParameters
@@ -108,10 +113,19 @@ class StepParameters(msgspec.Struct, frozen=True):
     passes: PassParameters
     repair: DualRepair = DualRepair()
     measures_gram: bool = False
+    change_scale: float = 1.0
 
     @property
     def is_statistics(self) -> bool:
         return self.kind == StepKind.STATISTICS
+
+    def scale_changes(
+        self, sizes: Sequence[tuple[object, int]], workers: Container[object]
+    ) -> "StepParameters":
+        """sizes pairs the workers of the last step with their rows or blocks in it."""
+        total = sum(size for _, size in sizes)
+        remaining = sum(size for worker, size in sizes if worker in workers)
+        return msgspec.structs.replace(self, change_scale=total / remaining if remaining else 1.0)
 
 
 class PassMeasures(NamedTuple):

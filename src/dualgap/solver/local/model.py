@@ -139,6 +139,7 @@ class LocalModel:
         payloads: Sequence[ModelPayloads],
         square_sums: Floats,
         last_updates: Sequence[Buffer] | None,
+        change_scale: float = 1.0,
     ) -> None:
         """Set every record for a pass.
 
@@ -159,7 +160,8 @@ class LocalModel:
                     valued.limbs[0] + valued.limbs[1] / max(1.0, fraction_scale)
                 ) / value_scale
             arrays = self._lists.numbers[shard], columns.ranks, columns.scales, square_sums
-            _set_records(model, *arrays, changes, problem.scales.dual_unit, self.records)
+            unit = change_scale * problem.scales.dual_unit
+            _set_records(model, *arrays, changes, unit, self.records)
 
         self._applied, self.pass_inputs = (), None
         self.reserve_records()

@@ -157,8 +157,8 @@ class WorkerSolver:
 
         last is this worker's result in the step that gave the model, if it was included.
         """
-        updates = last.updates if last else None
-        self.apply_model(step.problem, step.payloads, step.selection, updates)
+        updates, scale = last.updates if last else None, step.parameters.change_scale
+        self.apply_model(step.problem, step.payloads, step.selection, updates, scale)
 
     def apply_model(
         self,
@@ -166,13 +166,15 @@ class WorkerSolver:
         payloads: Sequence[ModelPayloads],
         selection: Sequence[BlockSelection],
         last_updates: Sequence[bytes] | None,
+        change_scale: float = 1.0,
     ) -> None:
         """Do the work of prepare_step, unless it has been done with these arguments."""
         model = self._get_model(problem)
-        inputs = problem, self.matrix.numbering.count, payloads, selection, last_updates
+        feature_count = self.matrix.numbering.count
+        inputs = problem, feature_count, payloads, selection, last_updates, change_scale
         self.select_blocks(selection, problem.class_labels or (0.0, 1.0))
         if model.pass_inputs != inputs:
-            model.apply_payloads(problem, payloads, self._square_sums, last_updates)
+            model.apply_payloads(problem, payloads, self._square_sums, last_updates, change_scale)
             model.pass_inputs = inputs
 
     def solve_step(
@@ -279,7 +281,7 @@ class WorkerSolver:
                 DUAL_LIMB_COUNT, len(slopes)
             )
             change = transform @ create_dense_sums(problem, limbs).compute_shared()
-            slopes -= dense.momentum * gain * change
+            slopes -= dense.momentum * gain * step.parameters.change_scale * change
         factor = step.parameters.proximal.dense_gain_factor
         scales = np.array(problem.scales.dense).reshape(-1, 2)
         slopes *= factor
