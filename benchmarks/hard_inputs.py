@@ -22,6 +22,7 @@ from unittest import mock
 import numpy as np
 from scipy import sparse
 
+from benchmarks.in_process import InProcessJob
 from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import create_job, generate_partitions
 from dualgap.data.generator import GeneratorSettings
@@ -30,7 +31,6 @@ from dualgap.data.objective import LOSSES, Objective
 from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.errors import NotCertifiedError
 from dualgap.solver.controller import rules
-from dualgap.solver.in_process import InProcessJob
 from dualgap.solver.warmup import load_kernels
 from tests.solver.problems import compute_objective, generate_rows
 

@@ -21,13 +21,13 @@ import numpy as np
 from scipy.optimize import minimize
 from scipy.special import expit
 
+from benchmarks.in_process import InProcessJob
 from benchmarks.matrices import convert_to_csr
 from benchmarks.simulation import count_rounds, create_job, generate_partitions
 from dualgap.data.generator import PARTITION_KEYS, GeneratorSettings
 from dualgap.data.objective import Loss, Objective
 from dualgap.data.readers import ReadOptions, list_partition_files, read_rows
 from dualgap.data.rows import Rows, concatenate_rows
-from dualgap.solver.in_process import InProcessJob
 from dualgap.solver.warmup import load_kernels
 
 # The solver's constants were chosen on seeds below 6,000.

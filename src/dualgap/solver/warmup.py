@@ -7,27 +7,43 @@ from dualgap.data.blocks import decode_block, encode_block
 from dualgap.data.objective import Objective
 from dualgap.data.rows import Rows
 from dualgap.data.summary import summarize_rows
-from dualgap.solver.in_process import InProcessJob
+from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_scanner import never_expire
-from dualgap.solver.local.worker_solver import WorkerSolver
+from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.local.model import ModelPayloads
+from dualgap.solver.local.scans import UNSET_DUAL
+from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
 from dualgap.solver.problem import create_problem
-from dualgap.solver.shard.state import PARTS, decode_shard_state
-from dualgap.solver.steps import plan_step
+from dualgap.solver.shard.state import PARTS, create_shard_state, decode_shard_state
+from dualgap.solver.steps import complete_step, create_solver_state, decide_step, plan_step
 
 
 def load_kernels() -> None:
     """Otherwise a node compiles or loads them during its first round."""
     offsets, indices = np.arange(3), np.arange(2, dtype=np.int32)
     rows = Rows(offsets, indices, offsets, indices + 2, np.full(2, 0.5), np.arange(2.0), np.ones(2))
-    blocks = {0: decode_block(encode_block(rows))}
     summary = replace(summarize_rows(rows), dense_columns=())
     problem = create_problem(Objective("logistic", 0.1, 0.1, True), "anchored", 1e-9, summary, 4, 1)
-    job = InProcessJob(problem, blocks, [[0]])
-    for _ in range(3):
-        job.run_round()
-    decode_shard_state(problem, 0, list(map(job.head.shards[0].encode_part, PARTS)))
-    step = job.create_input(0, replace(plan_step(problem, job.head.state), measures_gram=True))
-    solver: WorkerSolver = job.solvers[0]
-    solver.evaluate_blocks(step, never_expire)
-    solver.prepare_step(step, None)
-    solver.solve_step(step, None, 0, never_expire)
+    solver, state = WorkerSolver((), Threads()), create_solver_state(problem)
+    solver.matrix.add_blocks({0: decode_block(encode_block(rows))})
+    shard = create_shard_state(problem, 0, np.zeros(0, np.int64), np.zeros(0))
+    duals = np.full(2, UNSET_DUAL)
+    for _ in range(2):
+        parameters = replace(plan_step(problem, state), measures_gram=True)
+        payloads = [ModelPayloads(*shard.parts[:2])]
+        step = StepInput(problem, parameters, payloads, [BlockSelection(0)], duals)
+        if parameters.is_statistics:
+            result = solver.compute_statistics(step, never_expire)
+            duals = np.asarray(result.duals)
+        else:
+            solver.evaluate_blocks(step, never_expire)
+            solver.prepare_step(step, None)
+            result = solver.encode_updates(solver.solve_step(step, None, 0, never_expire))
+        total = shard.create_update_sum()
+        total.add_update(result.updates[0], 1)
+        sums = shard.add_updates(total)
+        reduction = shard.reduce_updates(sums, parameters.proximal, 0.0)
+        decision = decide_step(problem, state, parameters, [result.report], [reduction], True)
+        shard = shard.apply_step(sums, parameters.proximal, decision.step)
+        state = complete_step(problem, decision, [shard.summary])
+    decode_shard_state(problem, 0, list(map(shard.encode_part, PARTS)))
