@@ -75,6 +75,12 @@ class AttemptRunner:
         if len(owned_blocks) - len(groups) >= count_quorum(len(owned_blocks)):
             # These few workers have no quorum of their own, from whose times a limit would follow.
             time_limit = min(time_limit, timing.get_round_seconds())
+        included = set(pool.manifest.included_workers)
+        sizes = [
+            (group.worker_id, len(group.block_ids))
+            for group in pool.manifest.groups
+            if group.worker_id in included
+        ]
         request = RunAttempt(
             attempt_id=self._term.create_id(),
             incarnation="",
@@ -82,7 +88,7 @@ class AttemptRunner:
             base=base,
             round=pool.manifest.round + 1,
             stamp=stamp,
-            parameters=parameters,
+            parameters=parameters.scale_changes(sizes, groups),
             shards=self._shards.get_locations(),
             groups=(),
             selected_block_ids=None,
