@@ -104,7 +104,7 @@ def test_table_sum_equals_the_integer_sum_and_omits_zeros(random):
 
 def test_table_with_an_index_out_of_range_is_refused():
     indices, limb = np.array([3], np.uint32), np.ones(1, np.int64)
-    with pytest.raises(ValueError, match="index 3"):
+    with pytest.raises(ValueError, match="out of range"):
         limb_tables.add_limb(np.zeros(3, np.int64), indices, limb, 1)
 
 

@@ -54,6 +54,13 @@ def gather_table(
     return LimbTable(selected[:count], list(limbs[:, :count]))
 
 
+def merge_indices(tables: Sequence[LimbTable]) -> Indices:
+    """Return the union. That of NumPy uses a hash table, and takes a hundred times as long."""
+    indices = np.sort(np.concatenate([table.indices for table in tables]))
+    union: Indices = indices[np.append(True, indices[1:] != indices[:-1])]
+    return union
+
+
 class TableSum:
     """The sum of tables with any indices. Rows with new indices are inserted in batches."""
 
@@ -65,7 +72,7 @@ class TableSum:
     def add_table(self, table: LimbTable, sign: int = 1) -> None:
         ranks = find_ranks(table.indices, self._table.indices)
         for sums, limb in zip(self._table.limbs, table.limbs, strict=True):
-            _add_limb(sums, ranks, limb.reshape(len(ranks)), sign)
+            add_limb(sums, ranks, limb, sign)
         if len(rows := np.flatnonzero(ranks == MISSING)):
             limbs = [sign * limb[rows] for limb in table.limbs]
             self._new_rows.append(LimbTable(table.indices[rows], limbs))
@@ -84,22 +91,14 @@ class TableSum:
         if not self._new_rows:
             return
         tables, self._new_rows, self._new_row_count = [self._table, *self._new_rows], [], 0
-        indices = np.sort(np.concatenate([table.indices for table in tables]))
-        indices = indices[np.append(True, indices[1:] != indices[:-1])]
+        indices = merge_indices(tables)
         self._table = LimbTable(
             indices, [np.zeros(len(indices), np.int64) for _ in tables[0].limbs]
         )
         for table in tables:
             ranks = indices.searchsorted(table.indices).astype(np.uint32)
             for sums, limb in zip(self._table.limbs, table.limbs, strict=True):
-                _add_limb(sums, ranks, limb, 1)
-
-
-def add_limb(sums: Integers, indices: Indices, limb: Integers, sign: int) -> None:
-    """Add sign * limb to sums[indices]."""
-    if len(indices) and indices.max() >= len(sums):
-        raise ValueError(f"a table has index {indices.max()}, but {len(sums)} rows exist")
-    _add_limb(sums, indices, limb.reshape(len(indices)), sign)
+                add_limb(sums, ranks, limb, 1)
 
 
 @compile_kernel()
@@ -116,10 +115,15 @@ def find_ranks(indices: Indices, known: Indices) -> Indices:
 
 
 @compile_kernel()
-def _add_limb(sums: Integers, indices: Indices, limb: Integers, sign: int) -> None:
-    for index in range(len(indices)):
-        if indices[index] != MISSING:
-            sums[indices[index]] += sign * limb[index]
+def add_limb(sums: Integers, indices: Indices, limb: Integers, sign: int) -> None:
+    """Add sign * limb to sums[indices], except where an index is MISSING."""
+    if len(limb) != len(indices):
+        raise ValueError("a table's limb and indices differ in length")
+    for row in range(len(indices)):
+        if indices[row] < len(sums):
+            sums[indices[row]] += sign * limb[row]
+        elif indices[row] != MISSING:
+            raise ValueError("a table has an index that is out of range")
 
 
 @compile_kernel()

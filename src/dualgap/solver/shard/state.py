@@ -22,6 +22,7 @@ from dualgap.solver.kernels.limb_tables import (
     decode_tables,
     encode_tables,
     find_ranks,
+    merge_indices,
 )
 from dualgap.solver.kernels.numbering import MISSING
 from dualgap.solver.method.anchor import (
@@ -110,7 +111,7 @@ class ShardState:
     def create_update_sum(self) -> UpdateSum:
         binary, valued = self.sums.binary, self.sums.valued
         if self.summary is not None:
-            return DualSum(binary.limbs[0])
+            return DualSum(binary, valued)
         total = StatisticsSum()
         total.binary.add_table(binary)
         total.valued.add_table(LimbTable(binary.indices[valued.indices], valued.limbs))
@@ -123,12 +124,9 @@ class ShardState:
             # Columns whose rows have all been subtracted disappear.
             tables = total.binary.get_table(), total.valued.get_table()
             return create_shard_sums(self.sums.problem, *tables)
-        changes, duals = total.valued.get_table(), np.array(valued.limbs[:DUAL_LIMB_COUNT])
-        ranks = find_ranks(changes.indices, valued.indices)
-        duals[:, ranks[ranks != MISSING]] += np.array(changes.limbs)[:, ranks != MISSING]
         return self.sums._replace(
             binary=LimbTable(binary.indices, [total.binary, *binary.limbs[1:]]),
-            valued=LimbTable(valued.indices, [*duals, *valued.limbs[DUAL_LIMB_COUNT:]]),
+            valued=LimbTable(valued.indices, [*total.valued, *valued.limbs[DUAL_LIMB_COUNT:]]),
         )
 
     def reduce_updates(
@@ -201,7 +199,7 @@ class ShardState:
 def create_shard_sums(problem: Problem, binary: LimbTable, valued: LimbTable) -> ColumnSums:
     """Both tables are indexed by position."""
     if (find_ranks(valued.indices, binary.indices) == MISSING).any():
-        positions = np.union1d(binary.indices, valued.indices)
+        positions = merge_indices([binary, valued])
         limbs = np.zeros((BINARY_LIMB_COUNT, len(positions)), np.int64)
         limbs[:, find_ranks(binary.indices, positions)] = binary.limbs
         binary = LimbTable(positions, list(limbs))
