@@ -1,6 +1,7 @@
 # The round engine of 0.2.0
 
-The controller is in [method.md](method.md), and slow workers are in [stragglers.md](stragglers.md).
+The controller is in [method.md](method.md), slow workers are in [scheduling.md](scheduling.md), and the import is in
+[data-movement.md](data-movement.md).
 
 ## Problem
 
@@ -70,6 +71,49 @@ residual that is blamed above was a wrong guess for this job.
 A snapshot of the moved blocks' duals alone, in place of all of a worker's, cut a warm job's first pass from 0.57 GB per
 400M rows to 0.18 GB. A faster decoder for the columns was dropped: all of that work is 0.8 s of CPU.
 
-Leads: a link sends each imported block three times, which bounds the window move. A new feature makes a worker rebuild
-all its shard lists. An attempt waits at least one round for a missing report, and slow rounds lengthen that wait.
-The run with 1,000 workers was not made.
+## Hiding the commit, and a smaller shard
+
+A steady round was 6.6 s: pull, decode, pass, encode and push in series on the worker, and then sum, step, fsync and commit in series
+on the servers and the leader. A smaller proxy kept each worker's load: six 8-core workers with 40M rows each, and 8 servers. Single runs.
+
+| Change | Its own effect |
+|---|---|
+| After its push, a worker asks each shard for the model that the step will give, and applies it while that step is synced and committed. The reply is cached under its own digest, so a model that is never committed is never used. No leader message is needed | Pull and decode of a steady round, 0.45 s on the proxy and about 1 s at full size, became 0. With the next row: rounds of 7.2-8.3 s became 5.4-6.2 s |
+| The anchor is stored as the upper half of a float32 difference, the model is published before the other parts are encoded, and those are not kept | Duals and anchor: 11.3 to 4.2 bytes per column. fsync 1.5-2.5 s to 0.5-0.9 s. A server with 6.25M features: 1.95 to 1.24 GB. Gaps change by a few percent in both directions |
+| Duals are encoded first, and leave while the updates are encoded | The push fell from 0.45 to 0.15-0.3 s |
+| Records are touched during the load, and duals are copied on all threads. A first touch costs 4 s per GB per thread there, and unmapped pages return to the host, so nodes reuse freed arrays of up to 1 GB | The fixed cost of the first statistics pass: 2.5 to 0.15 s |
+| `np.union1d` uses a hash table | 0.39 s per shard of 700,000 columns, in every statistics step. Sorting takes 4 ms |
+| Statistics are added in place, with new columns inserted in batches | 22 to 6-9 ms per update of 690,000 columns |
+
+What failed or was rejected:
+
+- A sorted merge for each statistics update, in place of the hash table. I estimated 2.5 ns per column and measured 32, and
+  1,000 workers waited 7 s for it. The in-place sum replaced it.
+- Starting the next attempt before the commit hides no more at full size, and puts uncommitted bases into every fault path.
+- A leader message that announces the next model needs the shard's step to be split in two calls. The long poll needs neither.
+- Exp-Golomb codes in place of varints and zstd, which takes 2 to 5 ns per byte on these low-entropy arrays. The estimated gain was
+  0.08 s per round, and weighted statistics would have tripled in size. Smaller zstd tables and windows were no faster.
+- More, smaller shards on one machine (24,576 features instead of 65,536): a round on the Criteo sample went from 61-77 to 109-124 ms.
+- Starting new rows from the weights that a worker already has would save the 0.5 s of decoding in a warm start's statistics. The
+  result would then depend on a cache.
+
+Moving blocks in mid-job was the largest loss on the proxy: 47 s cold and 28 s warm, against 31 and 14 s without moves. One host with
+bursts of stolen time took a job to 100 s. [scheduling.md](scheduling.md) has the response.
+
+## Full size, second run
+
+At `85d260c`, with one worker throttled from the end of the import.
+
+| Stage | Seconds | Notes |
+|---|---|---|
+| Import; cold job; readers | 82.3; 37.3; 1.9 | 7 rounds, of which 2 were statistics because of the slow worker. Repeated in memory: 35.4 s, 6 rounds |
+| Move; warm job; readers | 12.4, 15.5; 19.2, 18.4; 1.9 | 3 rounds, 47 to 49 GB. Planning took 1.3 s, and assigning blocks that were all in memory 0.7 s |
+| Audit | 35.3 | Decoding the stored blocks takes 20 s on a typical worker, and the slowest needs 1.6 times that |
+| 30 workers cut off after the first pass | 88.0 | 14 s of loading, and 10 rounds: the next version had a gap of 1.8 |
+| 304 two-core workers, with no rows in memory | 106 | 29 s of loading. 96 of the 400 did not start, because my script restarted them while the killed processes still held their directories. So no warm job ran |
+
+A steady round took 4.6 s: 2.35 s on the median worker, 1.2 s more on the slowest, and 1.0 s for the step and the commit.
+
+1,000 single-threaded workers on 50 machines, with 4e8 rows, 5e6 features and 16 servers, at `e692d3f`: import 63 s, cold job 63 s in 10
+rounds, move 8 s, warm job 25.5 s in 3 rounds, no eviction or absence, and a read p99 of 0.4 to 0.5 s. The median worker needs 0.5 s of a
+4.3 s round. The rest is the servers' links, because every worker pulls the whole model.
