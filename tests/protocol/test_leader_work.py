@@ -6,11 +6,8 @@ import numpy as np
 import pytest
 
 from dualgap.concurrency import SLICE_WORK
-from dualgap.protocol.block_table import create_block_table
-from dualgap.protocol.manifest import Block, replace_groups, select_groups
-from dualgap.protocol.records import BlockReference
+from dualgap.protocol.manifest import replace_groups, select_groups
 from dualgap.scheduling.assignment import BlockAssignment
-from dualgap.storage.blob_client import BlobRange
 from tests.protocol.builders import create_group
 from tests.scheduling import model
 
@@ -20,11 +17,6 @@ WORKER_IDS = [f"worker-{index}" for index in range(40)]
 def distribute_blocks(block_count, worker_ids):
     step = len(worker_ids)
     return {key: range(index, block_count, step) for index, key in enumerate(worker_ids)}
-
-
-def create_table(block_count):
-    block = Block(0, 0, BlockReference(BlobRange("segment", 0, 1, "content"), 10, 40), 1.0)
-    return create_block_table([[block] * 100] * (block_count // 100))
 
 
 def commit_groups(block_count):
@@ -44,7 +36,6 @@ def assign_blocks(block_count):
 
 
 COMPUTATIONS = {
-    "table": create_table,
     "assignment": assign_blocks,
     "round": commit_groups,
 }

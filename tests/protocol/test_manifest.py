@@ -1,15 +1,18 @@
 import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
 
 from dualgap.data.summary import merge_summaries
-from dualgap.protocol.block_table import create_block_table
+from dualgap.protocol.block_table import create_block_table, join_block_tables
 from dualgap.protocol.manifest import (
+    Block,
     enumerate_blocks,
     replace_groups,
     select_groups,
 )
 from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.storage.blob_client import BlobRange
-from tests.protocol.builders import create_group, run_steps
+from tests.protocol.builders import create_group
 
 COMMITTED = {"x": [0, 2], "y": [1, 3]}
 
@@ -47,8 +50,8 @@ def test_block_keys_are_unique_and_independent_of_block_ids():
     ],
 )
 def test_warm_start_keeps_duals_of_remaining_blocks(identities, expected):
-    previous = run_steps(create_block_table([create_blocks("ab")]))
-    table = run_steps(create_block_table([create_blocks(identities)]))
+    previous = create_block_table(create_blocks("ab"))
+    table = create_block_table(create_blocks(identities))
     groups = table.inherit_groups(create_groups(COMMITTED), previous)
     assert describe_groups(groups) == expected
 
@@ -74,3 +77,14 @@ def test_worker_gets_committed_state_of_its_blocks(block_ids, expected):
 def test_round_replaces_only_included_blocks(staged, expected_remainder):
     groups = replace_groups(create_groups(COMMITTED), create_groups(staged))
     assert describe_groups(groups) == staged | expected_remainder
+
+
+def test_joined_table_sends_blocks_with_their_scales_and_retirement():
+    table = join_block_tables([create_block_table(create_blocks(key)) for key in "ab"], [2, 0.5], 1)
+    first, *_, last = create_blocks("ab")
+    content = msgpack.encode(table.get_encoded_blocks([0, 3]))
+    assert msgpack.decode(content, type=list[Block]) == [
+        replace(first, weight_scale=2.0),
+        replace(last, weight_scale=0.5, is_retired=True),
+    ]
+    assert table.get_current_table().partition_indices.tolist() == [0, 0]

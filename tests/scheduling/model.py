@@ -11,9 +11,8 @@ def create_table(block_counts, row_counts=25_000, first_key=0):
     partitions = np.repeat(np.arange(len(block_counts)), block_counts)
     rows = np.broadcast_to(row_counts, len(block_counts))[partitions]
     keys = np.arange(first_key, first_key + len(rows), dtype=np.uint64)
-    return BlockTable(
-        b"", len(rows), np.zeros(len(rows) + 1, int), keys, rows, 40 * rows, 150 * rows, partitions
-    )
+    ones = np.ones(len(rows))
+    return BlockTable(len(rows), ones, keys, rows, 40 * rows, 150 * rows, ones, ones, partitions)
 
 
 def create_shares(worker_count):

@@ -1,8 +1,10 @@
 """The state that a leader's components share during one epoch."""
 
+import asyncio
 import logging
 
-from dualgap.concurrency import run_in_slices
+from msgspec.structs import replace
+
 from dualgap.coordinator.node_registry import NodeRegistry
 from dualgap.coordinator.reads import StateReader
 from dualgap.coordinator.root_writer import RootWriter
@@ -10,11 +12,11 @@ from dualgap.errors import DualgapError, InternalError, MissingBlobError, Unavai
 from dualgap.node.committed_state import read_plan_blocks
 from dualgap.node.context import NodeContext
 from dualgap.protocol import transitions
-from dualgap.protocol.block_table import BlockTable, create_block_table
+from dualgap.protocol.block_table import BlockTable, create_block_table, join_block_tables
 from dualgap.protocol.heartbeats import MIN_HEARTBEAT_SECONDS, NodeIdentity
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.membership import Membership
-from dualgap.protocol.records import Job, JobState
+from dualgap.protocol.records import Job, JobState, Partition
 from dualgap.scheduling.history import WorkerHistory
 from dualgap.storage.blob_client import BlobClient
 from dualgap.tasks import TaskCache
@@ -30,19 +32,34 @@ class BlockTableCache:
     def __init__(self, blobs: BlobClient) -> None:
         self._blobs = blobs
         self._tables = TaskCache[object, BlockTable](3)
+        # The tables of the last plan's partitions, most of which a moved window has too.
+        self._partitions: dict[Partition, BlockTable] = {}
 
     async def read_table(self, plan: Plan) -> BlockTable:
-        async def create_table() -> BlockTable:
-            blocks = await read_plan_blocks(self._blobs, plan)
-            return await run_in_slices(create_block_table(blocks))
-
         key = plan.partitions, plan.weight_scales
         table = await self._tables.get_result(
-            (*key, plan.retired_partitions, plan.retired_weight_scales), create_table
+            (*key, plan.retired_partitions, plan.retired_weight_scales),
+            lambda: self._create_table(plan),
         )
         if plan.retired_partitions:  # The next warm start needs this one.
             self._tables.put_result((*key, (), ()), table.get_current_table())
         return table
+
+    async def _create_table(self, plan: Plan) -> BlockTable:
+        partitions, cached = plan.partitions + plan.retired_partitions, self._partitions
+        tables = {item: cached[item] for item in partitions if item in cached}
+        missing = tuple(item for item in partitions if item not in tables)
+        scales = (1.0,) * len(missing)
+        part = replace(plan.remove_retired_partitions(), partitions=missing, weight_scales=scales)
+        for partition, blocks in zip(
+            missing, await read_plan_blocks(self._blobs, part), strict=True
+        ):
+            tables[partition] = create_block_table(blocks)
+            await asyncio.sleep(0)
+        self._partitions, scales = tables, plan.weight_scales + plan.retired_weight_scales
+        return join_block_tables(
+            [tables[item] for item in partitions], scales, len(plan.partitions)
+        )
 
 
 class Term:

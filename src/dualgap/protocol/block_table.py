@@ -1,47 +1,50 @@
 """A job's blocks as arrays, so that the leader need not visit one Python object for each."""
 
-from array import array
+import dataclasses
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 from functools import cached_property
-from typing import cast
+from typing import Any
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from dualgap.concurrency import Steps
 from dualgap.protocol.manifest import Block, DualGroup
 
 ABSENT_BLOCK = -1
 
 
-@dataclass(frozen=True, eq=False)
+@dataclasses.dataclass(frozen=True, eq=False)
 class BlockTable:
-    """The arrays are indexed by block id. offsets delimits each encoded Block in content.
+    """The arrays are indexed by block id. The blocks from current_count on are retired.
 
-    The blocks from current_count on are retired.
+    references holds each encoded BlockReference as a msgspec.Raw.
     """
 
-    content: bytes
     current_count: int
-    offsets: NDArray[np.int64]
+    references: NDArray[np.object_]
     keys: NDArray[np.uint64]
     row_counts: NDArray[np.int64]
     nonzero_counts: NDArray[np.int64]
     byte_counts: NDArray[np.int64]
+    sampling_rates: NDArray[np.float64]
+    weight_scales: NDArray[np.float64]
     partition_indices: NDArray[np.int64]
 
     def __len__(self) -> int:
         return len(self.keys)
 
     def get_encoded_blocks(self, block_ids: Sequence[int]) -> tuple[Block, ...]:
-        """Return blocks that can only be sent: their fields are readable after decoding."""
-        indices = np.array(block_ids, np.int64)
-        parts = map(slice, self.offsets[indices].tolist(), self.offsets[indices + 1].tolist())
-        return cast(tuple[Block, ...], tuple(msgspec.Raw(self.content[part]) for part in parts))
+        """Return blocks that can only be sent: their references are readable after decoding."""
+        ids = np.array(block_ids, np.int64)
+        columns = self.keys, self.references, self.sampling_rates, self.weight_scales
+        is_retired = (ids >= self.current_count).tolist()
+        return tuple(map(Block, block_ids, *(item[ids].tolist() for item in columns), is_retired))
+
+    def list_columns(self) -> list[NDArray[Any]]:
+        return [getattr(self, field.name) for field in dataclasses.fields(self)[1:]]
 
     def inherit_groups(
         self, groups: Iterable[DualGroup], previous: "BlockTable"
@@ -60,16 +63,7 @@ class BlockTable:
 
     def get_current_table(self) -> "BlockTable":
         count = self.current_count
-        return BlockTable(
-            self.content,
-            count,
-            self.offsets[: count + 1],
-            self.keys[:count],
-            self.row_counts[:count],
-            self.nonzero_counts[:count],
-            self.byte_counts[:count],
-            self.partition_indices[:count],
-        )
+        return BlockTable(count, *(column[:count] for column in self.list_columns()))
 
     def remove_retired_blocks(self, groups: Iterable[DualGroup]) -> tuple[DualGroup, ...]:
         counts = ((group, bisect_left(group.block_ids, self.current_count)) for group in groups)
@@ -80,7 +74,9 @@ class BlockTable:
     def find_blocks(self, keys: NDArray[np.uint64]) -> NDArray[np.int64]:
         """Return the id of the block with each key, or ABSENT_BLOCK."""
         order, sorted_keys = self._key_index
-        indices = np.searchsorted(sorted_keys, keys) % len(self)
+        indices = np.empty(len(keys), np.int64)
+        key_order = np.argsort(keys)  # Searches in ascending order cause fewer cache misses.
+        indices[key_order] = np.searchsorted(sorted_keys, keys[key_order]) % len(self)
         return np.where(sorted_keys[indices] == keys, order[indices], ABSENT_BLOCK)
 
     @cached_property
@@ -89,20 +85,31 @@ class BlockTable:
         return order, self.keys[order]
 
 
-def create_block_table(partition_blocks: Iterable[Sequence[Block]]) -> Steps[BlockTable]:
-    encoder, content, offsets = msgspec.msgpack.Encoder(), bytearray(), array("q", [0])
-    keys, row_counts, nonzero_counts, byte_counts = (array(code, list[int]()) for code in "Qqqq")
-    partition_indices, current_count = array("q", list[int]()), 0
-    for index, blocks in enumerate(partition_blocks):
-        for block in blocks:
-            encoder.encode_into(block, content, -1)
-            offsets.append(len(content))
-        keys.extend([block.key for block in blocks])
-        row_counts.extend([block.reference.row_count for block in blocks])
-        nonzero_counts.extend([block.reference.nonzero_count for block in blocks])
-        byte_counts.extend([block.reference.location.length for block in blocks])
-        partition_indices.extend([index] * len(blocks))
-        current_count += len(blocks) if blocks and not blocks[0].is_retired else 0
-        yield len(blocks)
-    columns = offsets, keys, row_counts, nonzero_counts, byte_counts, partition_indices
-    return BlockTable(bytes(content), current_count, *map(np.array, columns))
+def create_block_table(blocks: Sequence[Block]) -> BlockTable:
+    """Return the table of one partition."""
+    references = [block.reference for block in blocks]
+    encoded = (msgspec.Raw(msgspec.msgpack.encode(reference)) for reference in references)
+    return BlockTable(
+        len(blocks),
+        np.fromiter(encoded, object, len(blocks)),
+        np.array([block.key for block in blocks], np.uint64),
+        np.array([reference.row_count for reference in references], np.int64),
+        np.array([reference.nonzero_count for reference in references], np.int64),
+        np.array([reference.location.length for reference in references], np.int64),
+        np.array([block.negative_sampling_rate for block in blocks], np.float64),
+        np.ones(len(blocks)),
+        np.zeros(len(blocks), np.int64),
+    )
+
+
+def join_block_tables(
+    tables: Sequence[BlockTable], weight_scales: Sequence[float], current_table_count: int
+) -> BlockTable:
+    """tables has one for each partition. Those from current_table_count on are retired."""
+    counts = list(map(len, tables))
+    columns = zip(*(table.list_columns() for table in tables), strict=True)
+    return dataclasses.replace(
+        BlockTable(sum(counts[:current_table_count]), *map(np.concatenate, columns)),
+        weight_scales=np.repeat(np.array(weight_scales, np.float64), counts),
+        partition_indices=np.repeat(np.arange(len(counts)), counts),
+    )
