@@ -24,6 +24,7 @@ from dualgap.protocol.messages import (
     WorkerResult,
 )
 from dualgap.scheduling import timing as limits
+from dualgap.scheduling.throughput import MIN_SPEED
 from dualgap.scheduling.timing import Timing, count_quorum, extrapolate_seconds
 from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.storage.digests import Digest
@@ -76,11 +77,8 @@ class AttemptRunner:
             # These few workers have no quorum of their own, from whose times a limit would follow.
             time_limit = min(time_limit, timing.get_round_seconds())
         included = set(pool.manifest.included_workers)
-        sizes = [
-            (group.worker_id, len(group.block_ids))
-            for group in pool.manifest.groups
-            if group.worker_id in included
-        ]
+        last_groups = (group for group in pool.manifest.groups if group.worker_id in included)
+        sizes = [(group.worker_id, len(group.block_ids)) for group in last_groups]
         request = RunAttempt(
             attempt_id=self._term.create_id(),
             incarnation="",
@@ -215,7 +213,7 @@ class AttemptRunner:
             pool.record_error(worker_id, failure.create_error(), is_own_fault)
         for worker_id in list(attempt.pending_workers):
             attempt.exclude_worker(worker_id)
-            self._term.worker_history.throughput.record_miss(worker_id)
+            self._term.worker_history.throughput.reset_speed(worker_id, MIN_SPEED)
             pool.record_error(worker_id, CallTimeoutError("the attempt closed without its report"))
 
     def _record_times(self, attempt: Attempt, costs: Mapping[str, float]) -> None:
@@ -235,4 +233,4 @@ class AttemptRunner:
         for worker_id, result in results.items():
             # Most of its blocks move now, and the first passes would suffer most from their return.
             if request.phase == "statistics" and result.completed_fraction < MIN_FRACTION:
-                throughput.record_miss(worker_id)
+                throughput.reset_speed(worker_id, MIN_SPEED)

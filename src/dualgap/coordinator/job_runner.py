@@ -118,10 +118,8 @@ class JobRunner:
     async def _run_round(self, stamp: int, timer: PhaseTimer) -> None:
         """Run one attempt, which also evaluates its base. Commit it, or end the job at the base."""
         base = self.workers.manifest
-        parameters, is_last = (
-            plan_step(self._problem, base.solver),
-            base.round >= self.job.options.max_rounds,
-        )
+        parameters = plan_step(self._problem, base.solver)
+        is_last = base.round >= self.job.options.max_rounds
         attempt, bounds = None, None
         # A pass without steps takes half as long, and its update would be discarded.
         if base.solver.is_model and (is_last or self._expects_certificate(base)):
@@ -186,11 +184,8 @@ class JobRunner:
 
     async def _aggregate_updates(self, attempt: Attempt, stamp: int, timer: PhaseTimer) -> Manifest:
         """Have the shards apply the included updates durably, and return the next manifest."""
-        base, attempt_id, parameters = (
-            self.workers.manifest,
-            attempt.request.attempt_id,
-            attempt.request.parameters,
-        )
+        base = self.workers.manifest
+        attempt_id, parameters = attempt.request.attempt_id, attempt.request.parameters
         included = tuple(sorted(attempt.included))
         results = [attempt.included[worker_id] for worker_id in included]
         reports, pending_ids = [result.report for result in results], set[int]()

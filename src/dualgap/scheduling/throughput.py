@@ -99,10 +99,6 @@ class Throughput:
             if self._idle_counts[worker_id] >= IDLE_ROUNDS * len(seconds):
                 self.reset_speed(worker_id, TRIAL_SHARE)
 
-    def record_miss(self, worker_id: str) -> None:
-        """Take the share of a worker whose rows would lose whole rounds."""
-        self.reset_speed(worker_id, MIN_SPEED)
-
     def reset_speed(self, worker_id: str, speed: float) -> None:
         self._speeds[worker_id], self._idle_counts[worker_id] = speed, 0
         self._samples[worker_id] = deque(maxlen=MAX_SAMPLE_COUNT)
