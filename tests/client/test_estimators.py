@@ -31,8 +31,7 @@ EQUIVALENT_ESTIMATORS = [
 ]
 
 
-# Hinge loss can need 1,000 rounds on the tiny inputs of these checks, which need no certificate.
-@parametrize_with_checks([LogisticRegression(), LinearSVC(max_iter=50), Lasso(), ElasticNet()])
+@parametrize_with_checks([LogisticRegression(), LinearSVC(), Lasso(), ElasticNet()])
 def test_scikit_learn_conventions(estimator, check):
     check(estimator)
 

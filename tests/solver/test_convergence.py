@@ -16,7 +16,8 @@ from benchmarks.hard_inputs import (
     generate_clicks,
     transform_rows,
 )
-from benchmarks.simulation import count_rounds, create_job
+from benchmarks.round_table import CASES, create_case_job, create_settings
+from benchmarks.simulation import count_rounds, create_job, generate_partitions
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import LOSSES, Objective
 from dualgap.errors import NotCertifiedError
@@ -75,8 +76,8 @@ def test_small_gap_is_certified(loss, l1, l2):
 
 def test_hinge_loss_certifies_a_small_gap():
     rows = generate_rows("hinge")
-    job = create_job([rows], create_objective(rows, "hinge", "l2"), 3, target_gap=1e-6)
-    assert_certified(job, rows, 1000)
+    job = create_job([rows], create_objective(rows, "hinge", "l2"), 3, target_gap=1e-9)
+    assert_certified(job, rows, 1500)
 
 
 @pytest.mark.parametrize("loss", LOSSES)
@@ -178,6 +179,15 @@ def test_workers_with_disjoint_categories_do_not_diverge():
     fields = [(keys // size + (generator.random(2000) < 0.02)) % 24 for size in range(1, 13)]
     rows = create_rows(np.hstack([np.eye(24)[field] for field in fields]), keys % 5 < 2)
     assert_certified(create_job([rows], create_objective(rows, "squared", "l2"), 2), rows, 300)
+
+
+def test_descent_reconciles_workers_whose_mean_labels_differ():
+    case = next(case for case in CASES if case.name.startswith("elastic net"))
+    partitions = generate_partitions(create_settings(case, 300_000, partition_count=48, seed=5))
+    job = create_case_job(case, dict(enumerate(partitions)), 16)
+    records = list(job.run_rounds(40))
+    assert records[-1].is_certified
+    assert any(record.base.state.controller.descent.share for record in records)
 
 
 def test_subnormal_weight_is_harmless():

@@ -27,7 +27,7 @@ def test_click_job_meets_its_target_and_a_warm_start_is_faster(case):
     old_window, new_window = generate_windows(case)
     cold, cold_count = train_job(case, old_window)
     assert cold_count <= case.target_round_count
-    max_share = 0.7 if case.loss == "logistic" else 0.9
+    max_share = 0.7
     assert train_job(case, new_window, cold)[1] <= max_share * cold_count
 
 

@@ -7,6 +7,7 @@ shifts of the Peaceman-Rachford method.
 """
 
 import math
+from typing import NamedTuple
 
 from dualgap.solver.controller.safeguard import Safeguard
 from dualgap.solver.controller.signals import Signals
@@ -20,6 +21,8 @@ _PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
 # The cycle of hessian_share, relative to its peak.
 _CYCLE = 1.0, 0.087, 0.0
 _ERROR_EXPONENT, _RESIDUAL_EXPONENT, _MAX_PEAK = 0.68, 0.58, 2.5
+# F is steady if it falls to more than this share in a cycle.
+_FROZEN_SHARE = 0.75
 # A descent starts at this hessian_share, falls by this factor per step, and ends below this.
 _MAX_DESCENT_SHARE, _DESCENT_DECAY, _MIN_DESCENT_SHARE = 100.0, 0.2, 0.003
 # The limits of the change of log(rho_scale). Its gain halves in _GAIN_HALF_LIFE steps, and falls
@@ -28,6 +31,13 @@ _MAX_DECREASE, _MAX_INCREASE, _GAIN_HALF_LIFE, _MIN_GAIN = 0.7, 0.15, 50.0, 0.3
 # Beyond this imbalance rho_scale is far off, and has an additional gain that no stall reduces.
 _MAX_IMBALANCE, _EXCESS_GAIN = 2.5, 0.15
 _DIVERGENCE_INCREASE = 0.6
+
+
+class Descent(NamedTuple):
+    """share is its hessian_share, or 0. row_residual is F at the start of the last cycle."""
+
+    share: float = 0.0
+    row_residual: float = 0.0
 
 
 def choose_first_scale(
@@ -44,24 +54,27 @@ def choose_first_scale(
     return scale * (tuning.warm_rho if is_warm else tuning.cold_rho)
 
 
-def choose_descent_share(
-    problem: Problem, last_share: float, step_count: int, min_error: float, signals: Signals
-) -> float:
-    """Return the hessian_share of a descent, or 0. A descent starts when F is frozen.
+def choose_descent(
+    problem: Problem, last: Descent, step_count: int, min_error: float, signals: Signals
+) -> Descent:
+    """A descent starts when F is frozen: far above the movements, and steady for a cycle.
 
     Workers whose rows differ disagree in the mean margin, whose curvature is H_j times the row
     length. Only a rho of that size reconciles them, and an abrupt return would undo the gain.
     """
-    if last_share:
-        return _DESCENT_DECAY * last_share * (_DESCENT_DECAY * last_share > _MIN_DESCENT_SHARE)
-    tuning = Tuning(problem)
-    max_residual = max(
+    if share := _DESCENT_DECAY * last.share:
+        return Descent(share * (share > _MIN_DESCENT_SHARE))
+    if (step_count - 1) % len(_CYCLE):
+        return last
+    tuning, row = Tuning(problem), signals.residuals.row
+    min_residual = max(
         tuning.frozen_ratio * (signals.movement + signals.dual_movement),
         tuning.residual_share * problem.target_gap,
+        _FROZEN_SHARE * last.row_residual,
     )
-    is_due = step_count > 1 and (step_count - 1) % len(_CYCLE) == 0
     # An F above the smallest error oscillates, which the safeguard damps.
-    return _MAX_DESCENT_SHARE * (is_due and max_residual < signals.residuals.row < min_error)
+    is_frozen = min_residual < row < min(min_error, last.row_residual)
+    return Descent(_MAX_DESCENT_SHARE * is_frozen, row)
 
 
 def choose_hessian_share(

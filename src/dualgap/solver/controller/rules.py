@@ -39,7 +39,7 @@ class Controller(msgspec.Struct, frozen=True):
 
     rho_scale: float = 1.0
     hessian_share: float = 0.0
-    descent_share: float = 0.0
+    descent: rho.Descent = rho.Descent()
     min_error: float = math.inf
     margin_norm: float = 0.0
     local_momentum: float = 0.0
@@ -92,15 +92,13 @@ def update_controller(
     change = rho.compute_scale_change(problem, safeguard, signals, hold_share)
     step = safeguard.step_count
     # A descent suppresses F and the movement only while it lasts.
-    min_error = min(controller.min_error, math.inf if controller.descent_share else error)
+    min_error = min(controller.min_error, math.inf if controller.descent.share else error)
     error += signals.dual_movement
-    descent_share = rho.choose_descent_share(
-        problem, controller.descent_share, step, min_error, signals
-    )
+    descent = rho.choose_descent(problem, controller.descent, step, min_error, signals)
     controller = Controller(
-        controller.rho_scale * math.exp(0.0 if controller.descent_share else change),
-        descent_share or rho.choose_hessian_share(problem, step, min_error, signals),
-        descent_share,
+        controller.rho_scale * math.exp(0.0 if controller.descent.share else change),
+        descent.share or rho.choose_hessian_share(problem, step, min_error, signals),
+        descent,
         min_error,
         signals.margin_norm,
         _choose_local_momentum(problem, controller, safeguard, signals),
@@ -127,7 +125,7 @@ def _choose_local_momentum(
     omitted = signals.absent_share * signals.dual_movement
     if step == 1 and omitted > _MAX_OMITTED_GAP_SHARE * problem.target_gap:
         return -1.0
-    if controller.local_momentum < 0 or controller.descent_share:
+    if controller.local_momentum < 0 or controller.descent.share:
         return 0.0
     share = max(0.0, 1 - signals.absent_share / _MAX_ABSENT_SHARE)
     return share * Tuning(problem).local_momentum * step / (step + _MOMENTUM_DELAY)

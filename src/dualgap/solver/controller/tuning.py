@@ -25,11 +25,11 @@ class Tuning:
     """The constants of a smooth loss move from l2 to l1 with the share of that penalty."""
 
     # See rho.py. The values of rho are relative.
-    rho_exponent = Constant(0.5, 0.57, 0.57)
-    cold_rho = Constant(1.8, 2.0, 1.7)
+    rho_exponent = Constant(0.5, 0.54, 0.57)
+    cold_rho = Constant(1.8, 2.8, 1.7)
     warm_rho = Constant(0.45, 0.3, 2.8)
-    dense_rho = Constant(0.6, 1.6, 0.38)
-    peak_share = Constant(2.2, 1.5, 0.17)
+    dense_rho = Constant(0.6, 1.8, 0.38)
+    peak_share = Constant(2.2, 2.0, 0.17)
     # F is frozen above this multiple of the movements. With hinge loss it always exceeds them.
     frozen_ratio = Constant(8.0, 8.0, math.inf)
     # The share of the target gap that F may keep.
@@ -45,12 +45,12 @@ class Tuning:
     dense_gain = Constant(0.71, 1.2, 0.61)
     curvature_factor = Constant(0.51, 0.66, 0.86)
     inactive_share = Constant(0.9, 0.9, 0.0)
-    local_momentum = Constant(0.9, 0.7, 1.0)
+    local_momentum = Constant(0.9, 0.8, 1.0)
     momentum_damping = Constant(0.6, 0.059, 2.8)
     revisit_share = Constant(0.0, 0.0, 1.0)
     # See AnchorRule.
-    momentum = Constant(0.58, 0.23, 0.21)
-    dense_momentum = Constant(0.6, 0.3, 0.3)
+    momentum = Constant(0.58, 0.12, 0.21)
+    dense_momentum = Constant(0.6, 0.6, 0.3)
     anchor_damping = Constant(0.0, 0.0, 0.65)
     # The grid of the weights, relative to the error.
     weight_resolution = Constant(0.6, 0.3, 0.3)
