@@ -104,11 +104,8 @@ class WorkerSolver:
         if labels != self._summed_labels and any(
             len({*item.weight_scales}) > 1 for item in (*changes, *self._summed.values())
         ):
-            changes, self._square_sums, self._weight_sum = (
-                [*self._summed.values()],
-                np.zeros(0),
-                0.0,
-            )
+            changes = list(self._summed.values())
+            self._square_sums, self._weight_sum = np.zeros(0), 0.0
         self._summed.update((item.key, item) for item in added)
         self._summed_labels, self._last_selection = labels, None
         count, threads = self.matrix.numbering.count, self.matrix.threads
