@@ -26,7 +26,7 @@ ROUND_REQUESTS = (
 COMMIT_REQUESTS = ("PutBlob", "SwapRoot", "RaiseMark")
 OTHER_REQUESTS = (
     *("ReadRoot", "ReadExtents", "ListBlobs", "DeleteBlobs", "ReplicateBlobs", "AddPartitions"),
-    *("ForwardedRequest", "Heartbeat", "RelayPutBlob"),
+    *("ForwardedRequest", "Heartbeat", "RelayPutBlob", "PullParts"),
 )
 SHORT_FAULT_SECONDS = (0.002, 0.02, 0.1)
 # Below the absence limit, below the lease, beyond the lease, and beyond the retry limits.
