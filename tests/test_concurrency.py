@@ -87,3 +87,16 @@ async def test_batch_waits_for_the_previous_one_up_to_overlap_seconds(
     results = await asyncio.gather(*map(submit_item, "abc", [0.0, 1.0, 1.1]))
     assert [items for items, _ in results] == [["a"], ["b", "c"], ["b", "c"]]
     assert results[1][1] == pytest.approx(expected_start, abs=0.01)
+
+
+def test_gather_results_is_cancelled_although_a_task_fails_at_the_same_time():
+    async def cancel_during_failure():
+        failing = asyncio.get_running_loop().create_future()
+        task = asyncio.create_task(gather_results([failing, asyncio.sleep(60)]))
+        await asyncio.sleep(0)
+        failing.set_exception(ValueError())
+        task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled()
+
+    asyncio.run(cancel_during_failure())

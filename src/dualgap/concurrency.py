@@ -68,12 +68,18 @@ async def run_in_slices(steps: Steps[Result]) -> Result:
 async def gather_results(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
     """Return all results in order. The first exception cancels the rest and is raised as it is."""
     tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    caller = asyncio.current_task()
+    assert caller is not None
+    cancellation_count = caller.cancelling()
     try:
         return await asyncio.gather(*tasks)
-    except BaseException:
+    except BaseException as error:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        # asyncio.gather drops the caller's cancellation if a task fails at the same time.
+        if isinstance(error, Exception) and caller.cancelling() > cancellation_count:
+            raise asyncio.CancelledError from error
         raise
 
 
