@@ -16,7 +16,7 @@ from tests.faults.retraining import WINDOW_OFFSETS
 
 MODELS = ("window", "background", "urgent", "release")
 # The small penalty keeps the updates large, so that a lost or repeated one changes the audit.
-BACKGROUND_OPTIONS = {"l2": "0.01/n", "gap": 1e-15, "priority": -1}
+BACKGROUND_OPTIONS = {"l2": "0.001/n", "gap": 1e-15, "priority": -1}
 # Each sequence starts cold, and its other jobs are warm starts after a move of the window.
 WINDOW_SEQUENCES = (
     [{"l2": "10/n"}] * 3 + [{"l2": "10/n", "gap": 1e-7}, {"l2": "100/n", "gap": 1e-7}],
