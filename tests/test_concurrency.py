@@ -7,6 +7,7 @@ import pytest
 from dualgap.concurrency import (
     SLICE_WORK,
     SendWindow,
+    gather_results,
     get_loop_time,
     run_blocking,
     run_disk_operation,
