@@ -85,3 +85,18 @@ With 8 workers the pass is a small part of a round, except on Goodbooks. Median 
 
 A Goodbooks row has two entries and still costs 60 to 95 ns, with no instruction above 6% of it. An L1 job of 50 rounds would need rounds of
 20 ms to take one second, which the fsync and the commit nearly use up. Faster kernels cannot meet that target.
+
+## The one-machine figures against earlier code
+
+Alternating runs on 8 cores of the busy machine, in seconds.
+
+| | Earlier | Now |
+|---|---|---|
+| 4M rows, 8 workers, against 3a6c01a, five runs: import | 1.52 (1.44-1.64) | 2.66 (2.50-2.72) |
+| First job | 1.74 (1.45-1.85) | 1.06 (0.97-1.08) |
+| Repeated job | 0.87 (0.82-0.96) | 0.90 (0.87-0.94) |
+| 8M rows, 100 workers, against 6a57002, two runs: import | 5.7, 6.1 | 6.7, 6.8 |
+| Repeated job | 5.1, 5.2 | 5.1, 6.0 |
+| Warm starts | 2.5 to 2.6 | 2.6 to 2.8 |
+
+The slower import and the slightly slower jobs with 100 workers were not diagnosed.
