@@ -54,7 +54,7 @@ and 4. On 16M rows, `l2*n` = 4 took 8 rounds against 7, where the seventh gap wa
 | Round products by adding 1.5 x 2^52, because AVX2 has no conversion to int64; prefetch the slots | Together, large statistics 295 to 261 and pass 222 to 203 |
 | float32 labels and dense values in each row where that is exact | 56 bytes less per large row |
 | A numbering table of 4-byte slots that stops growing at the largest feature | 268 MB for 5e7 features, in place of 520 to 830 MB. Loading 16M rows on 8 threads 13.5 s to 9.3 and 10.2 s, with parallel run counts (consecutive runs) |
-| One allocation for the rows of a load's batch, so that it has huge pages | Not measured alone. **Its memory is freed only with the last of its blocks** |
+| One allocation for the rows of a load's batch, so that it has huge pages | Not measured alone, and reverted. Its memory was freed only with the last of its blocks, and a batch mixes partitions, so a moving window would have kept expired rows |
 
 About 40% of a load's CPU time is the kernel zeroing new pages.
 

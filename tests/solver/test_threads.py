@@ -1,5 +1,7 @@
 """Packed rows and threaded passes."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 from scipy import sparse
@@ -36,6 +38,20 @@ def test_packed_rows_keep_every_entry_and_every_bit_of_dense_values(thread_count
     # The residuals are the labels' rounding errors, as small as those of a rounded dense value.
     expected = ((matrix @ weights - labels) ** 2).sum() / 2
     assert sums[0] == pytest.approx(expected, rel=1e-6, abs=0)
+
+
+def test_removed_block_frees_its_memory_while_others_of_its_load_remain():
+    matrix = sparse.csr_array(np.ones((20_000, 50)))
+    rows = create_rows(matrix, np.zeros(20_000), np.ones(20_000))
+    packed = LocalMatrix((), Threads(2))
+    tracemalloc.start()
+    try:
+        packed.add_blocks({0: rows, 1: rows})
+        byte_count, _ = tracemalloc.get_traced_memory()
+        packed.remove_blocks([0])
+        assert byte_count - tracemalloc.get_traced_memory()[0] >= 2 * matrix.nnz
+    finally:
+        tracemalloc.stop()
 
 
 def test_threads_converge_when_the_rows_of_a_feature_are_consecutive():

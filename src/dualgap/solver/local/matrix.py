@@ -157,7 +157,7 @@ class LocalMatrix:
         self.add_groups([BlockGroup(rows, {key: rows.row_count}) for key, rows in blocks.items()])
 
     def add_groups(self, groups: Sequence[BlockGroup]) -> None:
-        """The blocks of one call share their memory until the last of them is removed."""
+        """The blocks of one group share their memory until the last of them is removed."""
         all_rows = [group.rows for group in groups]
         if groups and self.numbering.count == len(self.dense_features):
             self.numbering.number_features(_find_frequent_features(all_rows))
@@ -175,21 +175,15 @@ class LocalMatrix:
             arrays = rows.binary_offsets, rows.valued_offsets, rows.values, rows.labels
             return _NumberedRows(*map(_require_writable, arrays), *(item[1] for item in lookup))
 
-        def create_blocks(index: int) -> dict[int, PackedBlock]:
-            offsets, source = packed[index]
-            words[index][:] = source
-            return _create_blocks(groups[index], offsets, words[index])
+        def pack_group(index: int) -> dict[int, PackedBlock]:
+            offsets, words = _pack_rows(len(self.dense_features), is_spread, numbered[index])
+            return _create_blocks(groups[index], offsets, words.copy())
 
         numbered = list(map(number_rows, all_rows, self.threads.map_items(find_numbers, all_rows)))
         counts = self._run_counts[: self.numbering.count]
         self.threads.map_items(partial(_count_runs, self.threads.count, counts), numbered)
         is_spread = self.find_spread_features(self.threads.count)
-        pack_rows = partial(_pack_rows, len(self.dense_features), is_spread)
-        packed = self.threads.map_items(pack_rows, numbered)
-        # NumPy requests huge pages only for a large array. They save page faults and TLB misses.
-        ends = np.cumsum([0, *(len(source) for _, source in packed)])
-        words = np.split(np.empty(ends[-1], np.int64), ends[1:])
-        for blocks in self.threads.map_items(create_blocks, range(len(groups))):
+        for blocks in self.threads.map_items(pack_group, range(len(groups))):
             self.blocks.update(blocks)
 
     def find_spread_features(self, thread_count: int) -> Flags:
