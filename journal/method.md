@@ -101,7 +101,88 @@ That is still 1.6 times an undisturbed job. A worker that misses the first pass 
 | `gain_factor` 1 | 165 | 27 |
 | No cycle; no anchor momentum; no dense momentum | 121; 139; 126 | 26; 27; 27 |
 
+# Second session: faults, hard inputs and L1
+
+Figures are interpolated rounds of the product's code in one process, one run each, unless they are marked "copy" (the float64 pass).
+
+## Slow, absent and lost workers
+
+1.5M rows of the Criteo schema, 40 workers, `l2*n` = 40. Undisturbed: 5.4 cold and 2.8 warm, before and after.
+
+A worker's share of `v_j` moves by only `rho_j / H_j` of its error, so what it omits in the first pass stayed as its error for five more rounds.
+
+| Attempt, with a different 5% at 13% of their rows in every pass | Rounds |
+|---|---|
+| Before: the whole slope over the few rows, and unvisited rows first in the next pass | 11.6 |
+| A new random order in every pass | 11.3 |
+| Also gains and slopes divided by the visited share (importance weights) | 10.8. The duals reach their limits |
+| Slopes at most twice as fast, the rest counted as absent | 11.0; 15.2 without the next momentum |
+| That, and a `hessian_share` of 30 in the second or third pass | 7.4; 6.7. Absent workers 12 to 14 |
+| That, and instead a local momentum of -1 in the second pass, then 0 | **5.9**, adopted |
+
+| Other faults | Before | After |
+|---|---|---|
+| Another worker absent in every pass | 11.0 | 5.8 |
+| 30% leave after the first pass, which included them | 9.8 | 5.3 |
+| The same, and one worker missed that pass | 10.9 | 7.0, with a calibration |
+| 30% absent in the first pass; in the second | 6.9; 5.6 | 6.7; 5.6 |
+| 30% absent in the first two passes | 11.2 | 10.7 |
+| The same 5% slow in three passes | 9.8 | 9.9 |
+
+The last two remain, so the scheduler waits for missing rows before another pass. The second row was found only at full size: my
+simulated cut always had an absent pass first, which hid it. Scaling a worker's last change by its own growth was considered and
+rejected, because it is wrong when it inherits the rows of an absent worker. Only the leader knows who has left.
+
+## Hard inputs: 35 failures to 0
+
+| Change | Effect |
+|---|---|
+| A dense metric weighted by the duals' slack | 26 logistic cases with separable rows or a sentinel of one class: geometric mean over 500, then 35. Raw counters, `l2*n` = 1, 64 workers: 73 to 37 |
+| Always trusting the measured metric; trusting it by `F` / loss | Diverged in 1 to 3 cases: an overshoot saturates the rows, and the metric collapses |
+| Trusting it only while the objective is near its minimum | Adopted |
+| Without an intercept, the first repair map cancels the largest column's error | Timestamps certify as with an intercept. Cancelling `v_j` itself, not its error, broke three L1 cases |
+| A cutoff of singular values in the repair, in place of a smooth filter | `start + duration - end`: four failures to none |
+| Dither in the repair, and repeating it after a tenfold gain | Microseconds with squared loss: from over 1,500 to 525 at most. This is luck within the duals' grid |
+| 256 dense columns | A higher limit, not a cure |
+
+## L1
+
+| Change | Effect |
+|---|---|
+| No over-relaxation of frequent features or of the dense block | The mean margin had oscillated with period 2. frappe lasso 51 to 18, an elastic net 23 to 15 |
+| The same for L2 | Rejected: the calibration error rose from 0.1% to 0.4%, which cost the main job a round |
+| Inactive features omitted from a step's curvature (copy) | ag_news 43 to 30, mean of eight jobs 40 to 36 |
+| Four passes per round (copy) | 13% fewer rounds, which does not repay the passes |
+| Constants from CMA-ES on the copy | Overfitted: the copy deals rows more evenly, and its lasso took 25 rounds against 83. The final ones were adjusted by hand on the product |
+| `dense_momentum` 0.6 for L2 | Raw counters, `l2*n` = 10, 64 workers: 38 to 24. criteo loses a round |
+
+The frozen `F` of the generated lasso is a disagreement about the mean margin: the workers' mean labels ranged from 0.96 to 1.04.
+
+| Attempt, lasso `l1*n` = 10 on 8 workers | Rounds |
+|---|---|
+| Raising `rho_scale` while `F` is frozen (the former rule) | 53 to 250 |
+| One `hessian_share` of 100 | 24 to over 50. `F` falls 60 times, and the abrupt return restores it |
+| A descent from 100, twelvefold per round; fivefold | 70; 42 |
+| The descent whenever `F` far exceeds the movements | book_crossing 14 to 29 with L2, and 34 to 139 with L1: momentum was still reducing its `F` |
+| Only if `F` is also steady for a cycle, and at its minimum | 35, adopted |
+
+book_crossing exposed that fault and then took part in choosing the L1 constants, so only goodbooks is still held out.
+Raw counters with L1 on 64 workers are erratic: nearby constants did not certify within 130 rounds.
+
+## Targets that resisted
+
+| Target | Best | Approaches |
+|---|---|---|
+| 400 workers, `l2*n` = 1: 25 | 23, 26, 37 | On 200 workers by advertiser, from 29: a cycle without 0 gave 28, a larger first `rho` 26, a CMA-ES set and more momentum 32 to 34. The first two would change the main job |
+| 400 workers, `l1*n` = 4 with L2: 22 | 24, 26, 28 | The L1 changes above give 21 to 25 on 100 workers |
+| 400 workers, lasso: 69; elastic net: 45 | 89, 141, over 400; 43, 97, 299 | The descent, smaller peaks and a larger first `rho` took 100 workers by region from over 70 to 58. The first session's code: lasso 206 by hour and over 200 otherwise, elastic net by advertiser 120 |
+| 400 workers, `l1*n` = 4: 26; hinge: 116 | 31, 51, 43; 170, 147, 179 | Measured only at the end. The first session's hinge by hour took over 160 |
+| Warm at most half of cold, logistic loss | Missed in 8 of 12 cells, by up to 1.5 rounds except for L1 with halved penalties | `warm_rho` and the first `hessian_share` changed no L2 count |
+| Hinge at a gap of 1e-9 | 1,206, 319 and 339 on three seeds | Finer grids, a longer average and more revisits each gained under 30% |
+
+With 5,000 rows per worker from a few partitions, the cycle itself is unstable: `F` grows in each round whose `hessian_share` is 0.
+
 ## Not tried
 
-A dense metric weighted by the rows' present curvature, which should help separable rows and sentinels of one class. A bound that
-proves a last repair without applying it, which values near 1e15 need.
+Centering the sparse features in the proximal metric, which would give the mean margin a `rho` of its own and replace the descent.
+A curvature-weighted metric for hinge loss. A bound that proves a last repair without applying it.
