@@ -1,13 +1,18 @@
 """Bounds the leader's Python work in executed lines. Long callbacks would let its lease expire."""
 
 import sys
+from unittest.mock import AsyncMock, patch
 
 import numpy as np
 import pytest
 
 from dualgap.concurrency import SLICE_WORK
-from dualgap.protocol.manifest import replace_groups, select_groups
+from dualgap.coordinator.term import BlockTableCache
+from dualgap.data.summary import merge_summaries
+from dualgap.protocol.manifest import Plan, replace_groups, select_groups
+from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.scheduling.assignment import BlockAssignment
+from dualgap.storage.blob_client import BlobRange
 from tests.protocol.builders import create_group
 from tests.scheduling import model
 
@@ -17,6 +22,22 @@ WORKER_IDS = [f"worker-{index}" for index in range(40)]
 def distribute_blocks(block_count, worker_ids):
     step = len(worker_ids)
     return {key: range(index, block_count, step) for index, key in enumerate(worker_ids)}
+
+
+def create_table(block_count):
+    """Return a step for each suspension of the coroutine."""
+    blocks = BlockList((BlockReference(BlobRange("segment", 0, 1, "content"), 10, 40),) * 100)
+    count, summary = block_count // 100, merge_summaries([])
+    partitions = tuple(Partition(name, name, "list", summary, 1) for name in map(str, range(count)))
+    plan = Plan("job", None, None, partitions, (1.0,) * count)
+    read_block_lists = AsyncMock(return_value=[blocks] * count)
+
+    def run_callbacks():
+        with patch("dualgap.node.committed_state._read_block_lists", read_block_lists):
+            for _ in BlockTableCache(None)._create_table(plan).__await__():
+                yield len(blocks.blocks)
+
+    return run_callbacks()
 
 
 def commit_groups(block_count):
@@ -36,6 +57,7 @@ def assign_blocks(block_count):
 
 
 COMPUTATIONS = {
+    "table": create_table,
     "assignment": assign_blocks,
     "round": commit_groups,
 }
