@@ -30,6 +30,12 @@ partition if its worker still has that volume, or a file of that name (which can
 empty, remounted and replaced disks are then one case. Partitions of release 0.1.0 have no fingerprint and no worker, so names stand in
 for fingerprints, and every worker must pass.
 
+The independent check found that the name alone was too weak. After a lost disk, an interrupted restore left zero-byte files, or a log
+writer started again at its first name, and those partitions were deleted. A volume without an unmodified file now counts as
+overwritten only if every one of its files has a successor with rows. Two cases cannot be told from a user's intent: a new disk on which
+all names have been reused, and a disk that reverts to a snapshot. Keeping files that are newer than every remaining one would cover
+the second, but then `--replace` could not drop a bad newest file.
+
 The cost: a worker whose files are all removed between two imports is treated as a lost disk, and its partitions stay until
 `dataset delete`. That includes a worker with one file, if the file is removed before the import instead of after it.
 

@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import pytest
 
 from dualgap.client.worker_volumes import WorkerVolumes
@@ -11,7 +13,7 @@ def create_file(name):
 
 
 def create_partition(name, **fields):
-    return Partition(name, name, "block list", None, 1, **fields)
+    return Partition(name, name, "block list", SimpleNamespace(row_count=1), 1, **fields)
 
 
 def create_listing(**devices):
@@ -36,13 +38,13 @@ def import_listing(listing, workers):
 def test_loss_of_one_of_two_mounts_is_recognized(workers):
     stored = import_listing(create_listing(rotated=1, remaining=1, lost=2), workers)
     volumes = WorkerVolumes(stored, {"a": create_listing(remaining=7, new=2)})
-    assert [volumes.is_replaceable(partition) for partition in stored] == [True, True, False]
+    assert volumes.list_replaceable(stored, {"new"}) == stored[:2]
 
 
 def test_equal_name_on_another_worker_is_no_evidence():
     stored = import_listing(create_listing(log=1), ("a",))
     volumes = WorkerVolumes(stored, {"a": FileListing(), "b": create_listing(log=1)})
-    assert not volumes.is_replaceable(stored[0])
+    assert not volumes.list_replaceable(stored, {"log"})
 
 
 @pytest.mark.parametrize(
@@ -52,4 +54,4 @@ def test_equal_name_on_another_worker_is_no_evidence():
 def test_partition_of_release_0_1_0_needs_every_worker(listing, expected):
     stored = [create_partition(name) for name in ("rotated", "first", "second")]
     volumes = WorkerVolumes(stored, {"a": create_listing(first=1), "b": listing})
-    assert volumes.is_replaceable(stored[0]) == expected
+    assert bool(volumes.list_replaceable(stored[:1], {"first", *listing.devices})) == expected

@@ -107,7 +107,7 @@ class Client:
         read_options = self._add_specification(read_options, [dataset])
         paths = _list_paths(files)
 
-        def run_import(sources: list[Source], is_replaceable: PartitionFilter) -> ImportResult:
+        def run_import(sources: list[Source], list_replaceable: PartitionFilter) -> ImportResult:
             return self._run_coroutine(
                 import_sources(
                     self._connection,
@@ -115,7 +115,7 @@ class Client:
                     sources,
                     negative_sampling_rate,
                     expected_partitions,
-                    is_replaceable if replace else None,
+                    list_replaceable if replace else None,
                     read_options.max_invalid_rows,
                 )
             )
@@ -126,7 +126,7 @@ class Client:
             opening = open_worker_files(self._connection, dataset, paths, read_options)
             return run_import(*self._run_coroutine(opening))
         with self._open_local_files(paths, read_options) as sources:
-            return run_import(sources, lambda partition: True)
+            return run_import(sources, lambda partitions, _: partitions)
 
     def import_matrix(
         self,

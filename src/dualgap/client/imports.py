@@ -5,7 +5,6 @@ import secrets
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import filterfalse
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -44,7 +43,8 @@ MAX_CONFLICT_COUNT = 3
 HINT_TIMEOUT = 1.0
 TEMPORARY_DATASET_PREFIX = "train-input"
 Result = TypeVar("Result")
-PartitionFilter = Callable[[Partition], bool]
+# Its second argument has the names of an import's sources with rows.
+PartitionFilter = Callable[[Sequence[Partition], set[str]], Sequence[Partition]]
 
 
 @dataclass(frozen=True)
@@ -74,7 +74,7 @@ async def import_sources(
     sources: Sequence[Source],
     negative_sampling_rate: float,
     expected_partitions: int | None,
-    is_replaceable: PartitionFilter | None = None,
+    list_replaceable: PartitionFilter | None = None,
     max_invalid_rows: int = 0,
 ) -> ImportResult:
     """The commit also deletes the stored partitions that are replaceable and not among sources."""
@@ -96,7 +96,8 @@ async def import_sources(
             lease.leader_address,
         )
         writes = (sources[index].write_partition(plan) for index, plan in plans.items())
-        identities = set(compute_identities(descriptions, negative_sampling_rate))
+        source_identities = compute_identities(descriptions, negative_sampling_rate)
+        identities = set(source_identities)
         known = [part for part in stored.partitions if part.identity in identities]
         written = number_copies(await gather_results(writes), known)
         if (invalid_count := sum(part.invalid_row_count for part in written)) > max_invalid_rows:
@@ -113,15 +114,20 @@ async def import_sources(
             (others if identities.isdisjoint(list_identities(part)) else skipped).append(part)
         request = AddPartitions(dataset, stored.specification, added, lease.stamp)
         deleted: tuple[Partition, ...] = ()
-        if is_replaceable is not None:
+        if list_replaceable is not None:
             if not any(part.summary.row_count for part in (*added, *skipped)):
                 raise InvalidInputError(
                     f"the files have no rows, so they cannot replace dataset {dataset!r}"
                 )
-            deleted = tuple(filter(is_replaceable, others))
-            kept = (*skipped, *filterfalse(is_replaceable, others))
+            names = dict(zip(source_identities, (item.name for item in descriptions), strict=True))
+            empty_names = {
+                names[part.identity] for part in (*known, *written) if not part.summary.row_count
+            }
+            deleted = tuple(list_replaceable(others, set(names.values()) - empty_names))
+            deleted_identities = {part.identity for part in deleted}
+            kept = (part for part in (*skipped, *others) if part.identity not in deleted_identities)
             request = replace(request, kept_identities=tuple(part.identity for part in kept))
-        if added or is_replaceable is not None:
+        if added or list_replaceable is not None:
             await connection.send_write(request)
         return ImportResult(added, tuple(skipped), tuple(others), deleted)
 

@@ -36,7 +36,7 @@ MAX_OPEN_FILES = 16
 async def open_worker_files(
     connection: Connection, dataset: str, paths: Sequence[AnyLocation], options: ReadOptions
 ) -> tuple[list[Source], PartitionFilter]:
-    """Return the files under paths on all workers, ordered by name, and a test for the
+    """Return the files under paths on all workers, ordered by name, and a filter for the
     partitions of dataset that they may replace.
 
     Files with equal name and content on several workers are copies, and count once.
@@ -82,7 +82,7 @@ async def open_worker_files(
     files = sort_naturally((unique[key] for key in sorted(unique)), lambda file: file.name)
     descriptions, unified_options = unify_descriptions([described[file] for file in files], options)
     writers = (partial(write_partition, file) for file in files)
-    return list(map(Source, descriptions, writers)), volumes.is_replaceable
+    return list(map(Source, descriptions, writers)), volumes.list_replaceable
 
 
 async def _list_files(

@@ -29,9 +29,12 @@ class WorkerVolumes:
         self._listings = listings
         self._present_ids = defaultdict[str, set[str]](set)
         self._ids_by_device: dict[tuple[str, int], str] = {}
+        self._names_by_id = defaultdict[str | None, set[str]](set)
         by_name = defaultdict(list)
         for partition in stored:
             by_name[partition.name].append(partition)
+            if partition.summary.row_count:
+                self._names_by_id[partition.volume_id].add(partition.name)
         for node_id, listing in listings.items():
             for file in listing.stored_files:
                 for part in by_name[file.name]:
@@ -45,18 +48,28 @@ class WorkerVolumes:
         device = self._listings[node_id].devices[file.name]
         return self._ids_by_device.setdefault((node_id, device), file.fingerprint)
 
-    def is_replaceable(self, partition: Partition) -> bool:
-        """Return False if the partition's file may have been lost, or its worker is absent."""
-        if partition.volume_id is None:
-            return True
-        if partition.workers is None:  # Release 0.1.0 did not record which worker had the file.
-            return all(self._rules_out_loss(node_id, partition) for node_id in self._listings)
-        node_ids = self._listings.keys() & (partition.workers or self._listings)
-        return any(self._rules_out_loss(node_id, partition) for node_id in node_ids)
+    def list_replaceable(
+        self, partitions: Sequence[Partition], nonempty_names: set[str]
+    ) -> list[Partition]:
+        """Omit the partitions whose files may have been lost, or whose workers are absent.
 
-    def _rules_out_loss(self, node_id: str, partition: Partition) -> bool:
-        """A file that still exists can be imported again, or was overwritten by its successor."""
-        return (
-            partition.name in self._listings[node_id].devices
-            or partition.volume_id in self._present_ids[node_id]
-        )
+        nonempty_names are the files of the replacing import that have rows.
+        """
+        successors = {
+            node_id: nonempty_names.intersection(listing.devices)
+            for node_id, listing in self._listings.items()
+        }
+
+        def rules_out_loss(node_id: str, volume_id: str) -> bool:
+            is_overwritten = self._names_by_id[volume_id] <= successors[node_id]
+            return is_overwritten or volume_id in self._present_ids[node_id]
+
+        def is_replaceable(part: Partition) -> bool:
+            if part.volume_id is None:
+                return True
+            if part.workers is None:  # Release 0.1.0 did not record which worker had the file.
+                return all(rules_out_loss(node_id, part.volume_id) for node_id in self._listings)
+            node_ids = self._listings.keys() & (part.workers or self._listings)
+            return any(rules_out_loss(node_id, part.volume_id) for node_id in node_ids)
+
+        return list(filter(is_replaceable, partitions))
