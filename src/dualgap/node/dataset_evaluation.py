@@ -7,7 +7,6 @@ from dualgap.concurrency import gather_results
 from dualgap.data.metrics import merge_metric_sums
 from dualgap.data.objective import Loss
 from dualgap.data.specification import FeatureSpecification, require_same_specification
-from dualgap.data.summary import merge_summaries
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.node.block_batches import SCAN_BATCH_SIZE, batch_blocks, measure_block
 from dualgap.node.committed_state import read_blocks
@@ -46,11 +45,6 @@ async def evaluate_dataset(
         raise UnavailableError("the cluster has no live worker")
     index = await read_weight_index(blobs, version)
     validate_dataset(name, dataset, index.specification, index.objective.loss)
-    class_labels = index.class_labels
-    # Sampling rates apply to the dataset's negative label: 0 in place of a model's -1, for example.
-    min_label = merge_summaries(partition.summary for partition in dataset.partitions).min_label
-    if class_labels is not None and min_label < class_labels[1]:
-        class_labels = min_label, class_labels[1]
     blocks = await read_blocks(blobs, dataset.partitions)
     share_size = max(
         math.ceil(sum(map(measure_block, blocks)) / len(workers)),
@@ -61,7 +55,7 @@ async def evaluate_dataset(
         run_operation(
             blobs.network,
             [*workers[start:], *workers[:start]],
-            EvaluateVersion(create_operation_id(), version, tuple(share), class_labels),
+            EvaluateVersion(create_operation_id(), version, tuple(share), index.class_labels),
             retry_timeout,
         )
         for start, share in enumerate(batch_blocks(blocks, share_size))
