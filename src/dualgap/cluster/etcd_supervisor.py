@@ -33,14 +33,13 @@ from dualgap.cluster.etcd_views import (
     is_quorum_lost,
     is_quorum_possible,
 )
-from dualgap.cluster.ready_route import add_ready_route
 from dualgap.cluster.settings import NodeSettings
 from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.consensus.etcd_gateway import EtcdGateway, Message
 from dualgap.consensus.etcd_store import create_read_transaction
 from dualgap.consensus.metadata import MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError, UnavailableError
-from dualgap.transport.http import create_application
+from dualgap.transport.http import add_ready_route, create_application
 from dualgap.transport.tls import load_tls
 
 logger = logging.getLogger(__name__)

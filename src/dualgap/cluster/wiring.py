@@ -12,7 +12,6 @@ from aiohttp import web
 
 from dualgap.cluster.fork_server import fork_server
 from dualgap.cluster.peer_connections import connect_to_peers
-from dualgap.cluster.ready_route import add_ready_route
 from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.coordinator import http as coordinator_http
@@ -25,7 +24,12 @@ from dualgap.server.node import Server
 from dualgap.storage.disk import FileDisk
 from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Access, Router
-from dualgap.transport.http import add_cluster_check, create_application, run_application
+from dualgap.transport.http import (
+    add_cluster_check,
+    add_ready_route,
+    create_application,
+    run_application,
+)
 from dualgap.transport.listener import bind_socket, open_listener
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import load_tls
