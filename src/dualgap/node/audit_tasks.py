@@ -12,8 +12,7 @@ from itertools import chain
 
 from dualgap.concurrency import gather_results, map_concurrently, run_blocking
 from dualgap.legacy.objective import sum_losses
-from dualgap.node.block_batches import SCAN_BATCH_SIZE, batch_blocks, decode_batch
-from dualgap.node.block_groups import decode_groups
+from dualgap.node.block_groups import SCAN_BATCH_SIZE, batch_blocks, decode_batch, decode_groups
 from dualgap.node.committed_state import (
     RECORD_TIMEOUT,
     ManifestVersion,

@@ -8,7 +8,7 @@ from dualgap.data.metrics import merge_metric_sums
 from dualgap.data.objective import Loss
 from dualgap.data.specification import FeatureSpecification, require_same_specification
 from dualgap.errors import InvalidInputError, UnavailableError
-from dualgap.node.block_batches import SCAN_BATCH_SIZE, batch_blocks, measure_block
+from dualgap.node.block_groups import SCAN_BATCH_SIZE, batch_blocks, measure_block
 from dualgap.node.committed_state import read_blocks
 from dualgap.node.stored_models import read_weight_index
 from dualgap.node.worker_calls import Worker, create_operation_id, run_operation

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from dualgap.concurrency import has_task_failed, map_concurrently, run_blocking, start_shared_task
 from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_sums
 from dualgap.node.audit_tasks import RETRY_TIMEOUT, AuditTasks
-from dualgap.node.block_batches import batch_blocks, decode_batch
+from dualgap.node.block_groups import batch_blocks, decode_batch
 from dualgap.node.context import NodeContext
 from dualgap.node.stored_models import read_model
 from dualgap.node.worker_calls import run_operation
