@@ -25,7 +25,7 @@ from dualgap.client.imports import (
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
-from dualgap.data.locations import AnyLocation
+from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import NotFoundError
 from dualgap.protocol import api
@@ -105,7 +105,7 @@ class Client:
         with a worker or its disk.
         """
         read_options = self._add_specification(read_options, [dataset])
-        paths = _list_paths(files)
+        paths = list_locations(files)
 
         def run_import(sources: list[Source], list_replaceable: PartitionFilter) -> ImportResult:
             return self._run_coroutine(
@@ -181,7 +181,7 @@ class Client:
         read_options = self._add_specification(
             read_options, datasets, options.model if options.warm_start else None
         )
-        with self._open_local_files(_list_paths(files), read_options) as sources:
+        with self._open_local_files(list_locations(files), read_options) as sources:
             return self._run_coroutine(
                 submit_with_sources(
                     self._connection,
@@ -339,7 +339,3 @@ class Client:
             yield local_files.create_sources(self._connection.blobs)
         finally:
             self._loop.run_coroutine(local_files.close())
-
-
-def _list_paths(files: AnyLocation | Sequence[AnyLocation]) -> list[AnyLocation]:
-    return [files] if isinstance(files, str) or not isinstance(files, Iterable) else list(files)

@@ -1,9 +1,8 @@
 """Blocking status requests, without retries."""
 
 import asyncio
-from collections.abc import Coroutine, Sequence
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
 from urllib.error import HTTPError
 
 from dualgap.errors import UnavailableError
@@ -11,13 +10,14 @@ from dualgap.protocol.api import ClusterStatus, GetStatus
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import TlsContext
 
-Result = TypeVar("Result")
 STATUS_TIMEOUT_SECONDS = 3.0
 
 
 def query_status(addresses: Sequence[str], tls: TlsContext | None) -> ClusterStatus:
     """Return the first status that one of the coordinators at addresses reports."""
-    return _run_in_new_thread(_query_coordinators(addresses, tls))
+    # The calling thread may already run an event loop, as it does in a notebook.
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(asyncio.run, _query_coordinators(addresses, tls)).result()
 
 
 def require_ready_nodes(urls: Sequence[str], tls: TlsContext | None) -> None:
@@ -31,12 +31,6 @@ def require_ready_nodes(urls: Sequence[str], tls: TlsContext | None) -> None:
         except OSError as error:
             cause = error.read().decode() if isinstance(error, HTTPError) else error
             raise UnavailableError(f"the node at {url} is not ready: {cause}") from error
-
-
-def _run_in_new_thread(coroutine: Coroutine[None, None, Result]) -> Result:
-    """The calling thread may already run an event loop, as it does in a notebook."""
-    with ThreadPoolExecutor(1) as executor:
-        return executor.submit(asyncio.run, coroutine).result()
 
 
 async def _query_coordinators(addresses: Sequence[str], tls: TlsContext | None) -> ClusterStatus:

@@ -119,6 +119,10 @@ def parse_location(location: AnyLocation) -> Location:
     return RemotePath(origin, PurePosixPath(unquote(path) or "/"), query)
 
 
+def list_locations(paths: AnyLocation | Iterable[AnyLocation]) -> list[AnyLocation]:
+    return [paths] if isinstance(paths, str) or not isinstance(paths, Iterable) else list(paths)
+
+
 def format_location(location: AnyLocation) -> str:
     """Return the text that parse_location converts back to location."""
     return f"{location}{location.query}" if isinstance(location, RemotePath) else str(location)

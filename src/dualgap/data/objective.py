@@ -1,7 +1,7 @@
 """The objective that a model minimizes, and the syntax of its penalties."""
 
 import math
-from typing import Literal, cast, get_args
+from typing import Literal, get_args
 
 import msgspec
 
@@ -32,7 +32,7 @@ def resolve_objective(
 
     A penalty that is None is 0, except that l2 is 1/n when both are None.
     """
-    if loss not in get_args(Loss):
+    if loss not in LOSSES:
         raise InvalidInputError(f"loss {loss!r} is not one of {', '.join(LOSSES)}")
     if not weight_sum > 0:
         raise InvalidInputError("the input has no rows with a positive weight")
@@ -44,7 +44,7 @@ def resolve_objective(
         raise InvalidInputError(
             "l1 = l2 = 0 has no duality gap certificate; set a positive penalty, such as --l2 1/n"
         )
-    return Objective(cast(Loss, loss), l1_value, l2_value, fit_intercept)
+    return Objective(loss, l1_value, l2_value, fit_intercept)
 
 
 def _parse_penalty(name: str, penalty: str | float | None, weight_sum: float) -> float:

@@ -1,12 +1,11 @@
 """Applies a model to files, which are read with the model's feature specification."""
 
 from collections.abc import Iterator, Sequence
-from os import PathLike
 
 import numpy as np
 from numpy.typing import NDArray
 
-from dualgap.data.locations import AnyLocation, RemotePath
+from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.model_file import Model
 from dualgap.data.parallel import count_cores
 from dualgap.data.readers import list_partition_files, open_source, read_source
@@ -17,12 +16,11 @@ def predict_files(
     paths: AnyLocation | Sequence[AnyLocation], model: Model, options: ReadOptions | None = None
 ) -> Iterator[NDArray[np.float64]]:
     """Yield one prediction per row, in order. Labels and row weights are optional and unused."""
-    files = [paths] if isinstance(paths, str | PathLike | RemotePath) else list(paths)
     specification = model.metadata.specification
     # Opening every file first refuses a mismatch before there is any output.
     sources = [
         open_source(path, options or ReadOptions(), specification, needs_labels=False)
-        for path in list_partition_files(files, keep_duplicates=True)
+        for path in list_partition_files(list_locations(paths), keep_duplicates=True)
     ]
     for source in sources:
         for rows in read_source(source, count_cores()):
