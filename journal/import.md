@@ -56,3 +56,28 @@ on 4 cores imported 400 small files in 38 s; on a shared directory, each worker 
 
 An operation is polled every 2 s instead of being one long call. A long timeout could not tell a
 paused worker from a busy one.
+
+## `train FILE` against 0.1.0
+
+`dualgap train data --l2 10/n` on 4M rows in 400 Parquet files, on 6 cores, with compiled bytecode for both
+releases. The variants ran in turn, five times each. The table has medians and ranges in seconds.
+
+| Variant | Import | Job | Command |
+|---|---|---|---|
+| 0.1.0 | 1.66 (1.60-1.82) | 1.45 | 3.34 (3.18-3.62) |
+| e322d92 | 2.77 (2.58-2.92) | 0.88 | 3.73 (3.62-4.06) |
+| Without preloading | 2.23 (2.07-2.33) | 1.54 | 4.03 (3.65-4.26) |
+| Blocks of about 4,000 rows instead of 250 | 2.56 (2.40-2.69) | 1.01 | 3.78 (3.57-3.87) |
+| Each parser loads its kernels after the files are described | 2.81 (2.74-3.00) | 0.90 | 3.91 (3.70-4.09) |
+
+No variant shortened the command, so none was kept, and the regression of 0.4 s remains. The import's additional
+1.1 s has three parts:
+
+- About 0.55 s is preloading, which saves the job 0.65 s.
+- The parsers start about 0.3 s later. Blocks by column are encoded by a kernel, so the fork server now imports
+  Numba for every input: 0.37 s of CPU time against 0.10 s in one profile. Four cores are idle meanwhile.
+- The parsers take 7.2 s of CPU time against 6.2 s in that profile. Of a parser's time, pyarrow's read is 37%,
+  the transposition 18% and zstd 11%. The Python code per block is 8%, so one kernel call per run could save about 0.1 s.
+
+The last two are the price of the block format. The wrong guess was that small blocks were the cause. Untried: a
+NumPy encoder for the time until Numba has loaded, which would be a second implementation of the format.
