@@ -99,4 +99,8 @@ Alternating runs on 8 cores of the busy machine, in seconds.
 | Repeated job | 5.1, 5.2 | 5.1, 6.0 |
 | Warm starts | 2.5 to 2.6 | 2.6 to 2.8 |
 
-The slower import and the slightly slower jobs with 100 workers were not diagnosed.
+The slightly slower jobs with 100 workers were not diagnosed. [import.md](import.md) explains the import.
+
+The 4M-row job hides a slower pass behind less overhead. With 12M rows and 150,000 features, at 13779a2 against 3a6c01a (three alternating
+runs): import 4.20, 4.33, 4.12 against 2.40, 2.27, 1.97; first job 2.30, 2.07, 2.14 against 3.17, 2.96, 2.43; repeated job 1.93, 1.88, 2.02 against
+1.70, 1.64, 1.14. In an earlier series a round took about 1.5 times as long, and the job had five of them instead of six.

@@ -114,6 +114,10 @@ traced run, a straggler's decoding and encoding lengthened each pass by 20% to 5
 evaluation each needed a second attempt, and there was one more pass. The scan for the Gram matrix made stragglers miss attempts;
 it now covers only their completed share.
 
+At e322d92, on 12M rows and 20 workers on five cores of a quiet machine, three consecutive pairs took 4.1 and 6.8, 4.1 and 11.4, and 6.0
+and 9.0 s. 3a6c01a took 2.3 and 2.8, 2.7 and 3.4, and 2.7 and 3.8 s. The worker that is slow during a statistics pass loses its rows, and had
+no trial within these jobs, so the series ended on 16 workers. An earlier trial at the start of a cold job was not tried.
+
 ### The leader
 
 | | Before | Now |
