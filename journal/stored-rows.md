@@ -32,7 +32,8 @@ for fingerprints, and every worker must pass.
 
 The independent check found that the name alone was too weak. After a lost disk, an interrupted restore left zero-byte files, or a log
 writer started again at its first name, and those partitions were deleted. A volume without an unmodified file now counts as
-overwritten only if every one of its files has a successor with rows. Two cases cannot be told from a user's intent: a new disk on which
+overwritten only if every one of its files has a successor with rows. A partial restore with `cp -p` passed for the old disk when ext4 reused
+an inode, so the fingerprint includes the change time. Two cases cannot be told from a user's intent: a new disk on which
 all names have been reused, and a disk that reverts to a snapshot. Keeping files that are newer than every remaining one would cover
 the second, but then `--replace` could not drop a bad newest file.
 

@@ -282,6 +282,19 @@ def test_reused_names_replace_a_volume_only_if_all_have_rows(
     assert not client.import_files("hours", "hours", on_workers=True, replace=True).deleted
 
 
+def test_replacement_keeps_what_a_partial_restore_omits(worker_files, tmp_path):
+    _, client, _ = worker_files
+    logs = tmp_path / "disk-1" / "hours"
+    logs.mkdir()
+    for hour in range(2):
+        write_libsvm(logs / f"hour-{hour}", *create_problem(60 + hour))
+    client.import_files("hours", "hours", on_workers=True)
+    backup = shutil.copy2(logs / "hour-0", tmp_path)
+    (logs / "hour-1").unlink()
+    shutil.copy2(backup, logs)  # As if the new file had received the old inode number.
+    assert not client.import_files("hours", "hours", on_workers=True, replace=True).deleted
+
+
 def test_replacement_moves_a_window_on_workers(
     shared_client, shared_import_directory, tmp_path, unique_name
 ):

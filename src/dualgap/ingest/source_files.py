@@ -24,7 +24,8 @@ FINGERPRINT_SAMPLE_BYTES = 2**16
 
 def inspect_file(path: Location, name: str) -> SourceFile:
     """The fingerprint includes both ends of the content, because machines that were started from
-    one image can give different files the same inode number and modification time.
+    one image can give different files the same inode number and modification time. A file that is
+    restored from a backup can differ only in its change time.
     """
     try:
         name.encode()
@@ -40,7 +41,7 @@ def inspect_file(path: Location, name: str) -> SourceFile:
             head = file.read(FINGERPRINT_SAMPLE_BYTES)
             file.seek(max(0, status.st_size - FINGERPRINT_SAMPLE_BYTES))
             tail = file.read(FINGERPRINT_SAMPLE_BYTES)
-    attributes = (status.st_ino, status.st_size, status.st_mtime_ns)
+    attributes = (status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
     return SourceFile(name, status.st_size, compute_digest(repr(attributes).encode() + head + tail))
 
 
