@@ -186,3 +186,44 @@ With 5,000 rows per worker from a few partitions, the cycle itself is unstable: 
 
 Centering the sparse features in the proximal metric, which would give the mean margin a `rho` of its own and replace the descent.
 A curvature-weighted metric for hinge loss. A bound that proves a last repair without applying it.
+
+# L1 with 400 workers
+
+Nothing in this section is in the release. The best candidate is commit 187d4a8, on the branch `method-peaks`. Figures are single runs
+of the product in one process. The candidate was chosen partly on the table's own seed, 6001, and on book_crossing.
+
+## Two causes
+
+1. The cycle sustains itself. If the workers' rows differ, a peak causes an error two rounds later, and that error raises the next
+   peak. In the lasso by advertiser, `F` grew from 0.04 to 0.8 between rounds 14 and 20. The safeguard then damps the rest of the job.
+2. The dual bound lags. From round 57 to 113 of that job `F` was below 3e-5 while the gap stayed above 0.2, and `rho_scale` fell by
+   under 1% per round. A smaller `rho`, dense or sparse, shortens this phase, which suggests a drift between collinear features.
+
+## Approaches
+
+| Approach | Result |
+|---|---|
+| Restore the acceleration as the error falls | Elastic net on 40 workers 99 to 58. The lasso by region on 100 workers still took over 100 |
+| Smaller peaks, and a third of the dense `rho`, for L1 | Lasso 76 by region and 70 by advertiser, elastic net 129. But logistic L1 on 64 workers: criteo 81, ag_news 93, raw counters over 130 |
+| That dense `rho` only once the error is small | ag_news 94 to 98, raw counters over 100 |
+| No larger dense `rho` after a stall | Hinge loss at 1e-9 failed, and with the next two changes also one hard input |
+| Reduce a peak unless `F` fell 16-fold in the last cycle, and lower `rho_scale` while `F` is below its share of the target | Lasso 67, 63, 107. But book_crossing with L1 took 241 and 148, and the lasso on raw counters 150 |
+| **The candidate:** that, with full peaks while `F` far exceeds the movements, and less decrease at a high row curvature | Below |
+
+| By hour, region, advertiser | 3a6c01a | Release | Candidate |
+|---|---|---|---|
+| Logistic, `l1*n` = 4 | 23, 21, 26 | 31, 51, 43 | 27, 37, 37 |
+| Elastic net | 40, 39, 38 | 43, 97, 299 | 43, 43, 70 |
+| Lasso | 59, 60, 64 | 89, 141, over 400 | 72, 60, 187 |
+
+The candidate meets every real-data target, and certifies the 300 hard inputs in at most 213 rounds. 1.5M rows of the Criteo schema on
+40 workers took 6 rounds cold and 3 warm, both in the release and with the candidate's predecessor.
+
+It was not merged because it fails one case of `test_round_counts.py`. With `l1*n` = 4 and `l2*n` = 0.1, the cold job falls from 15 to 14
+rounds and the warm one stays at 10, which exceeds the share of 0.7. A `warm_rho` of 0.15 for L1 gives 9, but costs two other warm starts
+three rounds each.
+
+## Size
+
+The solver has 6,173 lines against a target of 6,000. A search by name found no unused function. Commit 20b832c, on the same branch,
+removes 53 lines of duplicated kernels, but clears the sums three times more slowly (14 against 5 ms for 4M features).
