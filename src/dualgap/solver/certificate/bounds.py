@@ -27,7 +27,6 @@ from dualgap.solver.certificate.row_sums import (
 from dualgap.solver.kernels.arrays import Floats
 from dualgap.solver.kernels.fixed_point import EPSILON
 from dualgap.solver.method.column_sums import ColumnSums
-from dualgap.solver.method.penalty import compute_conjugate, compute_penalty
 from dualgap.solver.parameters import ColumnSummary, DualRepair
 from dualgap.solver.problem import Problem
 
@@ -85,8 +84,9 @@ def sum_column_terms(
         nonzero_count += weights[index] != 0
         if index >= unpenalized_count:
             magnitude = abs(shared[index]) + errors[index]
-            penalty += compute_penalty(weights[index], l1, l2)
-            conjugate += compute_conjugate(magnitude, l1, l2) if l2 else 0.0
+            penalty += abs(weights[index]) * (l1 + 0.5 * l2 * abs(weights[index]))
+            excess = max(magnitude - l1, 0.0)
+            conjugate += excess * excess / (2 * l2) if l2 else 0.0
             max_magnitude = max(max_magnitude, magnitude)
             product += shared[index] * weights[index]
     return penalty, conjugate, max_magnitude, product, margin_norm, nonzero_count

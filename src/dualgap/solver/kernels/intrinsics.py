@@ -91,6 +91,10 @@ cast_to_float: Callable[[Any], float] = _define_unary(
 
 
 @compile_inline_kernel
-def prefetch_element(array: Any, index: Any) -> None:
-    """index counts in the flattened array, and may be out of bounds."""
-    prefetch_address(np.int64(array.ctypes.data) + array.itemsize * np.int64(index), False)
+def prefetch_element(array: Any, index: Any, is_write: bool = False) -> None:
+    """Fetch array[index], which may be out of bounds."""
+    address = np.int64(array.ctypes.data) + array.strides[0] * np.int64(index)
+    if is_write:
+        prefetch_address(address, True)
+    else:
+        prefetch_address(address, False)

@@ -137,8 +137,7 @@ def _gather_rows(
 ) -> int:
     count = np.uint64(0)
     for index in range(len(numbers)):
-        upcoming = numbers[min(index + _LOOKAHEAD, len(numbers) - 1)]
-        prefetch_element(source, source.shape[1] * np.int64(upcoming))
+        prefetch_element(source, numbers[min(index + _LOOKAHEAD, len(numbers) - 1)])
         union = 0
         for limb in range(len(limbs)):
             limbs[limb, count] = value = source[numbers[index], np.uint64(first_limb + limb)]

@@ -63,7 +63,7 @@ def create_zeros(typing_context: Any, dtype: Any, lane_count: Any) -> Any:
 
 @_define_intrinsic
 def load_lanes(typing_context: Any, array: Any, start: Any, count: Any) -> Any:
-    """Return the float64 elements from start on in the first count lanes, and 0 in the others."""
+    """Return the float64 array.flat[start:] in the first count lanes, and 0 in the others."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         vector = context.get_value_type(signature.return_type)
@@ -75,17 +75,6 @@ def load_lanes(typing_context: Any, array: Any, start: Any, count: Any) -> Any:
 
     assert array.dtype == types.float64
     return _VectorType(types.float64)(array, types.int64, types.int64), generate_code
-
-
-@_define_intrinsic
-def load_vector(typing_context: Any, array: Any, start: Any) -> Any:
-    """Return LANE_COUNT float64 elements from start on, counted in the flattened array."""
-
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        vector = context.get_value_type(signature.return_type)
-        return builder.load(get_address(context, builder, signature, arguments, vector), align=1)
-
-    return _VectorType(types.float64)(array, types.int64), generate_code
 
 
 @_define_intrinsic

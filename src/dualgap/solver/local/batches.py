@@ -29,7 +29,7 @@ from dualgap.solver.kernels.intrinsics import create_pointer, prefetch_address, 
 from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
     create_zeros,
-    load_vector,
+    load_lanes,
     store_vector,
     sum_elements,
 )
@@ -121,15 +121,15 @@ def prefetch_rows(
         prefetch_address(rows[np.uint64(index + ROW_DISTANCE), ADDRESS] + 64 * line, False)
     entries = read_entries(rows[np.uint64(index + _RECORD_DISTANCE), ADDRESS])
     for entry in range(entries.shared_count):
-        _prefetch_record(shared, entries.shared[entry], is_write)
+        prefetch_element(shared, entries.shared[entry], is_write)
     for entry in range(0 if is_spread is None else entries.unspread_count):
         number = entries.private[entry]
-        _prefetch_record(private if is_private(number, is_spread) else shared, number, is_write)
+        prefetch_element(private if is_private(number, is_spread) else shared, number, is_write)
     for entry in range(min(entries.private_count, _UNCACHED_ENTRY_COUNT)):
-        _prefetch_record(private, entries.private[entry], is_write)
+        prefetch_element(private, entries.private[entry], is_write)
     for entry in range(entries.valued_count):
         number = entries.valued[entry]
-        _prefetch_record(private if is_private(number, is_spread) else shared, number, is_write)
+        prefetch_element(private if is_private(number, is_spread) else shared, number, is_write)
     return entries
 
 
@@ -137,16 +137,7 @@ def prefetch_rows(
 def prefetch_slots(entries: Entries, private: Integers, shared: Integers) -> None:
     for entry in range(entries.valued_count):
         slot = entries.slots[entry]
-        _prefetch_record(private if slot < PRIVATE_COUNT else shared, slot, True)
-
-
-@compile_inline_kernel
-def _prefetch_record(records: Any, number: int, is_write: bool) -> None:
-    address = np.int64(records.ctypes.data) + records.strides[0] * number
-    if is_write:
-        prefetch_address(address, True)
-    else:
-        prefetch_address(address, False)
+        prefetch_element(private if slot < PRIVATE_COUNT else shared, slot, True)
 
 
 @compile_kernel()
@@ -303,7 +294,8 @@ def transform_dense(transposed: Floats, dense: Floats, size: int, result: Floats
         for lane in range(0, width, LANE_COUNT):
             first = second = third = fourth = create_zeros(np.float64, LANE_COUNT)
             for column in range(len(dense)):
-                factors, values = load_vector(transposed, column * width + lane), dense[column]
+                factors = load_lanes(transposed, column * width + lane, LANE_COUNT)
+                values = dense[column]
                 first = first + factors * values[np.uint64(index)]
                 second = second + factors * values[np.uint64(index + 1)]
                 third = third + factors * values[np.uint64(index + 2)]

@@ -27,7 +27,7 @@ from dualgap.solver.kernels.vectors import (
     LANE_COUNT,
     create_zeros,
     load_fields,
-    load_vector,
+    load_lanes,
     store_vector,
     sum_elements,
     sum_lanes,
@@ -58,13 +58,13 @@ from dualgap.solver.local.batches import (
     transform_dense,
 )
 from dualgap.solver.local.matrix import PRIVATE_COUNT, Entries, RowTable, read_entries
+from dualgap.solver.method.columns import apply_soft_threshold
 from dualgap.solver.method.losses import (
     compute_coordinate_step,
     compute_dual_slack,
     compute_matching_margin,
     estimate_rounding_residual,
 )
-from dualgap.solver.method.penalty import apply_soft_threshold
 from dualgap.solver.parameters import DualRepair
 
 # All that the pass needs for one feature, in half a cache line. weight is that of the base model.
@@ -199,9 +199,9 @@ def _take_steps(
         sums = _sum_row(entries, settings, state, private, common)
         changes = squares = create_zeros(np.float64, LANE_COUNT)
         for lane in range(0, width, LANE_COUNT):
-            values = load_vector(transformed, index * width + lane)
-            model_change = load_vector(model.slopes, lane) * private + load_vector(offsets, lane)
-            changes = changes + values * model_change
+            values = load_lanes(transformed, index * width + lane, LANE_COUNT)
+            slopes = load_lanes(model.slopes, lane, LANE_COUNT)
+            changes = changes + values * (slopes * private + load_lanes(offsets, lane, LANE_COUNT))
             squares = squares + values * values
         margin, weight = batch[MARGIN + index] + sums[0], batch[WEIGHT + index]
         local_margin = margin + sums[1] + sum_lanes(changes)
@@ -235,8 +235,8 @@ def _take_steps(
             duals[np.uint64(rows[np.uint64(start + index), POSITION])] = np.int64(old_dual + change)
             dense_step = change * (settings.rows.dual_unit * model.gain)
             for lane in range(0, width, LANE_COUNT):
-                values = load_vector(transformed, index * width + lane)
-                store_vector(offsets, lane, load_vector(offsets, lane) + values * dense_step)
+                values = load_lanes(transformed, index * width + lane, LANE_COUNT) * dense_step
+                store_vector(offsets, lane, load_lanes(offsets, lane, LANE_COUNT) + values)
             _update_records(settings, entries, old_dual, change, state)
 
 

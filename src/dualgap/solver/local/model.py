@@ -60,8 +60,10 @@ class ShardLists:
         def merge_keys(shard: int) -> None:
             added = np.concatenate([keys[ends[shard] : ends[shard + 1]] for keys, ends in groups])
             added.sort()
-            merged = _merge_keys(self.positions[shard], self.numbers[shard], added)
-            self.positions[shard], self.numbers[shard] = merged
+            known = self.positions[shard].astype(np.uint64) << 32 | self.numbers[shard]
+            keys = np.concatenate([known, added]) if len(known) else added
+            keys.sort(kind="stable")  # Timsort merges the two ascending runs in linear time.
+            self.numbers[shard], self.positions[shard] = keys.view("<u4").reshape(-1, 2).T.copy()
 
         features, shard_count = self._numbering.get_features(), len(self.positions)
         if self.count < len(features):
@@ -120,7 +122,7 @@ class LocalModel:
             self._applied, self.pass_inputs, self._touched_count = (), None, 0
         if self._touched_count < count:
             words = self.records.view(np.int64).reshape(-1, 4)[self._touched_count : count]
-            threads.map_items(_clear_limbs, np.array_split(words, threads.count))
+            threads.copy_array(words, 0)
             self._touched_count = count
 
     def clear_sums(self) -> SparseSums:
@@ -128,9 +130,7 @@ class LocalModel:
         self.pass_inputs = None
         self.reserve_records()
         words = self.records.view(np.int64).reshape(-1, 4)[: self._matrix.numbering.count]
-        self._matrix.threads.map_items(
-            _clear_limbs, np.array_split(words, self._matrix.threads.count)
-        )
+        self._matrix.threads.copy_array(words[:, 1:], 0)
         return SparseSums(words, np.zeros((self._matrix.slots.count, VALUED_LIMB_COUNT), np.int64))
 
     def apply_payloads(
@@ -230,27 +230,6 @@ def _group_keys(
         keys[offsets[shard]] = np.int64(features[number] // divisor) << 32 | number
         offsets[shard] += 1
     return keys, offsets
-
-
-@compile_kernel()
-def _merge_keys(positions: Indices, numbers: Indices, keys: Words) -> tuple[Indices, Indices]:
-    """Return positions and numbers with those of the ascending keys inserted."""
-    count, old, new = len(positions) + len(keys), 0, 0
-    merged_positions, merged_numbers = np.empty(count, np.uint32), np.empty(count, np.uint32)
-    for index in range(count):
-        if old == len(positions) or (new < len(keys) and keys[new] >> 32 < positions[old]):
-            merged_positions[index], merged_numbers[index] = keys[new] >> 32, keys[new]
-            new += 1
-        else:
-            merged_positions[index], merged_numbers[index] = positions[old], numbers[old]
-            old += 1
-    return merged_positions, merged_numbers
-
-
-@compile_kernel()
-def _clear_limbs(words: Integers) -> None:
-    for number in range(len(words)):
-        words[number, 1] = words[number, 2] = words[number, 3] = 0
 
 
 @compile_kernel()

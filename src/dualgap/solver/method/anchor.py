@@ -7,8 +7,7 @@ import numpy as np
 
 from dualgap.kernels import compile_kernel
 from dualgap.solver.kernels.arrays import Floats, Singles
-from dualgap.solver.method.columns import compute_column
-from dualgap.solver.method.penalty import apply_soft_threshold
+from dualgap.solver.method.columns import apply_soft_threshold, compute_column
 from dualgap.solver.parameters import AnchorRule, ProximalParameters
 
 # The rows of an anchor. CENTER is c of the next step, SOLUTION the last z before its rounding, and

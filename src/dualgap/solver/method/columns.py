@@ -77,6 +77,11 @@ def compute_solver_l1(proximal: ProximalParameters, hessian: float) -> float:
 
 
 @compile_kernel(forceinline=True)
+def apply_soft_threshold(value: float, threshold: float) -> float:
+    return value - min(threshold, max(-threshold, value))
+
+
+@compile_kernel(forceinline=True)
 def _round_spacing(spacing: float) -> float:
     return cast_to_float(cast_to_bits(max(spacing, _MIN_SPACING)) & _EXPONENT_MASK)
 
