@@ -68,6 +68,54 @@ partition, the same absent workers were logged as evicted every 0.1 s.
 The 100,000 seeds were not repeated after the fixes. Without a failure ran 5,000 new seeds at `df14c8e` (from 9,000,000),
 and at `9424e70` 5,000 (from 7,400,000) and 2,000 of the variant.
 
+### Third run, at `8565a35`
+
+Its raw records are lost, so this is only what its tester reported: on 32 machines, no violation in 78,204 reads and 1,614 gaps,
+and 30,400 seeds passed. It found a liveness defect: `gather_results` lost a cancellation. `82a8a89` fixed that.
+
+### Fourth run, at `69c9d65`, on one machine
+
+**The final source was not checked on separate machines**: the tester missed the time reserved for them. The same 31 nodes ran as
+processes on 24 cores instead, for 225 s, with 947,150 rows. That covers no partition and no power loss; since `8565a35`, only the
+simulator has dropped unsynced writes.
+
+Faults: 5 workers paused; 5 killed; the leader killed, then paused; a member and a server killed while another member, server and
+worker restart with old disks; all nodes killed; a member and a server paused while others restart empty; 12 workers killed; all
+servers killed; all members restarted empty.
+
+No violation, in 67,729 answered reads (3,361 were refused), 2,096 gaps (all recomputed), 61 jobs and audits, 24 warm starts and
+28 suspensions. `primal` exceeded `P(w)` by at most 2.3e-10 (relative). The blocks of 5 of 17 workers were reloaded in 0.62 s when
+paused and 0.25 s when killed, with a deadline of 1 s. The longest times without a read and without a version were 4.6 s and 6.2 s.
+Another client ran 16 `import --on-workers --replace` during the faults. In all 24 evaluations of those datasets, the row count and
+log loss equalled SciPy's on the files. In a rehearsal's history, the checker again reported the six planted errors.
+
+Seeds 31,000,000 to 31,099,999 all passed, with 2,156,965 commits, at 0.23 CPU-seconds each.
+
+### `import --on-workers --replace` after a loss of files
+
+The CLI ran 21 cases. Two workers have two imported files each, and their files change, or one stops, before the next replacement.
+
+| Case that deleted rows which existed nowhere else | At `69c9d65` |
+|---|---|
+| A new disk has empty files with the old names | Fixed by `13779a2` |
+| A new disk reuses one old name for new rows | Fixed by `13779a2` |
+| One file is restored with its modification time, and gets its old inode | Fixed: the fingerprint includes `st_ctime_ns` |
+| One file of an intact disk is truncated to 0 bytes | Still deleted, like a removed file |
+| All of a disk's names have new rows | Still deleted, as documented. A new disk that reuses every name looks the same |
+| A disk reverts to a snapshot (by reading only) | Looks like a removal of the newer files; documented |
+
+## Review of the checks that changed since `df14c8e`
+
+| Change | As strict? |
+|---|---|
+| `tests/faults`, `tests/simulation` | Yes, or stricter, by reading |
+| The mixed load's background job has `l2 = 0.001/n` | Yes. Its gap is still 6.5e-7 after 1,200 rounds, and no check changed |
+| The constant-column test sums three sizes | Yes on average: they share the former allowance of 2 rounds, although one can offset another. The old assertion holds at each of 12 sizes |
+| `test_node_errors.py` fails both pull paths | Yes. One is the other's fallback, and the assertions are unchanged |
+| The `table` case of `test_leader_work.py` was removed | No. Restored; it fails if `BlockTableCache` does not yield between partitions |
+| `test_certificate_does_not_wait_for_a_straggler` slows its worker 60-fold | Narrower. With the old factor the worker finishes its scan, so the old test fails |
+| The test of a trial share sets `IDLE_ROUNDS = 1` | No. The product uses 4, with which the worker gets no trial within the test's job. Open |
+
 ## Review of the checks that changed since `3a6c01a`
 
 | Change | As strict? |
@@ -82,6 +130,7 @@ and at `9424e70` 5,000 (from 7,400,000) and 2,000 of the variant.
 
 ## Not checked
 
-TLS, SQLite, full or corrupt disks and clock skew on real machines; `import --on-workers`; penalty selection; backup,
+On separate machines: the source after `8565a35`, TLS, SQLite, full or corrupt disks, clock skew and `import --on-workers`.
+Anywhere: penalty selection; backup,
 restore and upgrades; the bound on disk use; full-size data, where a round takes seconds and not 0.1 s. Promise 5 was
 timed only for a job without competition. The simulator's own seeds have no priorities, no decay and no threads.
