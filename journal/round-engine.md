@@ -114,6 +114,10 @@ At `85d260c`, with one worker throttled from the end of the import.
 
 A steady round took 4.6 s: 2.35 s on the median worker, 1.2 s more on the slowest, and 1.0 s for the step and the commit.
 
+The README and docs/performance.md show this run. Later changes, among them the allocation per block and the momentum after a loss of
+workers, have run only on proxies. At `e322d92`, with four workers of 40M rows, one of them slow, 1e7 features and five servers: import 46 s,
+cold job 23 s, warm job 6.4 s.
+
 1,000 single-threaded workers on 50 machines, with 4e8 rows, 5e6 features and 16 servers, at `e692d3f`: import 63 s, cold job 63 s in 10
 rounds, move 8 s, warm job 25.5 s in 3 rounds, no eviction or absence, and a read p99 of 0.4 to 0.5 s. The median worker needs 0.5 s of a
 4.3 s round. The rest is the servers' links, because every worker pulls the whole model.
