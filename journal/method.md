@@ -189,7 +189,7 @@ A curvature-weighted metric for hinge loss. A bound that proves a last repair wi
 
 # L1 with 400 workers
 
-Nothing in this section is in the release. The best candidate is commit 187d4a8, on the branch `method-peaks`. Figures are single runs
+Nothing in this section is in the release. The best candidate is commit 187d4a8. Figures are single runs
 of the product in one process. The candidate was chosen partly on the table's own seed, 6001, and on book_crossing.
 
 ## Two causes
@@ -225,5 +225,5 @@ three rounds each.
 
 ## Size
 
-The solver has 6,173 lines against a target of 6,000. A search by name found no unused function. Commit 20b832c, on the same branch,
+The solver has 6,173 lines against a target of 6,000. A search by name found no unused function. The candidate's parent, 20b832c,
 removes 53 lines of duplicated kernels, but clears the sums three times more slowly (14 against 5 ms for 4M features).
