@@ -55,3 +55,9 @@ def test_partition_of_release_0_1_0_needs_every_worker(listing, expected):
     stored = [create_partition(name) for name in ("rotated", "first", "second")]
     volumes = WorkerVolumes(stored, {"a": create_listing(first=1), "b": listing})
     assert bool(volumes.list_replaceable(stored[:1], {"first", *listing.devices})) == expected
+
+
+def test_volume_of_a_concurrent_import_is_not_overwritten():
+    added = import_listing(create_listing(log=1), ("a",))
+    volumes = WorkerVolumes([], {"a": FileListing(), "b": create_listing(other=1)})
+    assert not volumes.list_replaceable(added, {"other"})

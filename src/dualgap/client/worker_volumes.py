@@ -61,7 +61,8 @@ class WorkerVolumes:
         }
 
         def rules_out_loss(node_id: str, volume_id: str) -> bool:
-            is_overwritten = self._names_by_id[volume_id] <= successors[node_id]
+            names = self._names_by_id[volume_id]  # Empty if a concurrent import added the volume.
+            is_overwritten = bool(names) and names <= successors[node_id]
             return is_overwritten or volume_id in self._present_ids[node_id]
 
         def is_replaceable(part: Partition) -> bool:
