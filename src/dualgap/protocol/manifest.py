@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
+from typing import ClassVar
 
 import msgspec
 import numpy as np
@@ -31,6 +32,7 @@ class Plan(msgspec.Struct, frozen=True):
     Any other begins at the WeightIndex starting_weights, and may inherit that job's duals.
     """
 
+    record_version: ClassVar[int] = 2
     job_id: str
     problem: Problem
     specification: FeatureSpecification

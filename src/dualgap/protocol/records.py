@@ -1,6 +1,6 @@
 """Stored records. The root is the only entry point; everything else is an immutable blob."""
 
-from typing import Literal
+from typing import ClassVar, Literal
 
 import msgspec
 
@@ -54,6 +54,7 @@ class Partition(msgspec.Struct, frozen=True):
 class Dataset(msgspec.Struct, frozen=True):
     """Blob: partitions in import order."""
 
+    record_version: ClassVar[int] = 2
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
 
@@ -215,6 +216,7 @@ class Root(msgspec.Struct, frozen=True):
     forgotten_response_count older ones have been removed from it.
     """
 
+    record_version: ClassVar[int] = 2
     sequence: int = 0
     epoch: int = 0
     leader: str = ""

@@ -1,4 +1,8 @@
-"""The stored form of a Struct: one format version byte, followed by msgpack."""
+"""The stored form of a Struct: one format version byte, followed by msgpack.
+
+The version is 1 unless the Struct has a class variable record_version. A type has a higher one if
+an earlier release, which ignores unknown fields, would misread it or drop them in a rewrite.
+"""
 
 from typing import NamedTuple, Self, TypeVar
 
@@ -9,11 +13,11 @@ from dualgap.storage.digests import Buffer, Digest, compute_digest
 
 Record = TypeVar("Record")
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 def encode_record(record: msgspec.Struct) -> bytes:
-    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(record)
+    return bytes([getattr(record, "record_version", 1)]) + msgspec.msgpack.encode(record)
 
 
 class EncodedRecord(NamedTuple):
@@ -29,10 +33,10 @@ class EncodedRecord(NamedTuple):
 
 
 def decode_record(content: Buffer, record_type: type[Record]) -> Record:
-    if content[0] != FORMAT_VERSION:
+    if not 1 <= content[0] <= FORMAT_VERSION:
         raise FormatVersionError(
             f"stored {record_type.__name__} has format_version={content[0]}, "
-            f"this release reads format_version={FORMAT_VERSION}"
+            f"this release reads up to format_version={FORMAT_VERSION}"
         )
     try:
         return msgspec.msgpack.decode(memoryview(content)[1:], type=record_type)
