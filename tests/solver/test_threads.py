@@ -1,6 +1,7 @@
 """Packed rows and threaded passes."""
 
 import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -68,3 +69,17 @@ def test_threads_converge_when_the_rows_of_a_feature_are_consecutive():
         for count in (1, 8)
     )
     assert threaded <= 2 * single < 60
+
+
+def test_no_item_runs_if_a_thread_cannot_start(monkeypatch):
+    submit, futures, started_items = ThreadPoolExecutor.submit, [], []
+
+    def submit_and_fail(*arguments):
+        futures.append(submit(*arguments))
+        raise RuntimeError("can't start new thread")
+
+    monkeypatch.setattr(ThreadPoolExecutor, "submit", submit_and_fail)
+    with pytest.raises(RuntimeError):
+        Threads(2).map_items(started_items.append, range(4))
+    futures[0].result()
+    assert started_items == []

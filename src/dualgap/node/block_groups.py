@@ -7,6 +7,7 @@ from dualgap.data.rows import Rows, concatenate_rows
 from dualgap.data.sampling import correct_rows
 from dualgap.protocol.manifest import Block
 from dualgap.solver.kernels.threads import Threads
+from dualgap.solver.local.fingerprints import compute_decoded_fingerprints
 from dualgap.solver.local.matrix import BlockGroup
 from dualgap.storage.digests import Buffer
 
@@ -22,7 +23,10 @@ def decode_groups(
 
     def decode_group(members: list[Block]) -> BlockGroup:
         rows = decode_blocks([contents[block.key] for block in members])
-        return BlockGroup(rows, {block.key: block.reference.row_count for block in members})
+        keys = [block.key for block in members]
+        row_counts = [block.reference.row_count for block in members]
+        columns = row_counts, compute_decoded_fingerprints(rows, row_counts)
+        return BlockGroup(rows, *(dict(zip(keys, column, strict=True)) for column in columns))
 
     return threads.map_items(decode_group, split_blocks(blocks, GROUP_BYTES))
 

@@ -9,7 +9,8 @@ from dualgap.data.rows import Rows
 from dualgap.data.summary import summarize_rows
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_scanner import never_expire
-from dualgap.solver.local.matrix import BlockSelection
+from dualgap.solver.local.fingerprints import compute_decoded_fingerprints
+from dualgap.solver.local.matrix import BlockGroup, BlockSelection
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
@@ -25,13 +26,16 @@ def load_kernels() -> None:
     summary = replace(summarize_rows(rows), dense_columns=())
     problem = create_problem(Objective("logistic", 0.1, 0.1, True), "anchored", 1e-9, summary, 4, 1)
     solver, state = WorkerSolver((), Threads()), create_solver_state(problem)
-    solver.matrix.add_blocks({0: decode_block(encode_block(rows))})
+    rows, selection = decode_block(encode_block(rows)), [BlockSelection(0)]
+    (fingerprint,) = compute_decoded_fingerprints(rows, [2])
+    solver.add_groups([BlockGroup(rows, {0: 2}, {0: fingerprint})], selection, None)
+    solver.verify_state(problem, selection)
     shard = create_shard_state(problem, 0, np.zeros(0, np.int64), np.zeros(0))
     duals = np.full(2, UNSET_DUAL)
     for _ in range(2):
         parameters = replace(plan_step(problem, state), measures_gram=True)
         payloads = [ModelPayloads(*shard.parts[:2])]
-        step = StepInput(problem, parameters, payloads, [BlockSelection(0)], duals)
+        step = StepInput(problem, parameters, payloads, selection, duals)
         if parameters.is_statistics:
             result = solver.compute_statistics(step, never_expire)
             duals = np.asarray(result.duals)

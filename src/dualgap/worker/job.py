@@ -21,7 +21,12 @@ from dualgap.protocol.messages import (
     WorkerResult,
 )
 from dualgap.solver.local.model import ModelPayloads
-from dualgap.solver.local.worker_solver import StepInput, StepResult
+from dualgap.solver.local.worker_solver import (
+    StateMismatchError,
+    StepInput,
+    StepResult,
+    WorkerSolver,
+)
 from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
@@ -77,6 +82,10 @@ class WorkerJob:
         except ShardUnavailableError as error:
             is_internal = isinstance(error.__cause__, InternalError)
             return TransferFailure(str(error), error.address, is_internal_error=is_internal)
+        except StateMismatchError as error:
+            # The next attempt reads the rows and the duals from storage.
+            await self._store.release_blocks(lambda _: True, self._problem.dense_features)
+            return TransferFailure(str(error), None, is_internal_error=True)
         except UnavailableError as error:
             return TransferFailure(str(error), None, isinstance(error, DiskFullError))
 
@@ -99,13 +108,13 @@ class WorkerJob:
         with TaskSet() as tasks:
             async with store.lock:
                 if not store.has_blocks(selected):
-                    raise UnavailableError("another job has replaced the rows of this attempt")
+                    raise UnavailableError("the rows of this attempt were released")
                 if len(duals) > 1:
-                    duals = [await run_blocking(store.solver.concatenate_duals, duals)]
+                    duals = [await store.run_solver(WorkerSolver.concatenate_duals, duals)]
                 step = StepInput(
                     self._problem, request.parameters, payloads, selected.items, *duals
                 )
-                result = await run_blocking(self._compute_result, control, step, timer)
+                result = await store.run_solver(self._compute_result, control, step, timer)
                 # The duals are the larger transfer, so they leave while the updates are encoded.
                 transfers: list[Awaitable[object]] = []
                 if staged := await self._stage_duals(request, step, selected, result):
@@ -113,7 +122,7 @@ class WorkerJob:
                     put = self._blobs.put_blob(dual_content, request.stamp, request.timeout)
                     transfers.append(tasks.start_task(put))
                 if request.phase == "pass":
-                    result = await run_blocking(store.solver.encode_updates, result)
+                    result = await store.run_solver(WorkerSolver.encode_updates, result)
             timer.end_phase("encode")
             if not request.is_evaluation:
                 transfers.append(self._exchange.push_updates(control, result.updates))
@@ -136,7 +145,7 @@ class WorkerJob:
                 "model_bytes": model_byte_count,
                 "update_bytes": sum(map(len, result.updates)),
                 "dual_bytes": len(dual_content),
-                "touched_features": store.solver.matrix.numbering.count,
+                "touched_features": store.count_features(),
             },
             sent_byte_count=self._context.network.sent_byte_count,
         )
@@ -169,14 +178,15 @@ class WorkerJob:
         last_updates = updates if request.phase == "pass" else None
         async with store.lock:
             if store.has_blocks(selected):
-                await run_blocking(
-                    store.solver.apply_model, self._problem, payloads, selected.items, last_updates
+                await store.run_solver(
+                    WorkerSolver.apply_model, self._problem, payloads, selected.items, last_updates
                 )
 
     def _compute_result(
-        self, control: AttemptControl, step: StepInput, timer: PhaseTimer
+        self, solver: WorkerSolver, control: AttemptControl, step: StepInput, timer: PhaseTimer
     ) -> StepResult:
-        request, solver = control.request, self._store.solver
+        request = control.request
+        solver.verify_state(step.problem, step.selection)
         if request.phase != "pass":
             solver.prepare_scan(step)
             timer.end_phase("decode")

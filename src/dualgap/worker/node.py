@@ -128,9 +128,11 @@ class Worker:
 
     async def _preload_blocks(self, request: PreloadBlocks) -> LoadReport:
         start_time = await self._start_load()
-        # A job that has no rows here yet has already fixed their layout.
-        dense_features = None if self._job else request.dense_features
-        byte_count = await self._store.preload_rows(request.blocks, dense_features)
+        async with self._job_lock:
+            # A job that has no rows here yet has already fixed their layout.
+            if self._job is None:
+                await self._store.propose_layout(request.dense_features)
+        byte_count = await self._store.preload_rows(request.blocks)
         return LoadReport(byte_count, get_loop_time() - start_time)
 
     async def _revise_attempt(self, request: ReviseAttempt) -> None:

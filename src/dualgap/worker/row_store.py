@@ -1,8 +1,10 @@
 """A worker's rows and duals in memory, by Block.key. All of it is a cache of stored state."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Mapping, Sequence
 from itertools import accumulate, pairwise
+from typing import Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 
@@ -18,6 +20,10 @@ from dualgap.solver.local.worker_solver import WorkerSolver
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import Digest
+
+logger = logging.getLogger(__name__)
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
 
 READ_TIMEOUT = 60.0
 # One batch is decoded while the next is in transit, so batches are only as large as is needed to
@@ -47,13 +53,14 @@ class Selection:
 
 
 class RowStore:
-    """Hold lock while using solver."""
+    """blocks are those of the solver, whose rows have the layout for dense_features."""
 
     def __init__(self, context: NodeContext, blobs: BlobClient, block_cache: BlockCache) -> None:
         self.threads = Threads(context.thread_count)
-        self.solver = WorkerSolver((), self.threads)
+        self.dense_features: tuple[int, ...] = ()
         self.lock = asyncio.Lock()
         self.blocks: dict[int, Block] = {}
+        self._solver: WorkerSolver | None = None
         self._context = context
         self._blobs = blobs
         self._block_cache = block_cache
@@ -66,34 +73,72 @@ class RowStore:
             selected.checked_blocks = self.blocks
         return selected.checked_blocks is self.blocks
 
+    def count_features(self) -> int:
+        return self._solver.matrix.numbering.count if self._solver else 0
+
+    async def run_solver(
+        self,
+        function: Callable[Concatenate[WorkerSolver, Parameters], Result],
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> Result:
+        """Call function with the solver in a thread. The caller must hold lock.
+
+        Unless function returns, the solver and its rows are discarded. A cancellation does not
+        interrupt function, but it hides an exception.
+        """
+        solver = self._solver = self._solver or WorkerSolver(self.dense_features, self.threads)
+        has_returned = False
+
+        def call_function() -> Result:
+            nonlocal has_returned
+            result = function(solver, *args, **kwargs)
+            has_returned = True
+            return result
+
+        try:
+            return await run_blocking(call_function)
+        except BaseException as error:
+            if not has_returned:
+                self._discard_solver()
+                logger.warning("solver_state_discarded error=%r", error)
+            raise
+
+    def _discard_solver(self) -> None:
+        self._solver, self.blocks = None, {}
+
     async def release_blocks(
         self, is_released: Callable[[int], bool], dense_features: tuple[int, ...] | None = None
     ) -> None:
         """Release the selected keys, or all blocks if their layout is not for dense_features."""
         async with self._load_lock, self.lock:
-            matrix = self.solver.matrix
-            dense_features = matrix.dense_features if dense_features is None else dense_features
+            if dense_features is not None and dense_features != self.dense_features:
+                self._discard_solver()
+                self.dense_features = dense_features
+            for parts in self._duals.values():
+                parts[:] = [part for part in parts if not all(map(is_released, part.keys))]
+            if self._solver is None:
+                return
+            matrix = self._solver.matrix
             kept = {key: block for key, block in self.blocks.items() if not is_released(key)}
             count = sum(block.reference.nonzero_count for block in kept.values())
             removed_count = sum(block.nonzero_count for block in matrix.blocks.values()) - count
-            is_worn = matrix.removed_nonzero_count + removed_count >= MAX_TURNOVER * count
-            removed_keys, self.blocks = self.blocks.keys() - kept, kept
-            for parts in self._duals.values():
-                parts[:] = [part for part in parts if not all(map(is_released, part.keys))]
-            if is_worn or dense_features != matrix.dense_features:
-                self.solver, self.blocks = WorkerSolver(dense_features, self.threads), {}
+            if matrix.removed_nonzero_count + removed_count >= MAX_TURNOVER * count:
+                self._discard_solver()
             else:
-                await run_blocking(self.solver.remove_blocks, removed_keys)
+                removed_keys, self.blocks = self.blocks.keys() - kept, kept
+                await self.run_solver(WorkerSolver.remove_blocks, removed_keys)
 
-    async def preload_rows(
-        self, blocks: Sequence[Block], dense_features: tuple[int, ...] | None
-    ) -> int:
-        """Like load_rows, for an import. A job with other dense features reads the rows again."""
-        is_changed = dense_features not in (None, self.solver.matrix.dense_features)
+    async def propose_layout(self, dense_features: tuple[int, ...]) -> None:
+        """Adopt the layout of an import, if that is cheap. No job may exist or start meanwhile."""
+        is_changed = dense_features != self.dense_features
         # Rows that a job has used keep their layout, which a warm start will inherit.
         if is_changed and not (any(self._duals.values()) or self._load_lock.locked()):
             await self.release_blocks(lambda _: False, dense_features)
-        available = self._context.memory_byte_count
+
+    async def preload_rows(self, blocks: Sequence[Block]) -> int:
+        """Like load_rows, for an import. A job with other dense features reads the rows again."""
+        blocks, available = self._list_missing_blocks(blocks), self._context.memory_byte_count
         if available and self._estimate_bytes(blocks) > MAX_PRELOADED_MEMORY_SHARE * available:
             return 0
         return await self.load_rows(blocks, None)
@@ -103,7 +148,7 @@ class RowStore:
         if all(block.key in self.blocks for block in blocks):
             return 0
         async with self._load_lock:
-            missing = [block for block in blocks if block.key not in self.blocks]
+            missing = self._list_missing_blocks(blocks)
             required, available = self._estimate_bytes(missing), self._context.memory_byte_count
             require_memory(
                 required, available, "the assigned rows", f"worker {self._context.node_id} has"
@@ -166,12 +211,17 @@ class RowStore:
     def stage_duals(self, state: Digest | None, duals: DualArray) -> None:
         self._duals.setdefault(state, []).append(duals)
 
+    def _list_missing_blocks(self, blocks: Sequence[Block]) -> list[Block]:
+        """Return one block for each missing key. Concurrent imports of a file repeat its keys."""
+        missing = {block.key: block for block in blocks if block.key not in self.blocks}
+        return list(missing.values())
+
     def _estimate_bytes(self, added: Sequence[Block]) -> int:
         references = [block.reference for block in (*self.blocks.values(), *added)]
         return estimate_row_bytes(
             sum(reference.row_count for reference in references),
             sum(reference.nonzero_count for reference in references),
-            len(self.solver.matrix.dense_features),
+            len(self.dense_features),
         )
 
     async def _load_batch(
@@ -181,14 +231,16 @@ class RowStore:
         next_turn: asyncio.Event,
         labels: tuple[float, float] | None,
     ) -> None:
-        def add_groups() -> None:
-            self.solver.add_groups(groups, list(map(select_block, blocks)), labels)
-            self.blocks = self.blocks | {block.key: block for block in blocks}
+        def add_groups(solver: WorkerSolver) -> None:
+            solver.add_groups(groups, list(map(select_block, blocks)), labels)
+            # An executor that fails to start a thread raises, but may still run the call later.
+            if solver is self._solver:
+                self.blocks = self.blocks | {block.key: block for block in blocks}
 
         locations = [block.reference.location for block in blocks]
         buffers = await self._block_cache.get_ranges(locations, READ_TIMEOUT)
         groups = await run_blocking(decode_groups, blocks, buffers, self.threads)
         await turn.wait()
         async with self.lock:
-            await run_blocking(add_groups)
+            await self.run_solver(add_groups)
         next_turn.set()

@@ -1,7 +1,7 @@
 """Runs kernels, which release the GIL, on all of a worker's threads."""
 
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
@@ -40,7 +40,8 @@ class Threads:
 
         items advances, under a lock, only when a thread is ready for its next element.
         """
-        pending, lock, results = enumerate(items), threading.Lock(), dict[int, Result]()
+        pending: Iterator[tuple[int, Item]] = iter(())
+        lock, results = threading.Lock(), dict[int, Result]()
 
         def run_thread(thread: int) -> None:
             while True:
@@ -51,7 +52,9 @@ class Threads:
                 results[task[0]] = function(thread, task[1])
 
         others = range(1, min(self.count, max_thread_count))
-        futures = [self._executor.submit(run_thread, thread) for thread in others]
+        with lock:  # If submit raises, the calls that it has queued find no item.
+            futures = [self._executor.submit(run_thread, thread) for thread in others]
+            pending = enumerate(items)
         try:
             run_thread(0)
         finally:

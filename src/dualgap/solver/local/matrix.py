@@ -75,11 +75,13 @@ class BlockSelection(NamedTuple):
 class BlockGroup(NamedTuple):
     """The rows of several blocks in order, and the row count of each by its key.
 
-    Small blocks would spend their time in Python, so they are packed together.
+    Small blocks would spend their time in Python, so they are packed together. A worker
+    contributes only blocks that have fingerprints, which are those of fingerprints.py by key.
     """
 
     rows: Rows
     row_counts: Mapping[int, int]
+    fingerprints: Mapping[int, int] = {}
 
 
 class _NumberedRows(NamedTuple):
@@ -164,8 +166,8 @@ class LocalMatrix:
         tables = self.numbering, self.numbering, self.slots
 
         def find_numbers(rows: Rows) -> list[tuple[Indices, Indices, Integers]]:
-            binary = _require_writable(rows.binary_indices).view(np.uint32)
-            valued = _require_writable(rows.valued_indices).view(np.uint32)
+            binary = require_writable(rows.binary_indices).view(np.uint32)
+            valued = require_writable(rows.valued_indices).view(np.uint32)
             pairs = zip(tables, (binary, valued, valued), strict=True)
             return [(features, *table.find_numbers(features)) for table, features in pairs]
 
@@ -173,7 +175,7 @@ class LocalMatrix:
             for table, result in zip(tables, lookup, strict=True):
                 table.add_missing(*result)
             arrays = rows.binary_offsets, rows.valued_offsets, rows.values, rows.labels
-            return _NumberedRows(*map(_require_writable, arrays), *(item[1] for item in lookup))
+            return _NumberedRows(*map(require_writable, arrays), *(item[1] for item in lookup))
 
         def pack_group(index: int) -> dict[int, PackedBlock]:
             offsets, words = _pack_rows(len(self.dense_features), is_spread, numbered[index])
@@ -206,7 +208,7 @@ class LocalMatrix:
         return self._last_table[1]
 
 
-def _require_writable(array: NDArray[Any]) -> NDArray[Any]:
+def require_writable(array: NDArray[Any]) -> NDArray[Any]:
     """Numba would compile a second kernel for a read-only array."""
     return array if array.flags.writeable else array.copy()
 

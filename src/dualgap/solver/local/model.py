@@ -51,10 +51,11 @@ class ShardLists:
     """For each shard, the ascending positions of the sparse features, and their numbers."""
 
     def __init__(self, matrix: LocalMatrix, numbering: FeatureNumbering, shard_count: int) -> None:
-        self.count = len(matrix.dense_features)
+        self.count = self._dense_count = len(matrix.dense_features)
         self.positions: list[Indices] = [np.zeros(0, np.uint32)] * shard_count
         self.numbers = list(self.positions)
         self._threads, self._numbering = matrix.threads, numbering
+        self._verified_arrays: list[Indices] = []
 
     def add_new_features(self) -> None:
         def merge_keys(shard: int) -> None:
@@ -72,6 +73,25 @@ class ShardLists:
             )
             self._threads.map_items(merge_keys, range(shard_count))
             self.count = len(features)
+
+    def matches_numbering(self) -> bool:
+        """Tell whether each sparse feature has one number, and one entry in its own shard.
+
+        The arrays are only ever replaced, so those that have matched are not read again.
+        """
+        features, shard_count = self._numbering.get_features(), len(self.positions)
+
+        def matches_shard(shard: int) -> bool:
+            positions = self.positions[shard]
+            is_equal = features.take(self.numbers[shard]) == positions * shard_count + shard
+            return bool(is_equal.all() and (positions[1:] > positions[:-1]).all())
+
+        arrays = self.positions + self.numbers
+        if list(map(id, arrays)) != list(map(id, self._verified_arrays)):
+            if not all(self._threads.map_items(matches_shard, range(shard_count))):
+                return False
+            self._verified_arrays = arrays
+        return self._dense_count + sum(map(len, self.numbers)) == len(features)
 
 
 class _Columns(NamedTuple):
@@ -200,6 +220,9 @@ class LocalModel:
     def add_new_features(self) -> None:
         self._lists.add_new_features()
         self._slots.add_new_features()
+
+    def matches_numbering(self) -> bool:
+        return self._lists.matches_numbering() and self._slots.matches_numbering()
 
     def _get_columns(self, shard: int, payload: Buffer) -> _Columns:
         feature_count, cached = self._lists.count + self._slots.count, self._columns.get(shard)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from dualgap.errors import InternalError
 from dualgap.solver.dense.block import create_dense_sums, decode_matrix, decode_vector
 from dualgap.solver.kernels.arrays import Floats, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
@@ -14,7 +15,8 @@ from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.batches import RowSettings, create_row_settings
 from dualgap.solver.local.block_scanner import NO_WEIGHTS, BlockScanner
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
-from dualgap.solver.local.matrix import BlockGroup, BlockSelection, LocalMatrix
+from dualgap.solver.local.fingerprints import compute_packed_fingerprints
+from dualgap.solver.local.matrix import BlockGroup, BlockSelection, LocalMatrix, RowTable
 from dualgap.solver.local.model import LocalModel, ModelPayloads
 from dualgap.solver.local.pass_runner import (
     MIN_CALL_ROWS,
@@ -30,6 +32,10 @@ from dualgap.solver.problem import Problem
 # A thread is worth its private records and its larger sigma if it gets this many kernel calls.
 _MIN_CALLS_PER_THREAD = 8
 _COPY_ROW_COUNT = 2**20
+
+
+class StateMismatchError(InternalError):
+    """A worker's memory differs from the blocks or the layout of the job."""
 
 
 class StepInput(NamedTuple):
@@ -56,7 +62,10 @@ class StepResult:
 
 
 class WorkerSolver:
-    """No method may run at the same time as another, or as one of matrix."""
+    """No method may run at the same time as another, or as one of matrix.
+
+    An instance is invalid once any method has raised an exception.
+    """
 
     def __init__(self, dense_features: tuple[int, ...], threads: Threads) -> None:
         self.matrix = LocalMatrix(dense_features, threads)
@@ -68,6 +77,8 @@ class WorkerSolver:
         self._summed: dict[int, BlockSelection] = {}
         self._summed_labels = 0.0, 1.0
         self._last_selection: list[BlockSelection] | None = None
+        self._fingerprints: dict[int, int] = {}
+        self._verified_table: RowTable | None = None
 
     def add_groups(
         self,
@@ -76,7 +87,10 @@ class WorkerSolver:
         labels: tuple[float, float] | None,
     ) -> None:
         """selection has the blocks of groups. labels are the job's class labels, if known."""
+        self._verified_table = None
         self.matrix.add_groups(groups)
+        for group in groups:
+            self._fingerprints.update(group.fingerprints)
         self._model.reserve_records()
         added = [item for item in selection if not item.is_retired]
         self._update_sums([], added, labels or self._summed_labels)
@@ -85,6 +99,25 @@ class WorkerSolver:
         if keys:
             self._update_sums(sorted(self._summed.keys() & keys), [], self._summed_labels)
             self.matrix.remove_blocks(keys)
+            for key in keys:
+                self._fingerprints.pop(key, None)
+
+    def verify_state(self, problem: Problem, selection: Sequence[BlockSelection]) -> None:
+        """Raise StateMismatchError unless a step of problem would read the rows of selection."""
+        matrix, expected = self.matrix, problem.dense_features
+        layout = tuple(matrix.numbering.get_features()[: len(matrix.dense_features)].tolist())
+        if layout != expected:
+            raise StateMismatchError(f"the rows have dense_features={layout}, expected {expected}")
+        if (table := matrix.create_table(selection)) is not self._verified_table:
+            fingerprints = compute_packed_fingerprints(matrix, table)
+            for item, fingerprint in zip(selection, fingerprints, strict=True):
+                if fingerprint != self._fingerprints.get(item.key):
+                    raise StateMismatchError(f"the block with key={item.key} has other rows")
+            self._verified_table = table
+        model = self._get_model(problem)
+        model.add_new_features()
+        if not model.matches_numbering():
+            raise StateMismatchError("the shards' feature lists differ from the numbering")
 
     def select_blocks(
         self, selection: Sequence[BlockSelection], labels: tuple[float, float]

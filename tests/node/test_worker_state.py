@@ -1,0 +1,202 @@
+"""Faults in a worker's memory, in the simulator.
+
+It recomputes every version from the original rows, and compares its bounds with SciPy's optimum.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from unittest import mock
+
+import pytest
+
+from dualgap.protocol import api
+from dualgap.protocol.manifest import enumerate_blocks
+from dualgap.protocol.messages import PreloadBlocks
+from dualgap.protocol.records import JobOptions
+from dualgap.solver.kernels import numbering
+from dualgap.solver.local import block_scanner, matrix, model, pass_runner, worker_solver
+from dualgap.transport import messages
+from dualgap.worker import job, row_store
+from dualgap.worker.row_store import RowStore
+from tests.simulation import loop
+from tests.simulation.datasets import encode_partition
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Scenario
+from tests.simulation.violations import Violation
+
+# The job's only dense feature is 0.
+JOB_LAYOUT, OTHER_LAYOUT = (0,), (5,)
+STEPS = [
+    (row_store, "decode_groups"),
+    (numbering, "_add_features"),
+    (matrix, "_pack_rows"),
+    (matrix, "_create_blocks"),
+    (model, "_clear_limbs"),
+    (block_scanner, "add_square_sums"),
+    (model, "_merge_keys"),
+    (block_scanner, "add_statistics"),
+    (model, "_set_records"),
+    (pass_runner, "visit_runs"),
+    (model, "encode_tables"),
+    (job, "encode_duals"),
+]
+
+
+def list_blocks(*identities):
+    encoded = [encode_partition(identity) for identity in identities]
+    partitions = [item.partition for item in encoded]
+    return tuple(enumerate_blocks(partitions, [item.block_list for item in encoded]))
+
+
+def run_job(prepare_worker=None):
+    """Require a true certificate, and return the errors for which the worker discarded its state.
+
+    prepare_worker runs in the worker's process before the job is submitted.
+    """
+    constants = {"protocol.planning.MIN_SHARD_FEATURES": 3}
+    scenario = Scenario(0, worker_count=1, activities=(), read_seconds=50.0, constants=constants)
+    simulation = Simulation(scenario)
+    states, machine = simulation.history.states, simulation.cluster.machines["worker-0"]
+
+    async def submit_job():
+        await wait_until(lambda: states[-1].datasets)
+        if prepare_worker:
+            await wait_until(machine.loop.start_task(prepare_worker(machine.node)).done)
+        options = JobOptions("job", "model", ("window",), gap=1e-4)
+        await simulation.client.send_change(api.SubmitJob(options))
+        await wait_until(lambda: not states[-1].find_job("job").is_active)
+
+    with mock.patch.object(row_store, "logger") as logger:
+        simulation.run_scenario(submit_job)
+    assert states[-1].find_job("job").state == "certified"
+    return [repr(call.args[1]) for call in logger.warning.call_args_list]
+
+
+def fail_after_call(monkeypatch, module, name, call_index, on_failure=lambda: None):
+    """Raise MemoryError once on the worker, after the call has had its effects."""
+    original, counter = getattr(module, name), itertools.count()
+
+    def call_function(*arguments):
+        result = original(*arguments)
+        if asyncio.get_running_loop().name == "worker-0" and next(counter) == call_index:
+            on_failure()
+            raise MemoryError
+        return result
+
+    monkeypatch.setattr(module, name, call_function)
+    monkeypatch.setattr(messages.logger, "disabled", True)
+    monkeypatch.setattr(loop, "EXPECTED_ERRORS", (*loop.EXPECTED_ERRORS, MemoryError))
+
+
+async def preload_duplicates(worker):
+    await worker._preload_blocks(PreloadBlocks(list_blocks("p0", "p0", "p1"), JOB_LAYOUT))
+
+
+def test_preload_with_duplicate_blocks_loads_each_once():
+    assert run_job(preload_duplicates) == []
+
+
+def test_concurrent_preloads_in_any_order_and_layout_are_harmless():
+    async def preload_concurrently(worker):
+        blocks = list_blocks("p2", "p1", "p0")
+        requests = PreloadBlocks(blocks[::-1], JOB_LAYOUT), PreloadBlocks(blocks, OTHER_LAYOUT)
+        await asyncio.gather(*map(worker._preload_blocks, requests * 2))
+
+    assert run_job(preload_concurrently) == []
+
+
+def test_preload_does_not_change_the_layout_of_a_starting_job():
+    async def preload_when_load_ends(worker):
+        async with worker._store._load_lock:
+            await wait_until(worker._job_lock.locked)
+        # The job's first load waits for the lock, but has not resumed yet.
+        await worker._preload_blocks(PreloadBlocks(list_blocks("p2"), OTHER_LAYOUT))
+
+    async def start_load(worker):
+        asyncio.get_running_loop().create_task(preload_when_load_ends(worker))
+
+    assert run_job(start_load) == []
+
+
+@pytest.mark.parametrize("call_index", [0, 1])
+@pytest.mark.parametrize(("module", "name"), STEPS, ids=[name for _, name in STEPS])
+def test_exception_in_any_step_gives_no_false_gap(monkeypatch, module, name, call_index):
+    monkeypatch.setattr(row_store, "READ_BATCH_BYTES_PER_THREAD", 1)
+    monkeypatch.setattr(block_scanner, "_MIN_GROUP_ROWS", 1)
+    monkeypatch.setattr(pass_runner, "MIN_CALL_ROWS", 4)
+    fail_after_call(monkeypatch, module, name, call_index, on_failure := mock.Mock())
+    assert run_job() in ([], ["MemoryError()"])
+    on_failure.assert_called_once()
+
+
+@pytest.mark.parametrize("has_failure", [False, True])
+def test_cancelled_load_is_complete_or_discarded(monkeypatch, has_failure):
+    async def cancel_preload(worker):
+        request = PreloadBlocks(list_blocks("p0", "p1"), JOB_LAYOUT)
+        task, pack_rows = asyncio.create_task(worker._preload_blocks(request)), matrix._pack_rows
+
+        def cancel_task(*arguments):
+            task.cancel()
+            return pack_rows(*arguments)
+
+        monkeypatch.setattr(matrix, "_pack_rows", cancel_task)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+        assert task.cancelled()
+
+    if has_failure:
+        fail_after_call(monkeypatch, matrix, "_create_blocks", 0)
+    assert run_job(cancel_preload) == ["CancelledError()"] * has_failure
+
+
+def load_duplicates(monkeypatch):
+    def list_missing_blocks(store, blocks):
+        return [block for block in blocks if block.key not in store.blocks]
+
+    monkeypatch.setattr(RowStore, "_list_missing_blocks", list_missing_blocks)
+    return preload_duplicates
+
+
+def replace_layout(monkeypatch):
+    load_blocks = job.WorkerJob.load_blocks
+
+    async def load_in_other_layout(self, request):
+        await self._store.propose_layout(OTHER_LAYOUT)
+        return await load_blocks(self, request)
+
+    monkeypatch.setattr(job.WorkerJob, "load_blocks", load_in_other_layout)
+
+
+def keep_state_after_exception(monkeypatch):
+    run_solver = RowStore.run_solver
+
+    async def restore_state(store, *arguments):
+        state = store._solver, store.blocks
+        try:
+            return await run_solver(store, *arguments)
+        except MemoryError:
+            store._solver, store.blocks = state
+            raise
+
+    monkeypatch.setattr(RowStore, "run_solver", restore_state)
+    fail_after_call(monkeypatch, model, "_merge_keys", 1)
+
+
+DEFECTS = {
+    load_duplicates: "has other rows",
+    replace_layout: "dense_features=(5,), expected (0,)",
+    keep_state_after_exception: "differ from the numbering",
+}
+
+
+@pytest.mark.parametrize("add_defect", DEFECTS)
+def test_verification_detects_a_defect_and_the_worker_reloads(monkeypatch, add_defect):
+    assert DEFECTS[add_defect] in run_job(add_defect(monkeypatch))[-1]
+
+
+@pytest.mark.parametrize("add_defect", DEFECTS)
+def test_defect_commits_wrong_sums_without_verification(monkeypatch, add_defect):
+    monkeypatch.setattr(worker_solver.WorkerSolver, "verify_state", lambda *_: None)
+    with pytest.raises(Violation, match="sums differ"):
+        run_job(add_defect(monkeypatch))
