@@ -39,6 +39,14 @@ class ConflictError(InvalidInputError):
     http_status = 409
 
 
+class StaleRequestError(ConflictError):
+    """Another change of the same name was committed first. No copy of the request takes effect."""
+
+
+class ForgottenRequestError(ConflictError):
+    """Like StaleRequestError, but that change may have been a copy of this request."""
+
+
 class CollectedError(InvalidInputError):
     """The version existed, but retention has removed its weights."""
 
@@ -78,6 +86,10 @@ class ForeignClusterError(UnavailableError):
 
 class DiskFullError(UnavailableError):
     """A server has no space for a write."""
+
+
+class ExpiredStampError(UnavailableError):
+    """A change was not committed, and never will be, because its blobs must be written again."""
 
 
 class InternalError(UnavailableError):

@@ -1,12 +1,16 @@
-"""A temporary cluster whose owner is killed during the start."""
+"""The directory of a temporary cluster is always deleted, and a copy of it never."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
 
 import pytest
 
+from dualgap import LocalCluster
+from dualgap.cli.main import main
+from dualgap.cluster.layout import LAYOUT_FILE
 from tests.helpers import wait_until
 
 OWNER_PROGRAM = """
@@ -30,3 +34,12 @@ def test_directory_is_deleted_after_a_kill_during_the_start(tmp_path, function_n
     environment = os.environ | {"TMPDIR": str(tmp_path)}
     assert subprocess.call(command, env=environment, process_group=0) == -signal.SIGKILL
     wait_until(lambda: not any(tmp_path.iterdir()))
+
+
+def test_stop_keeps_a_copy_of_a_temporary_cluster(tmp_path):
+    with LocalCluster.start(None, 1) as cluster:
+        cluster.kill_nodes([node.node_id for node in cluster.nodes])
+        shutil.copytree(cluster.directory, tmp_path / "copy")
+    assert main(["cluster", "stop", "--directory", str(tmp_path / "copy")]) == 0
+    assert (tmp_path / "copy" / LAYOUT_FILE).exists()
+    assert any((tmp_path / "copy" / "server-0").iterdir())

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from pathlib import Path
 
+from tests.faults.checks.datasets import check_datasets
 from tests.faults.checks.gaps import check_gaps
 from tests.faults.checks.imports import check_imports
 from tests.faults.checks.jobs import check_jobs
@@ -25,6 +26,7 @@ EXPECTED_STATUSES = {
     "dataset": (0, 2, 4),
     "delete": (0, 2, 4),
     "audit": (0, 4),
+    "dataset_call": (0, 2, 4),
 }
 
 
@@ -40,6 +42,7 @@ def check_history(
     check_reads(history, report)
     check_jobs(history, report)
     check_imports(history, report)
+    check_datasets(history, report)
     check_gaps(history, datasets, use_optimum, report)
     check_reassignments(history, report)
     required_counts = ["reads_compared_with_commits", "gaps"]

@@ -35,6 +35,40 @@ def test_copy_of_a_forgotten_request_is_refused():
     simulation.run_scenario(repeat_request)
 
 
+def test_delayed_request_is_applied_after_many_changes_of_other_names():
+    constants = {"protocol.transitions.RETAINED_RESPONSE_BYTES": 50}
+    simulation = Simulation(Scenario(0, activities=(), constants=constants))
+    client = simulation.client
+
+    async def delay_request():
+        await wait_until(lambda: simulation.history.states[-1].datasets)
+        request = client.open_request(api.DrainNode("server-0"))
+        for _ in range(10):
+            await client.send_change(api.DeleteDataset("absent"))
+        assert await client.send_request(request) is None
+        assert simulation.history.states[-1].root.drained_nodes == ("server-0",)
+
+    simulation.run_scenario(delay_request)
+
+
+def test_abandoned_request_is_refused_after_its_name_is_forgotten():
+    constants = {"protocol.transitions.RETAINED_NAME_COUNT": 2}
+    simulation = Simulation(Scenario(0, activities=(), constants=constants))
+    client = simulation.client
+
+    async def delay_request():
+        await wait_until(lambda: simulation.history.states[-1].datasets)
+        request = client.open_request(api.DrainNode("server-0"))
+        await client.send_change(api.DrainNode("server-0", is_draining=False))
+        for index in range(4):
+            await client.send_change(api.DeleteDataset(f"absent-{index}"))
+        assert isinstance(await client.send_request(request), InvalidInputError)
+        root = simulation.history.states[-1].root
+        assert (root.drained_nodes, len(root.name_response_counts)) == ((), 2)
+
+    simulation.run_scenario(delay_request)
+
+
 def test_copy_of_a_submission_does_not_repeat_a_job_that_left_the_archive():
     constants = {"coordinator.operations.MAX_ARCHIVED_JOBS": 1}
     simulation = Simulation(Scenario(0, activities=(), constants=constants))

@@ -74,12 +74,18 @@ def experiment(monkeypatch):
     return Experiment(monkeypatch)
 
 
-def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
+def delay_slow_attempts(monkeypatch, seconds):
+    """A simulated thread runs at once, so the time limit must arrive before it starts."""
+
     async def start_late(job, *arguments):
-        """A simulated thread runs at once, so the time limit must arrive before it starts."""
-        await asyncio.sleep(1.35 * (asyncio.get_running_loop().name == "worker-0"))
+        await asyncio.sleep(seconds * (asyncio.get_running_loop().slowdown_factor > 1))
         return await run_attempt(job, *arguments)
 
+    run_attempt = WorkerJob._run_attempt
+    monkeypatch.setattr(WorkerJob, "_run_attempt", start_late)
+
+
+def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
     async def run_jobs():
         await experiment.run_job("first")
         (request, ready), *_ = experiment.list_attempts("worker-0")
@@ -88,8 +94,7 @@ def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch)
         rounds = await experiment.run_job("second", gap=0.05)
         assert [record.included_workers for record in rounds[:2]] == [WORKER_COUNT - 1] * 2
 
-    run_attempt = WorkerJob._run_attempt
-    monkeypatch.setattr(WorkerJob, "_run_attempt", start_late)
+    delay_slow_attempts(monkeypatch, 1.35)
     monkeypatch.setattr("dualgap.worker.attempt_control.MIN_PASS_SHARE", 0.001)
     experiment.slow_down_worker(lambda _: True, factor=20)
     experiment.simulation.run_scenario(run_jobs)
@@ -111,7 +116,7 @@ def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experimen
     assert not experiment.evicted_ids
 
 
-def test_certificate_does_not_wait_for_a_straggler(experiment):
+def test_certificate_does_not_wait_for_a_straggler(experiment, monkeypatch):
     async def run_jobs():
         last_round = len(await experiment.run_job("first"))
         experiment.slow_down_worker(lambda round_count: round_count >= last_round, factor=60)
@@ -122,6 +127,7 @@ def test_certificate_does_not_wait_for_a_straggler(experiment):
         assert last_request.phase == "evaluation"
         assert last_request.attempt_id > request.attempt_id
 
+    delay_slow_attempts(monkeypatch, 0.1)
     experiment.simulation.run_scenario(run_jobs)
 
 

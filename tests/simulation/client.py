@@ -16,6 +16,7 @@ from dualgap.errors import (
     ConflictError,
     DualgapError,
     NotFoundError,
+    StaleRequestError,
     UnavailableError,
 )
 from dualgap.protocol import api
@@ -65,7 +66,7 @@ class CheckedClient:
         request = self.open_request(request)
         reply = await (self.send_request if is_repeated else self.call_coordinator)(request)
         self._history.open_requests.remove(request)
-        if "may have been applied" in str(reply):
+        if isinstance(reply, StaleRequestError) or "may have been applied" in str(reply):
             return await self.send_change(request, is_repeated)
         return reply
 
@@ -150,6 +151,10 @@ def is_reply_correct(state, request, reply):
 def is_error_correct(state, request, error):
     active_models = [job.options.model for job in state.jobs if job.is_active]
     match request, error:
+        case api.Change(), StaleRequestError():
+            root, index = state.root, request.min_response_index
+            is_unapplied = request.request_id not in root.responses
+            return is_unapplied and root.forgotten_response_count <= index < count_responses(root)
         case api.Change(), ConflictError() if (
             request.min_response_index < state.root.forgotten_response_count
         ):

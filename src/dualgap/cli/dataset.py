@@ -2,12 +2,11 @@
 
 import argparse
 from collections.abc import Sequence
-from pathlib import PurePath
 
 from dualgap.cli.client_options import add_actions, create_client
 from dualgap.cli.output import print_json, print_record, print_records
+from dualgap.cli.progress import print_message
 from dualgap.client.client import Client
-from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.protocol.records import Dataset, Partition
 
 ACTIONS = {
@@ -40,7 +39,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         if arguments.action == "list":
-            datasets = [describe_dataset(*item) for item in client.list_datasets().items()]
+            datasets = [
+                describe_dataset(name, dataset.partitions)
+                for name, dataset in client.list_datasets().items()
+            ]
             print_records("datasets", datasets, DATASET_COLUMNS, arguments.json)
         elif arguments.action == "show":
             _print_dataset(arguments.name, client.get_dataset(arguments.name), arguments.json)
@@ -48,8 +50,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             _delete_dataset(client, arguments)
 
 
-def describe_dataset(name: str, dataset: Dataset) -> dict[str, object]:
-    partitions = dataset.partitions
+def describe_dataset(name: str, partitions: Sequence[Partition]) -> dict[str, object]:
     return {
         "name": name,
         "partition_count": len(partitions),
@@ -60,7 +61,7 @@ def describe_dataset(name: str, dataset: Dataset) -> dict[str, object]:
 
 
 def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
-    fields = describe_dataset(name, dataset)
+    fields = describe_dataset(name, dataset.partitions)
     partitions = [
         {
             "name": partition.name,
@@ -80,39 +81,12 @@ def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
 
 
 def _delete_dataset(client: Client, arguments: argparse.Namespace) -> None:
-    partitions = client.get_dataset(arguments.name).partitions
-    identities = None
-    if arguments.keep_last is not None:
-        if arguments.keep_last < 1:
-            raise InvalidInputError(f"--keep-last {arguments.keep_last} must be at least 1")
-        identities = [partition.identity for partition in partitions[: -arguments.keep_last]]
-    elif arguments.partition is not None:
-        matches = (_find_identities(partitions, name) for name in arguments.partition)
-        identities = sorted(set().union(*matches))
-    client.delete_dataset(arguments.name, identities)
-    deleted_count = len(partitions if identities is None else identities)
+    result = client.delete_partitions(arguments.name, arguments.partition, arguments.keep_last)
+    if not result.deleted and arguments.keep_last is None:
+        print_message("an earlier command has already deleted these partitions")
     fields = {
         "name": arguments.name,
-        "deleted_partition_count": deleted_count,
-        "partition_count": len(partitions) - deleted_count,
+        "deleted_partition_count": len(result.deleted),
+        "partition_count": len(result.kept),
     }
     print_record(fields, arguments.json)
-
-
-def _find_identities(partitions: Sequence[Partition], name: str) -> list[str]:
-    """Several partitions may match only if they have one path, on different workers."""
-    matches = [
-        part
-        for part in partitions
-        if name
-        in (part.identity, part.name, *(f"{node}:{part.name}" for node in part.workers or ()))
-    ] or [part for part in partitions if name == PurePath(part.name).name]
-    if not matches:
-        raise NotFoundError(f"--partition {name!r} matches no partition")
-    paths, origins = {part.name for part in matches}, {part.workers for part in matches}
-    if len(paths) > 1 or len(origins) < len(matches):
-        raise InvalidInputError(
-            f"--partition {name!r} matches {len(matches)} partitions; "
-            "pass an identity from `dualgap dataset show`"
-        )
-    return [part.identity for part in matches]

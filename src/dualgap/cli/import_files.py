@@ -49,7 +49,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             replace=arguments.replace,
         )
         import_seconds = time.monotonic() - start_time
-        fields = describe_dataset(arguments.dataset, client.get_dataset(arguments.dataset))
+    fields = describe_dataset(arguments.dataset, result.list_partitions())
     kept_count = len(result.others) - len(result.deleted) if arguments.replace else 0
     if kept_count:
         print_message(

@@ -14,11 +14,12 @@ import numpy as np
 from msgspec import structs
 
 from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
+from dualgap.client.deletions import DeletionResult, delete_partitions
 from dualgap.client.imports import (
     ImportResult,
     PartitionFilter,
     Source,
-    delete_if_present,
+    SpecificationChangedError,
     import_sources,
     submit_with_sources,
 )
@@ -26,7 +27,7 @@ from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
 from dualgap.data.locations import AnyLocation, list_locations
-from dualgap.data.specification import ReadOptions
+from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import NotFoundError
 from dualgap.protocol import api
 from dualgap.protocol.records import Dataset, Job, JobOptions, Version
@@ -42,6 +43,7 @@ AnyPath = str | PathLike[str]
 ProgressCallback = Callable[[api.JobStatus], None]
 DEFAULT_READ_OPTIONS = ReadOptions()
 JOB_POLL_SECONDS = 1.0
+MAX_SPECIFICATION_CHANGE_COUNT = 20
 # A job resumes after a restart of the whole cluster, so waiting for it outlasts one.
 JOB_RETRY_TIMEOUT_FACTOR = 20
 
@@ -104,10 +106,15 @@ class Client:
         commit deletes the dataset's other partitions, except those whose files may have been lost
         with a worker or its disk.
         """
-        read_options = self._add_specification(read_options, [dataset])
         paths = list_locations(files)
 
         def run_import(sources: list[Source], list_replaceable: PartitionFilter) -> ImportResult:
+            def validate_specification(current: FeatureSpecification | None) -> None:
+                is_shared = all(item.description.specification == current for item in sources)
+                assumed = options.dataset_specification
+                if (current or read_options.dataset_specification) != assumed and not is_shared:
+                    raise SpecificationChangedError
+
             return self._run_coroutine(
                 import_sources(
                     self._connection,
@@ -117,16 +124,24 @@ class Client:
                     expected_partitions,
                     list_replaceable if replace else None,
                     read_options.max_invalid_rows,
+                    validate_specification,
                 )
             )
 
-        if on_workers:
-            from dualgap.client.worker_sources import open_worker_files
+        for _ in range(MAX_SPECIFICATION_CHANGE_COUNT):
+            options = self._add_specification(read_options, [dataset])
+            with suppress(SpecificationChangedError):
+                if on_workers:
+                    from dualgap.client.worker_sources import open_worker_files
 
-            opening = open_worker_files(self._connection, dataset, paths, read_options)
-            return run_import(*self._run_coroutine(opening))
-        with self._open_local_files(paths, read_options) as sources:
-            return run_import(sources, lambda partitions, _: partitions)
+                    opening = open_worker_files(self._connection, dataset, paths, options)
+                    return run_import(*self._run_coroutine(opening))
+                with self._open_local_files(paths, options) as sources:
+                    return run_import(sources, lambda partitions, _: partitions)
+        raise SpecificationChangedError(
+            f"dataset {dataset!r} was created or deleted {MAX_SPECIFICATION_CHANGE_COUNT} times "
+            "during the import"
+        )
 
     def import_matrix(
         self,
@@ -161,10 +176,18 @@ class Client:
 
     def delete_dataset(self, dataset: str, identities: Sequence[str] | None = None) -> None:
         """Delete the partitions with the given identities, or the dataset. Jobs keep their rows."""
-        self.get_dataset(dataset)
         identities = [identities] if isinstance(identities, str) else identities
         request = api.DeleteDataset(dataset, None if identities is None else tuple(identities))
-        self._run_coroutine(delete_if_present(self._connection, request))
+        self._send_write(request)
+
+    def delete_partitions(
+        self, dataset: str, selectors: Sequence[str] | None = None, keep_last: int | None = None
+    ) -> DeletionResult:
+        """Run `dualgap dataset delete`. selectors are the arguments of --partition."""
+        selectors = [selectors] if isinstance(selectors, str) else selectors
+        return self._run_coroutine(
+            delete_partitions(self._connection, dataset, selectors, keep_last)
+        )
 
     def submit_job(
         self,
@@ -239,8 +262,7 @@ class Client:
         self, model: str, source_model: str, version: int | str = "certified"
     ) -> Version:
         """Publish a certified version of source_model as the next version of model."""
-        source = self.get_version(source_model, version)
-        return self._send_write(api.PromoteVersion(model, source_model, str(source.version)))
+        return self._send_write(api.PromoteVersion(model, source_model, str(version)))
 
     def pin_version(self, model: str, version: int | str, is_pinned: bool = True) -> Version:
         """Exempt a certified version from retention, or with is_pinned=False subject it again."""
@@ -258,7 +280,6 @@ class Client:
 
         is_temporary also deletes the version counter, for a name that is never used again.
         """
-        self.list_versions(model)
         self._send_write(api.DeleteModel(model, is_temporary))
 
     def download_model(self, model: str, version: int | str = "certified") -> "Model":

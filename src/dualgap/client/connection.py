@@ -1,16 +1,14 @@
 """Calls to whichever coordinator answers."""
 
 import asyncio
-import secrets
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from dualgap.concurrency import get_loop_time
-from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
-from dualgap.node.retries import retry_unavailable
+from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.node.changes import commit_planned_change
+from dualgap.node.retries import is_retryable, retry_unavailable
 from dualgap.protocol.api import (
     Change,
     ClusterStatus,
@@ -78,11 +76,24 @@ class Connection:
 
     async def send_write(self, request: Request[Reply]) -> Reply:
         """Retried and hedged copies share a request id, so the leader applies only one."""
-        if isinstance(request, Change):
-            index = await self.send_read(CountResponses())
-            request = replace(request, request_id=secrets.token_hex(8), min_response_index=index)
+        if isinstance(request, Change) and not request.request_id:
+
+            async def get_change() -> Change[Reply]:
+                return request
+
+            return await self.send_planned_change(get_change)
         return await retry_unavailable(
             lambda: self._call_coordinators(request, 0.0, WRITE_HEDGE_SECONDS), self.retry_timeout
+        )
+
+    async def send_planned_change(
+        self, plan_change: Callable[[], Awaitable[Change[Reply] | None]]
+    ) -> Reply:
+        """Use this for a change that depends on reads, and make them inside plan_change."""
+        return await commit_planned_change(
+            lambda: self.send_read(CountResponses()),
+            plan_change,
+            lambda change: self.send_write(change),
         )
 
     async def get_status(self) -> ClusterStatus:
@@ -149,7 +160,7 @@ class Connection:
                     untried = [item for item in self._addresses if item not in calls.values()]
                 for task in done:
                     address, error = calls.pop(task), task.exception()
-                    if isinstance(error, DiskFullError) or not isinstance(error, UnavailableError):
+                    if not is_retryable(error):
                         self.address = address
                         return task.result()
                     causes.append(str(error))

@@ -5,18 +5,19 @@ import secrets
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any
 
 from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
 from dualgap.concurrency import gather_results
 from dualgap.data.sampling import validate_sampling_rate
-from dualgap.data.specification import require_same_specification
-from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
+from dualgap.data.specification import FeatureSpecification, require_same_specification
+from dualgap.errors import ExpiredStampError, InvalidInputError, NotFoundError, UnavailableError
 from dualgap.protocol.api import (
     IMPORT_LEASE_SECONDS,
     AddPartitions,
+    Change,
     CloseImport,
     DeleteDataset,
     GetDataset,
@@ -35,14 +36,15 @@ from dualgap.protocol.import_planning import (
 from dualgap.protocol.records import Dataset, Job, JobOptions, Partition
 from dualgap.protocol.validation import validate_count, validate_name
 from dualgap.storage.digests import compute_digest
+from dualgap.transport.calls import Reply
 
 # Renewals also refresh the server set, so they are far more frequent than the lease requires.
 RENEWAL_SECONDS = IMPORT_LEASE_SECONDS / 30
 MAX_LEASE_COUNT = 3
-MAX_CONFLICT_COUNT = 3
 HINT_TIMEOUT = 1.0
 TEMPORARY_DATASET_PREFIX = "train-input"
-Result = TypeVar("Result")
+# Its second argument caches what it has written under the lease, for its call after a conflict.
+ChangePlanner = Callable[[ImportLease, dict[Any, Any]], Awaitable[Change[Reply] | None]]
 # Its second argument has the names of an import's sources with rows.
 PartitionFilter = Callable[[Sequence[Partition], set[str]], Sequence[Partition]]
 
@@ -67,6 +69,16 @@ class ImportResult:
     others: tuple[Partition, ...]
     deleted: tuple[Partition, ...] = ()
 
+    def list_partitions(self) -> list[Partition]:
+        """Return the dataset's partitions at the import's commit, in no particular order."""
+        deleted = {part.identity for part in self.deleted}
+        kept = (part for part in self.others if part.identity not in deleted)
+        return [*kept, *self.skipped, *self.added]
+
+
+class SpecificationChangedError(UnavailableError):
+    """The dataset was created or deleted during an import, whose files must be described again."""
+
 
 async def import_sources(
     connection: Connection,
@@ -76,17 +88,25 @@ async def import_sources(
     expected_partitions: int | None,
     list_replaceable: PartitionFilter | None = None,
     max_invalid_rows: int = 0,
+    validate_specification: Callable[[FeatureSpecification | None], None] = lambda _: None,
 ) -> ImportResult:
-    """The commit also deletes the stored partitions that are replaceable and not among sources."""
+    """The commit also deletes the stored partitions that are replaceable and not among sources.
+
+    validate_specification receives the specification of the dataset that the commit would change.
+    """
     validate_name("dataset", dataset)
     validate_count("expected_partitions", expected_partitions)
     validate_sampling_rate(negative_sampling_rate)
     if not sources:
         raise InvalidInputError("there are no files to import")
     descriptions = [source.description for source in sources]
+    result = ImportResult((), (), ())
 
-    async def write_and_commit(lease: ImportLease) -> ImportResult:
-        stored = await _get_compatible_dataset(connection, dataset, descriptions)
+    async def plan_import(lease: ImportLease, cache: dict[int, Partition]) -> AddPartitions | None:
+        nonlocal result
+        record = await find_dataset(connection, dataset)
+        validate_specification(record.specification if record else None)
+        stored = _get_compatible_dataset(record, dataset, descriptions)
         plans = plan_partitions(
             descriptions,
             stored.partitions,
@@ -95,11 +115,14 @@ async def import_sources(
             lease.stamp,
             lease.leader_address,
         )
-        writes = (sources[index].write_partition(plan) for index, plan in plans.items())
+        if indices := [index for index in plans if index not in cache]:
+            writes = (sources[index].write_partition(plans[index]) for index in indices)
+            cache.update(zip(indices, await gather_results(writes), strict=True))
+            return None
         source_identities = compute_identities(descriptions, negative_sampling_rate)
         identities = set(source_identities)
         known = [part for part in stored.partitions if part.identity in identities]
-        written = number_copies(await gather_results(writes), known)
+        written = number_copies((cache[index] for index in plans), known)
         if (invalid_count := sum(part.invalid_row_count for part in written)) > max_invalid_rows:
             worst = max(written, key=lambda part: part.invalid_row_count)
             raise InvalidInputError(
@@ -127,14 +150,11 @@ async def import_sources(
             deleted_identities = {part.identity for part in deleted}
             kept = (part for part in (*skipped, *others) if part.identity not in deleted_identities)
             request = replace(request, kept_identities=tuple(part.identity for part in kept))
-        if added or list_replaceable is not None:
-            await connection.send_write(request)
-        return ImportResult(added, tuple(skipped), tuple(others), deleted)
+        result = ImportResult(added, tuple(skipped), tuple(others), deleted)
+        return request  # Also one that adds nothing, which excludes a delayed deletion.
 
-    for _ in range(MAX_CONFLICT_COUNT):
-        with suppress(NotFoundError):  # A concurrent change has deleted a skipped partition.
-            return await run_with_lease(connection, write_and_commit)
-    return await run_with_lease(connection, write_and_commit)
+    await commit_with_lease(connection, plan_import)
+    return result
 
 
 async def submit_with_sources(
@@ -179,7 +199,7 @@ async def submit_with_sources(
 
 
 async def delete_if_present(connection: Connection, request: DeleteDataset) -> None:
-    with suppress(NotFoundError):  # A retry finds nothing if the first reply was lost.
+    with suppress(NotFoundError):
         await connection.send_write(request)
 
 
@@ -189,10 +209,9 @@ async def find_dataset(connection: Connection, name: str) -> Dataset | None:
     return None
 
 
-async def _get_compatible_dataset(
-    connection: Connection, name: str, sources: Sequence[SourceDescription]
+def _get_compatible_dataset(
+    stored: Dataset | None, name: str, sources: Sequence[SourceDescription]
 ) -> Dataset:
-    stored = await find_dataset(connection, name)
     dataset = stored or Dataset(sources[0].specification, ())
     owner = f"dataset {name!r}" if stored else sources[0].name
     for source in sources:
@@ -200,11 +219,20 @@ async def _get_compatible_dataset(
     return dataset
 
 
-async def run_with_lease(
-    connection: Connection, operation: Callable[[ImportLease], Awaitable[Result]]
-) -> Result:
-    """Run operation while a lease protects its blobs, and start it again if the lease expires."""
+async def commit_with_lease(connection: Connection, plan_change: ChangePlanner[Reply]) -> Reply:
+    """Like Connection.send_planned_change, while a lease protects the blobs of plan_change."""
+    for _ in range(MAX_LEASE_COUNT):
+        with suppress(ExpiredStampError):
+            return await _commit_with_one_lease(connection, plan_change)
+    raise UnavailableError(f"the import's lease expired {MAX_LEASE_COUNT} times")
+
+
+async def _commit_with_one_lease(
+    connection: Connection, plan_change: ChangePlanner[Reply]
+) -> Reply:
+    """The lease's expiry cancels plan_change, but no request, which may have been committed."""
     lease_id = secrets.token_hex(8)
+    cache: dict[Any, Any] = {}
 
     async def open_lease(stamp: int | None) -> ImportLease:
         lease = await connection.send_read(OpenImport(lease_id, stamp))
@@ -218,21 +246,24 @@ async def run_with_lease(
                 if (await open_lease(stamp)).stamp != stamp:
                     return
 
-    for _ in range(MAX_LEASE_COUNT):
-        lease = await open_lease(None)
-        work = asyncio.ensure_future(operation(lease))
-        renewal = asyncio.create_task(renew_until_expired(lease.stamp))
+    async def plan_until_expired() -> Change[Reply] | None:
+        work = asyncio.ensure_future(plan_change(lease, cache))
         try:
             await asyncio.wait([work, renewal], return_when=asyncio.FIRST_COMPLETED)
             if work.done():
                 return work.result()
             renewal.result()
+            raise ExpiredStampError(f"the lease of stamp={lease.stamp} has expired")
         finally:
             work.cancel()
-            renewal.cancel()
-            await asyncio.gather(work, renewal, return_exceptions=True)
-            with suppress(UnavailableError):  # Otherwise the lease expires.
-                await connection.network.call(
-                    connection.address, CloseImport(lease_id), HINT_TIMEOUT
-                )
-    raise UnavailableError(f"the import's lease expired {MAX_LEASE_COUNT} times")
+            await asyncio.gather(work, return_exceptions=True)
+
+    lease = await open_lease(None)
+    renewal = asyncio.create_task(renew_until_expired(lease.stamp))
+    try:
+        return await connection.send_planned_change(plan_until_expired)
+    finally:
+        renewal.cancel()
+        await asyncio.gather(renewal, return_exceptions=True)
+        with suppress(UnavailableError):  # Otherwise the lease expires.
+            await connection.network.call(connection.address, CloseImport(lease_id), HINT_TIMEOUT)

@@ -3,7 +3,7 @@
 import numpy as np
 
 from dualgap.client.connection import Connection
-from dualgap.client.imports import run_with_lease
+from dualgap.client.imports import commit_with_lease
 from dualgap.concurrency import map_concurrently, run_blocking
 from dualgap.data.model_file import Model
 from dualgap.errors import InvalidInputError
@@ -25,7 +25,7 @@ async def upload_model(connection: Connection, name: str, model: Model) -> Versi
             f"version {metadata.version} of {metadata.model!r} is not certified"
         )
 
-    async def write_and_commit(lease: ImportLease) -> Version:
+    async def write_weights(lease: ImportLease) -> Version:
         async def write_part(start: int) -> Digest:
             values = model.weights[start : start + FEATURES_PER_PART]
             content = await run_blocking(encode_weight_part, start + np.arange(len(values)), values)
@@ -42,7 +42,7 @@ async def upload_model(connection: Connection, name: str, model: Model) -> Versi
             metadata.weight_sum,
             metadata.class_labels,
         )
-        version = Version(
+        return Version(
             model=name,
             version=0,
             job=metadata.job,
@@ -58,6 +58,11 @@ async def upload_model(connection: Connection, name: str, model: Model) -> Versi
             certified=True,
             weights=await blobs.put_record(index, lease.stamp, IMPORT_LEASE_SECONDS),
         )
-        return await connection.send_write(AddVersion(version, lease.stamp))
 
-    return await run_with_lease(connection, write_and_commit)
+    async def plan_upload(lease: ImportLease, cache: dict[str, Version]) -> AddVersion | None:
+        if name in cache:
+            return AddVersion(cache[name], lease.stamp)
+        cache[name] = await write_weights(lease)
+        return None
+
+    return await commit_with_lease(connection, plan_upload)

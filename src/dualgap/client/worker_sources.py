@@ -76,13 +76,18 @@ async def open_worker_files(
             volume_id=volumes.assign_volume_id(file, node_ids[0]),
         )
 
+    def list_replaceable(partitions: Sequence[Partition], names: set[str]) -> Sequence[Partition]:
+        """The listings say nothing about a partition that was imported after they began."""
+        older = set(stored)
+        return volumes.list_replaceable([part for part in partitions if part in older], names)
+
     requests = (DescribeWorkerFile(create_operation_id(), file, options) for file in locations)
     described = dict(zip(locations, await gather_results(map(send_request, requests)), strict=True))
     unique = {(file.name, described[file].content_digest): file for file in locations}
     files = sort_naturally((unique[key] for key in sorted(unique)), lambda file: file.name)
     descriptions, unified_options = unify_descriptions([described[file] for file in files], options)
     writers = (partial(write_partition, file) for file in files)
-    return list(map(Source, descriptions, writers)), volumes.list_replaceable
+    return list(map(Source, descriptions, writers)), list_replaceable
 
 
 async def _list_files(

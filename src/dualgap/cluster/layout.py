@@ -51,6 +51,7 @@ class Layout(VersionedRecord):
     owner: ProcessIdentity | None = None
     is_temporary: bool = False
     directory_inode: int | None = None
+    directory_uri: str | None = None
     thread_count: int | None = None
 
     def list_nodes(self, role: NodeRole) -> list[NodeEntry]:
@@ -68,6 +69,7 @@ class Layout(VersionedRecord):
 
 def write_layout(directory: Path, layout: Layout) -> None:
     layout.directory_inode = directory.stat().st_ino
+    layout.directory_uri = directory.resolve().as_uri()
     write_versioned_file(directory / LAYOUT_FILE, layout)
 
 
@@ -77,6 +79,9 @@ def find_layout(directory: Path) -> Layout | None:
         # The directory is a copy, and the recorded processes belong to the original.
         for node in layout.nodes:
             node.process = None
+        layout.is_temporary = False
+    if layout is not None and layout.directory_uri not in (None, directory.resolve().as_uri()):
+        layout.is_temporary = False  # It was moved, or is a copy that got the original's inode.
     return layout
 
 

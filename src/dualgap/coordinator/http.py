@@ -13,12 +13,13 @@ from dualgap.coordinator.dashboard.routes import add_dashboard_routes
 from dualgap.coordinator.metrics import Metrics
 from dualgap.coordinator.node import Coordinator
 from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.node.changes import commit_planned_change, identify_change
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import GetIdentity
 from dualgap.protocol.records import JobOptions, Version
 from dualgap.protocol.validation import parse_options
 from dualgap.protocol.views import describe_job, describe_job_status
-from dualgap.transport.calls import CLUSTER_PARAMETER, Access
+from dualgap.transport.calls import CLUSTER_PARAMETER, Access, Reply
 from dualgap.transport.http import require_access
 
 PROBE_TIMEOUT, MAX_PROBE_COUNT = 0.25, 3
@@ -50,6 +51,14 @@ def _normalize_job_fields(fields: dict[str, Any]) -> dict[str, Any]:
     return normalized
 
 
+def _parse_count(request: web.Request, name: str, description: str) -> int | None:
+    if (text := request.query.get(name)) is None:
+        return None
+    if not re.fullmatch(r"[0-9]{1,18}", text):
+        raise InvalidInputError(f"{name}={text!r} must be {description}")
+    return int(text)
+
+
 class HttpApi:
     def __init__(self, coordinator: Coordinator, metrics: Metrics) -> None:
         self._coordinator = coordinator
@@ -72,7 +81,7 @@ class HttpApi:
         require_access(request, Access.OPERATOR)
         path = request.match_info
         change = api.PinVersion(path["name"], path["selector"], request.method == "PUT")
-        return create_json_response(await self._coordinator.call_leader(change))
+        return create_json_response(await self._send_change(request, change))
 
     async def submit_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.OPERATOR)
@@ -80,19 +89,17 @@ class HttpApi:
             options = parse_job_options(await request.read())
         except web.RequestPayloadError as error:
             raise InvalidInputError(f"the request body cannot be decoded: {error}") from error
-        await self._coordinator.call_leader(api.SubmitJob(options))
+        await self._send_change(request, api.SubmitJob(options))
         return await self._describe_job(options.job_id)
 
     async def get_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.READER)
-        after_round = request.query.get("after_round", "0")
-        if not re.fullmatch(r"[0-9]{1,18}", after_round):
-            raise InvalidInputError(f"after_round={after_round!r} must be a round number or 0")
-        return await self._describe_job(request.match_info["id"], int(after_round))
+        after_round = _parse_count(request, "after_round", "a round number or 0")
+        return await self._describe_job(request.match_info["id"], after_round or 0)
 
     async def cancel_job(self, request: web.Request) -> web.Response:
         require_access(request, Access.OPERATOR)
-        await self._coordinator.call_leader(api.CancelJob(request.match_info["id"]))
+        await self._send_change(request, api.CancelJob(request.match_info["id"]))
         return await self._describe_job(request.match_info["id"])
 
     async def list_jobs(self, request: web.Request) -> web.Response:
@@ -104,10 +111,33 @@ class HttpApi:
         require_access(request, Access.READER)
         return create_json_response(await self._coordinator.call_leader(api.GetStatus()))
 
+    async def get_revision(self, request: web.Request) -> web.Response:
+        require_access(request, Access.READER)
+        return create_json_response({"revision": await self._count_responses()})
+
     async def get_metrics(self, request: web.Request) -> web.Response:
         require_access(request, Access.READER)
         body = await self._metrics.encode_metrics()
         return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
+
+    async def _count_responses(self) -> int:
+        return await self._coordinator.reader.count_responses(api.CountResponses())
+
+    async def _send_change(self, request: web.Request, change: api.Change[Reply]) -> Reply:
+        call_leader = self._coordinator.call_leader
+        revision = _parse_count(request, "revision", "a result of GET /v1/revision")
+        if revision is not None:
+            if revision > await self._count_responses():
+                raise InvalidInputError(f"revision={revision} does not exist yet")
+            return await call_leader(identify_change(change, revision))
+
+        async def get_change() -> api.Change[Reply]:
+            """A caller that has left may have made later changes before responses were counted."""
+            if request.transport is None or request.transport.is_closing():
+                raise UnavailableError("the caller has closed its connection")
+            return change
+
+        return await commit_planned_change(self._count_responses, get_change, call_leader)
 
     async def _choose_server(self) -> str:
         """Skip a server that has just failed, although its heartbeat has not timed out yet."""
@@ -153,6 +183,7 @@ def add_routes(application: web.Application, coordinator: Coordinator) -> None:
             web.get("/v1/jobs/{id}", handlers.get_job),
             web.delete("/v1/jobs/{id}", handlers.cancel_job),
             web.get("/v1/status", handlers.get_status),
+            web.get("/v1/revision", handlers.get_revision),
             web.get("/metrics", handlers.get_metrics),
         ]
     )

@@ -40,6 +40,13 @@ Result = TypeVar("Result")
 # These limits keep the root, which every round rewrites, small.
 MAX_RECENT_ROUNDS = 64
 MAX_ARCHIVED_JOBS = 500
+# A dataset also keeps each older selector with which a retry would select another partition.
+RETAINED_SELECTOR_COUNT = 256
+
+
+def _record_response(root: Root, request: api.Change[Any], kind: int, body: bytes) -> Root:
+    names = request.list_changed_names()
+    return transitions.record_response(root, request.request_id, kind, body, names)
 
 
 class Operations:
@@ -79,7 +86,7 @@ class Operations:
                 ) if response[0] == REPLY:
                     return await self._reader.read_job(root, job_id)
             return decode_response(request, *response)
-        transitions.require_recent_request(root, request.request_id, request.min_response_index)
+        transitions.require_recent_request(root, request)
         try:
             return await handler(request)
         except InvalidInputError as error:
@@ -87,7 +94,7 @@ class Operations:
                 raise UnavailableError(str(error)) from error
             body = encode_error(error)
             await self._writer.commit_change(
-                lambda root: transitions.record_response(root, request.request_id, ERROR, body)
+                lambda root: _record_response(root, request, ERROR, body)
             )
             raise
 
@@ -113,14 +120,29 @@ class Operations:
             await self._commit_request(request, lambda root: root)
 
     async def delete_dataset(self, request: api.DeleteDataset) -> None:
-        dataset = await self._reader.read_dataset(self._writer.root, request.dataset)
+        root, name = self._writer.root, request.dataset
+        if name not in root.datasets and transitions.was_deleted(root, ("dataset", name)):
+            await self._commit_request(request, lambda root: root)
+            return
+        dataset = await self._reader.read_dataset(root, name)
         partitions = tuple(
             partition
             for partition in dataset.partitions
             if request.identities is not None and partition.identity not in request.identities
         )
+        identities = {partition.identity for partition in partitions}
+        recent_selectors = set(list(dataset.used_selectors)[-RETAINED_SELECTOR_COUNT:])
+        selectors = {
+            selector: unselected
+            for selector, unselected in dataset.used_selectors.items()
+            if selector not in request.used_selectors
+            and (selector in recent_selectors or identities.intersection(unselected))
+        }
+        dataset = replace(
+            dataset, partitions=partitions, used_selectors=selectors | request.used_selectors
+        )
         with self._writer.hold_stamp() as stamp:
-            await self._store_dataset(request, replace(dataset, partitions=partitions), stamp)
+            await self._store_dataset(request, dataset, stamp)
 
     async def submit_job(self, request: api.SubmitJob) -> Job:
         options, root = request.options, self._writer.root
@@ -195,10 +217,15 @@ class Operations:
         )
 
     async def pin_version(self, request: api.PinVersion) -> Version:
-        key = request.model, request.selector
-        return await self._commit_version(
-            request, lambda root: transitions.pin_version(root, *key, request.is_pinned), *key
+        arguments = request.model, request.selector, request.is_pinned
+
+        def get_reply(root: Root) -> Version:
+            return transitions.get_pin_target(root, *arguments)
+
+        root = await self._commit_request(
+            request, lambda root: transitions.pin_version(root, *arguments), get_reply=get_reply
         )
+        return get_reply(root)
 
     async def delete_model(self, request: api.DeleteModel) -> None:
         await self._commit_request(
@@ -257,18 +284,24 @@ class Operations:
             datasets[name] = await self._put_record(dataset, stamp)
         else:
             del datasets[name]
-        await self._commit_request(request, lambda root: replace(root, datasets=datasets), stamp)
+
+        def set_datasets(root: Root) -> Root:
+            root = replace(root, datasets=datasets)
+            return (
+                root if name in datasets else transitions.record_deletion(root, ("dataset", name))
+            )
+
+        await self._commit_request(request, set_datasets, stamp)
 
     async def _commit_version(
         self,
         request: api.Change[Version],
         transition: Transition,
         model: str,
-        selector: str = "latest",
         stamp: int | None = None,
     ) -> Version:
-        """Commit transition, and reply with the version that selector then names."""
-        get_reply = functools.partial(transitions.get_version, model=model, selector=selector)
+        """Commit transition, and reply with the latest version of model."""
+        get_reply = functools.partial(transitions.get_version, model=model, selector="latest")
         return get_reply(await self._commit_request(request, transition, stamp, get_reply))
 
     async def _commit_request(
@@ -283,7 +316,7 @@ class Operations:
         def apply_request(root: Root) -> Root:
             root = transition(root)
             body = msgspec.msgpack.encode(get_reply(root))
-            return transitions.record_response(root, request.request_id, REPLY, body)
+            return _record_response(root, request, REPLY, body)
 
         return await self._writer.commit_change(apply_request, stamp)
 

@@ -5,22 +5,28 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from dualgap.concurrency import get_loop_time
-from dualgap.errors import DiskFullError, UnavailableError
+from dualgap.errors import DiskFullError, ExpiredStampError, UnavailableError
 
 Result = TypeVar("Result")
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 0.3
 
 
+def is_retryable(error: BaseException | None) -> bool:
+    """Return whether the same request may soon succeed, at this node or at another."""
+    is_final = isinstance(error, DiskFullError | ExpiredStampError)
+    return isinstance(error, UnavailableError) and not is_final
+
+
 async def retry_unavailable(operation: Callable[[], Awaitable[Result]], timeout: float) -> Result:
-    """Raises the first UnavailableError that occurs after timeout seconds, or a DiskFullError."""
+    """Raises the first error that occurs after timeout seconds, or that is not retryable."""
     deadline = get_loop_time() + timeout
     backoff_seconds = MIN_BACKOFF_SECONDS
     while True:
         try:
             return await operation()
         except UnavailableError as error:
-            if isinstance(error, DiskFullError) or get_loop_time() >= deadline:
+            if not is_retryable(error) or get_loop_time() >= deadline:
                 raise
         await asyncio.sleep(backoff_seconds)
         backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)

@@ -19,6 +19,7 @@ from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Reply, Request
 
 Role = Literal["coordinator", "server", "worker"]
+ObjectName = tuple[Literal["dataset", "model", "job", "node"], str]
 IMPORT_LEASE_SECONDS = 60.0
 MAX_WAIT_SECONDS = 5.0
 
@@ -26,12 +27,19 @@ MAX_WAIT_SECONDS = 5.0
 class Change(Request[Reply], frozen=True, kw_only=True):
     """A request whose delayed copy must have no effect. All copies have the same request_id.
 
-    min_response_index is the reply to a CountResponses that preceded the first copy. It tells the
-    leader whether the root can have forgotten a response to this request.
+    min_response_index is the reply to a CountResponses that preceded the first copy, and the reads
+    that the request is based on. The leader raises StaleRequestError if one of the request's names
+    has changed since then, so a request that its sender has abandoned cannot undo a later one.
     """
 
     request_id: str = ""
     min_response_index: int = 0
+
+    def list_changed_names(self) -> list[ObjectName]:
+        raise NotImplementedError
+
+    def list_read_names(self) -> list[ObjectName]:
+        return []
 
 
 class CountResponses(Request[int], frozen=True):
@@ -89,6 +97,9 @@ class DrainNode(Change[None], frozen=True):
     node_id: str
     is_draining: bool = True
 
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("node", self.node_id)]
+
 
 class DeclareServerLost(Request[None], frozen=True):
     """Let the witnesses continue without one of them. Needs no leader."""
@@ -144,6 +155,9 @@ class AddPartitions(Change[None], frozen=True):
     stamp: int
     kept_identities: tuple[str, ...] | None = None
 
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("dataset", self.dataset)]
+
 
 class ListDatasets(Request[dict[str, Dataset]], frozen=True):
     pass
@@ -154,16 +168,30 @@ class GetDataset(Request[Dataset], frozen=True):
 
 
 class DeleteDataset(Change[None], frozen=True):
-    """Remove the partitions with the given identities, or with None the whole dataset."""
+    """Remove the partitions with the given identities, or with None the whole dataset.
+
+    used_selectors is added to the dataset's. A dataset that was recently deleted is no error.
+    """
 
     dataset: str
     identities: tuple[str, ...] | None = None
+    used_selectors: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
+
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("dataset", self.dataset)]
 
 
 class SubmitJob(Change[Job], frozen=True):
     """Queue a job, or return the job that has the same id and options."""
 
     options: JobOptions
+
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("model", self.options.model), ("job", self.options.job_id)]
+
+    def list_read_names(self) -> list[ObjectName]:
+        names = (*self.options.datasets, self.options.validation_dataset)
+        return [("dataset", name) for name in names if name is not None]
 
 
 class JobStatus(msgspec.Struct, frozen=True):
@@ -190,6 +218,9 @@ class ListJobs(Request[tuple[Job, ...]], frozen=True):
 class CancelJob(Change[Job], frozen=True):
     job_id: str
 
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("job", self.job_id)]
+
 
 class GetVersion(Request[Version], frozen=True):
     """A linearizable read. selector is "latest", "certified" or a version number."""
@@ -209,12 +240,21 @@ class PromoteVersion(Change[Version], frozen=True):
     source_model: str
     selector: str
 
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("model", self.model)]
+
+    def list_read_names(self) -> list[ObjectName]:
+        return [("model", self.source_model)]
+
 
 class AddVersion(Change[Version], frozen=True):
     """Publish version under its model's next number. Its weights were put with stamp."""
 
     version: Version
     stamp: int
+
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("model", self.version.model)]
 
 
 class PinVersion(Change[Version], frozen=True):
@@ -224,9 +264,15 @@ class PinVersion(Change[Version], frozen=True):
     selector: str
     is_pinned: bool = True
 
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("model", self.model)]
+
 
 class DeleteModel(Change[None], frozen=True):
     """Release all versions of a model. Its version counter is kept unless is_temporary."""
 
     model: str
     is_temporary: bool = False
+
+    def list_changed_names(self) -> list[ObjectName]:
+        return [("model", self.model)]

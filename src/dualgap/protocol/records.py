@@ -52,11 +52,16 @@ class Partition(msgspec.Struct, frozen=True):
 
 
 class Dataset(msgspec.Struct, frozen=True):
-    """Blob: partitions in import order."""
+    """Blob: partitions in import order.
+
+    used_selectors has the arguments of earlier deletions with --partition. Each maps to the
+    identities that had it as their file name and were not selected, so that a retry skips them.
+    """
 
     record_version: ClassVar[int] = 2
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
+    used_selectors: dict[str, tuple[str, ...]] = {}
 
 
 class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -201,10 +206,16 @@ class JobArchive(msgspec.Struct, frozen=True):
 
 
 class ModelRecord(msgspec.Struct, frozen=True):
-    """versions holds the retained versions in ascending order."""
+    """versions holds the retained versions in ascending order.
+
+    The other fields answer retries. head_origin is the MODEL:SELECTOR that the last version was
+    promoted from, or "file" if it was loaded. last_unpinned does not retain its version's blobs.
+    """
 
     next_version: int = 1
     versions: tuple[Version, ...] = ()
+    head_origin: str = ""
+    last_unpinned: Version | None = None
 
 
 class Root(msgspec.Struct, frozen=True):
@@ -214,6 +225,10 @@ class Root(msgspec.Struct, frozen=True):
     Unreferenced blobs with a stamp below horizon may be deleted at any time. jobs is in
     submission order. responses holds the kind and body of recent responses by request id, and
     forgotten_response_count older ones have been removed from it.
+
+    name_response_counts maps the hash of a name to the response count after its last change. For
+    other names that count is at most forgotten_name_bound, or with None the current count.
+    deleted_names has the hashes of recently deleted names.
     """
 
     record_version: ClassVar[int] = 2
@@ -228,3 +243,6 @@ class Root(msgspec.Struct, frozen=True):
     drained_nodes: tuple[str, ...] = ()
     responses: dict[str, tuple[int, bytes]] = {}
     forgotten_response_count: int = 0
+    name_response_counts: dict[int, int] = {}
+    forgotten_name_bound: int | None = None
+    deleted_names: tuple[int, ...] = ()

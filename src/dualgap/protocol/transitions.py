@@ -3,10 +3,20 @@
 import math
 import re
 from collections.abc import Iterable
+from typing import Any
 
 from msgspec.structs import asdict, replace
+from xxhash import xxh32_intdigest
 
-from dualgap.errors import CollectedError, ConflictError, NotFoundError, UnavailableError
+from dualgap.errors import (
+    CollectedError,
+    ConflictError,
+    ExpiredStampError,
+    ForgottenRequestError,
+    NotFoundError,
+    StaleRequestError,
+)
+from dualgap.protocol.api import Change, ObjectName
 from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.protocol.records import (
     Job,
@@ -26,20 +36,25 @@ RETAINED_CERTIFIED_VERSIONS = 5
 SAMPLED_ROUND_COUNT = 500
 # About 400 responses without a result. Every round rewrites them with the root.
 RETAINED_RESPONSE_BYTES = 7000
+# Of recently changed and of deleted names. Each takes at most 10 bytes.
+RETAINED_NAME_COUNT = 256
 
 
 def validate_stamp(root: Root, stamp: int) -> None:
     """Refuse to reference blobs that garbage collection may already have deleted."""
     if stamp < root.horizon:
-        raise UnavailableError(
+        raise ExpiredStampError(
             f"blobs with stamp={stamp} expired before their commit (horizon={root.horizon}); retry"
         )
 
 
-def record_response(root: Root, request_id: str, kind: int, body: bytes) -> Root:
+def record_response(
+    root: Root, request_id: str, kind: int, body: bytes, changed_names: Iterable[ObjectName] = ()
+) -> Root:
     """Remember the response to a request that has an id, and forget the oldest responses."""
     if not request_id:
         return root
+    root = _record_changed_names(root, changed_names)
     responses = dict(root.responses)
     byte_count = sum(len(key) + len(response[1]) for key, response in responses.items())
     while byte_count > RETAINED_RESPONSE_BYTES:
@@ -54,13 +69,35 @@ def count_responses(root: Root) -> int:
     return root.forgotten_response_count + len(root.responses)
 
 
-def require_recent_request(root: Root, request_id: str, min_response_index: int) -> None:
-    """Refuse a request without a response in root, if root may have forgotten the response."""
-    if request_id and min_response_index < root.forgotten_response_count:
-        raise ConflictError(
-            f"{count_responses(root) - min_response_index} other changes were committed since this "
-            "request was first sent, and it may have been applied: check before you repeat it"
+def require_recent_request(root: Root, request: Change[Any]) -> None:
+    """Refuse a request without a response in root, if one of its names may have changed since.
+
+    The counts never decrease, so every later copy is refused too.
+    """
+    if not request.request_id:
+        return
+    for name in (*request.list_changed_names(), *request.list_read_names()):
+        count = root.name_response_counts.get(_hash_name(name), _get_forgotten_name_bound(root))
+        if count <= request.min_response_index:
+            continue
+        if request.min_response_index < root.forgotten_response_count:
+            raise ForgottenRequestError(
+                f"{count_responses(root) - request.min_response_index} changes were committed "
+                "since this request was first sent, and it may have been applied"
+            )
+        raise StaleRequestError(
+            f"{name[0]} {name[1]!r} was changed after this request began; repeat the request"
         )
+
+
+def record_deletion(root: Root, name: ObjectName) -> Root:
+    key = _hash_name(name)
+    keys = (*(other for other in root.deleted_names if other != key), key)
+    return replace(root, deleted_names=keys[-RETAINED_NAME_COUNT:])
+
+
+def was_deleted(root: Root, name: ObjectName) -> bool:
+    return _hash_name(name) in root.deleted_names
 
 
 def find_job(root: Root, job_id: str) -> Job | None:
@@ -217,19 +254,32 @@ def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: Ro
 def promote_version(
     root: Root, model: str, source_model: str, selector: str, committed_at: float
 ) -> Root:
-    return add_version(
-        root, model, _get_certified_version(root, source_model, selector), committed_at
-    )
+    try:
+        source = _get_certified_version(root, source_model, selector)
+    except (CollectedError, NotFoundError):
+        # A rollback can remove its own source from retention, and must be repeatable.
+        if get_model(root, model).head_origin == f"{source_model}:{selector}":
+            return root
+        raise
+    return add_version(root, model, source, committed_at, f"{source_model}:{selector}")
 
 
-def add_version(root: Root, model: str, source: Version, committed_at: float) -> Root:
+def add_version(
+    root: Root, model: str, source: Version, committed_at: float, origin: str = "file"
+) -> Root:
     """Publish source as model's next version, unless that is already its head."""
     validate_name("model", model)
+    record = get_model(root, model)
+    is_head = any(
+        (head.manifest or head.weights) == (source.manifest or source.weights)
+        for head in record.versions[-1:]
+    )
+    if is_head and record.head_origin == origin:
+        return root
     require_idle_model(root, model)
-    for head in get_model(root, model).versions[-1:]:
-        if (head.manifest or head.weights) == (source.manifest or source.weights):
-            return root
-    return publish_version(root, model, source, committed_at)
+    if not is_head:
+        root = publish_version(root, model, source, committed_at)
+    return _set_model(root, model, replace(root.models[model], head_origin=origin))
 
 
 def publish_version(root: Root, model: str, source: Version, committed_at: float) -> Root:
@@ -239,24 +289,39 @@ def publish_version(root: Root, model: str, source: Version, committed_at: float
     )
 
 
+def get_pin_target(root: Root, model: str, selector: str, is_pinned: bool) -> Version:
+    """Unpinning can be repeated after retention has removed the version."""
+    try:
+        return _get_certified_version(root, model, selector)
+    except CollectedError:
+        unpinned = root.models[model].last_unpinned
+        if is_pinned or unpinned is None or unpinned.version != int(selector):
+            raise
+        return unpinned
+
+
 def pin_version(root: Root, model: str, selector: str, is_pinned: bool) -> Root:
     """An unpinned version stays until the model's next version applies retention."""
-    version = replace(_get_certified_version(root, model, selector), pinned=is_pinned)
+    version = replace(get_pin_target(root, model, selector, is_pinned), pinned=is_pinned)
     record = root.models[model]
     versions = (version if other.version == version.version else other for other in record.versions)
-    return replace(root, models={**root.models, model: replace(record, versions=tuple(versions))})
+    unpinned = record.last_unpinned if is_pinned else version
+    return _set_model(
+        root, model, replace(record, versions=tuple(versions), last_unpinned=unpinned)
+    )
 
 
 def delete_model(root: Root, model: str, is_temporary: bool = False) -> Root:
-    if model not in root.models:
-        raise NotFoundError(f"model {model!r} does not exist")
+    if model not in root.models and not was_deleted(root, ("model", model)):
+        raise NotFoundError(f"model {model!r} has no version")
     require_idle_model(root, model)
-    if pinned := [version.version for version in root.models[model].versions if version.pinned]:
+    record = get_model(root, model)
+    if pinned := [version.version for version in record.versions if version.pinned]:
         raise ConflictError(f"model {model!r} has the pinned versions {pinned}; unpin them first")
-    models = {**root.models, model: replace(root.models[model], versions=())}
-    if is_temporary:
-        del models[model]
-    return replace(root, models=models)
+    if not is_temporary:
+        return _set_model(root, model, ModelRecord(record.next_version))
+    models = {name: other for name, other in root.models.items() if name != model}
+    return record_deletion(replace(root, models=models), ("model", model))
 
 
 def compute_gap(bounds: Bounds, previous: Version | None) -> float:
@@ -267,6 +332,27 @@ def compute_gap(bounds: Bounds, previous: Version | None) -> float:
 
 def get_best_dual(version: Version | None) -> float:
     return -math.inf if version is None or version.dual is None else version.dual
+
+
+def _hash_name(name: ObjectName) -> int:
+    """After a collision, a request is only planned again."""
+    return xxh32_intdigest("/".join(name).encode())
+
+
+def _get_forgotten_name_bound(root: Root) -> int:
+    return count_responses(root) if root.forgotten_name_bound is None else root.forgotten_name_bound
+
+
+def _record_changed_names(root: Root, names: Iterable[ObjectName]) -> Root:
+    counts, bound = dict(root.name_response_counts), _get_forgotten_name_bound(root)
+    counts.update(dict.fromkeys(map(_hash_name, names), count_responses(root) + 1))
+    while len(counts) > RETAINED_NAME_COUNT:
+        bound = counts.pop(min(counts, key=counts.__getitem__))
+    return replace(root, name_response_counts=counts, forgotten_name_bound=bound)
+
+
+def _set_model(root: Root, model: str, record: ModelRecord) -> Root:
+    return replace(root, models={**root.models, model: record})
 
 
 def _get_certified_version(root: Root, model: str, selector: str) -> Version:
@@ -294,5 +380,9 @@ def _store_version(root: Root, version: Version) -> Root:
     certified = [other for other in versions if other.certified]
     retained = versions[-RETAINED_RECENT_VERSIONS:] + certified[-RETAINED_CERTIFIED_VERSIONS:]
     retained += [other for other in versions if other.pinned]
-    record = ModelRecord(version.version + 1, tuple(filter(retained.__contains__, versions)))
-    return replace(root, models={**root.models, version.model: record})
+    record = ModelRecord(
+        version.version + 1,
+        tuple(filter(retained.__contains__, versions)),
+        last_unpinned=record.last_unpinned,
+    )
+    return _set_model(root, version.model, record)
