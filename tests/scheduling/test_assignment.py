@@ -173,3 +173,10 @@ def test_imbalance_counts_only_the_costs_beyond_the_tolerance():
     assert assignment.compute_imbalance(shares | {"worker-0000": 0.85}) == 0
     shares["worker-0000"] = 0.5
     assert assignment.compute_imbalance(shares) == pytest.approx(0.1 - 1.25 * 0.5 / 9.5, rel=0.05)
+
+
+def test_lent_blocks_that_have_left_the_job_are_not_returned():
+    assignment = create_assignment(create_table([4]), {"worker": 1.0})
+    assignment.drop_blocks([2, 3])
+    assignment.return_blocks("worker", [1, 2])
+    assert assignment.owned_blocks == {"worker": (0, 1)}

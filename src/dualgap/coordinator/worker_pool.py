@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from dualgap.concurrency import Notifier, start_shared_task
 from dualgap.coordinator.term import TICK_SECONDS, Term
-from dualgap.errors import DualgapError, NotCertifiedError
+from dualgap.errors import DualgapError, MissingBlobError, NotCertifiedError
 from dualgap.protocol.block_table import BlockTable
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import DualGroup, GroupIndex, Manifest, Plan
@@ -26,6 +26,8 @@ FAILOVER_SECONDS = 1.5
 MAX_ABSENCE_SECONDS = 4.0
 MAX_CONSECUTIVE_ERRORS = 2
 MAX_PERMANENT_ERRORS = 5
+# An absent worker may be restarting for this long, during which it still counts as a healthy one.
+RESTART_SECONDS = 30.0
 MAX_MEMORY_FRACTION = 0.8
 # Balancing starts once imbalance has cost as many rounds as it will, counting JOB_ROUNDS to come.
 # It costs most if the receivers must read duals, which are stored in chunks of many blocks.
@@ -75,7 +77,10 @@ class WorkerPool:
         self._lent_blocks: dict[str, Sequence[int]] = {}
         self._needs_plan, self._imbalance = True, 0.0
         self._consecutive_errors = Counter[str]()
-        self._permanent_errors = Counter[str]()
+        # Errors since the last commit that no retry clears, by node. Another worker may avoid those
+        # of _worker_errors. A worker with too many gets no blocks until the next commit.
+        self._job_errors, self._worker_errors = Counter[str](), Counter[str]()
+        self._failed_workers: dict[NodeIdentity, str] = {}
 
     def close(self) -> None:
         for task in self._loaders.values():
@@ -88,16 +93,25 @@ class WorkerPool:
     def record_commit(self, manifest: Manifest) -> None:
         self.manifest, self.last_error = manifest, None
         self.group_index = GroupIndex(manifest.groups)
-        self._permanent_errors.clear()
+        self._job_errors.clear()
+        self._worker_errors.clear()
+        self._failed_workers.clear()
 
     def record_success(self, worker_id: str) -> None:
         del self._consecutive_errors[worker_id]
 
     def record_error(self, node_id: str, error: DualgapError, is_own_fault: bool = True) -> None:
-        """Note a failed call. Errors that a retry does not clear eventually fail the job."""
+        """Note a failed call. update_workers evicts the worker, or fails the job."""
         self.last_error = f"{node_id}: {error}"
         self._consecutive_errors[node_id] += is_own_fault
-        self._permanent_errors[node_id] += not self._term.is_error_transient(error)
+        if self._term.is_error_transient(error):
+            return
+        if node_id == self._term.context.node_id or isinstance(error, MissingBlobError):
+            self._job_errors[node_id] += 1
+            return
+        self._worker_errors[node_id] += 1
+        if self._worker_errors[node_id] >= MAX_PERMANENT_ERRORS and node_id in self.workers:
+            self._failed_workers[self.workers[node_id]] = self.last_error
 
     def rebalance_blocks(self) -> None:
         """Apply the estimates after an attempt. Blocks may start to move."""
@@ -144,8 +158,7 @@ class WorkerPool:
 
     def update_workers(self) -> None:
         """Evict and admit workers, and start the loads that this requires."""
-        if max(self._permanent_errors.values(), default=0) >= MAX_PERMANENT_ERRORS:
-            raise NotCertifiedError(f"repeated error on {self.last_error}")
+        self._check_errors()
         membership, timing = self._term.membership, self._timing
         reload_bytes = RELOAD_FRACTION * self._byte_count / max(1, len(self.workers))
         timing.reload_seconds = self._throughput.estimate_load_seconds(reload_bytes)
@@ -157,17 +170,36 @@ class WorkerPool:
         self._check_loads()
         available = membership.list_available_nodes("worker")
         for worker_id, identity in available.items():
-            if worker_id not in self.workers:
+            if worker_id not in self.workers and identity not in self._failed_workers:
                 self.workers[worker_id], self._needs_plan = identity, True
         for worker_id, identity in list(self.workers.items()):
             if available.get(worker_id) is not identity:
                 self._evict_worker(worker_id, "absent, restarted or drained")
-            elif self._consecutive_errors[worker_id] >= MAX_CONSECUTIVE_ERRORS:
+            elif (
+                self._consecutive_errors[worker_id] >= MAX_CONSECUTIVE_ERRORS
+                or identity in self._failed_workers
+            ):
                 self._evict_worker(worker_id, f"repeated errors; last: {self.last_error}")
         if self._needs_plan and self.workers and self._is_membership_settled():
             self._needs_plan, self.shares = False, self._compute_shares()
             self._update_targets()
             self._start_loaders()
+
+    def _check_errors(self) -> None:
+        """Fail the job if no eviction can clear an error, or if most workers have failed."""
+        if max(self._job_errors.values(), default=0) >= MAX_PERMANENT_ERRORS:
+            raise NotCertifiedError(f"repeated error on {self.last_error}")
+        if not self._failed_workers:
+            return
+        membership = self._term.membership
+        errors = [
+            self._failed_workers.get(member.identity)
+            for member in membership.list_members("worker")
+            if member.last_heartbeat_time > membership.time - RESTART_SECONDS
+            and member.identity.node_id not in membership.drained_nodes
+        ]
+        if 2 * errors.count(None) < len(errors):
+            raise NotCertifiedError(f"repeated error on {next(filter(None, errors))}")
 
     def _update_targets(self) -> None:
         """Balance once that repays its cost, or if an idle worker can load within a round."""
@@ -255,8 +287,11 @@ class WorkerPool:
                 await asyncio.sleep(0)  # Lets heartbeats pass between many workers' requests.
             if not (block_ids := self.scheduler.start_load(worker_id)):
                 break
-            while not await self._load_batch(self.workers[worker_id], block_ids):
+            if not await self._load_batch(self.workers[worker_id], block_ids):
                 await asyncio.sleep(TICK_SECONDS)
+                # The blocks may have other targets by now, or have left the job.
+                self.scheduler.abandon_load(worker_id)
+                continue
             was_waiting = self.scheduler.count_unowned_blocks() > 0
             self.scheduler.confirm_load(worker_id, block_ids)
             self._needs_plan |= was_waiting
@@ -283,6 +318,7 @@ class WorkerPool:
             report = await self._term.context.network.call(worker.address, request, timeout)
         except DualgapError as error:
             self.record_error(worker.node_id, error)
+            del self._batches[worker.node_id]
             return False
         del self._batches[worker.node_id]
         self._late_loaders.discard(worker.node_id)

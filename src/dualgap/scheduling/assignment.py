@@ -107,6 +107,7 @@ class BlockAssignment:
     def return_blocks(self, worker_id: str, block_ids: ArrayLike) -> None:
         """Make a worker the owner of blocks again, which it has kept since it owned them."""
         index, ids = self._get_index(worker_id), np.asarray(block_ids, int)
+        ids = ids[self._is_active[ids]]
         self._targets[ids] = index
         self._set_owners(ids[self._owners[ids] != index], index)
 
