@@ -282,6 +282,10 @@ async def test_mark_survives_the_replacement_of_every_witness(replacement):
     cluster.metadata.values = old_values
     with pytest.raises(UnavailableError):
         await register.read_pointer()
+    if replacement == "new_address":  # A restored backup whose servers are down looks the same.
+        with pytest.raises(UnavailableError, match="metadata nodes with empty directories"):
+            await cluster.create_register().recover_pointer()
+        cluster.metadata.values = {}
     assert await cluster.create_register().recover_pointer() == pointer
 
 

@@ -1,10 +1,12 @@
 """Servers that are started with an empty store or with another cluster's, in the simulator."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from dualgap.consensus.root_record import RootRecord
+from dualgap.consensus.witness_client import WitnessClient
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.cluster_binding import CLUSTER_FILE
 from dualgap.node.retries import retry_unavailable
@@ -106,7 +108,9 @@ def test_server_without_its_id_keeps_its_blobs_in_another_cluster(remove_id, rep
             remove_id(server)
         await use_foreign_store(cluster, "other-", servers, 10.0)
 
-    simulation.run_scenario(visit_other_cluster)
+    # A mark also refuses other stores, but the SQLite clusters of earlier releases have none.
+    with mock.patch.object(WitnessClient, "broadcast_mark"):
+        simulation.run_scenario(visit_other_cluster)
     assert simulation.count_events()["jobs_certified"] == 1
 
 

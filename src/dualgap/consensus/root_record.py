@@ -1,5 +1,7 @@
 """The value that the metadata store and the witnesses keep, and the requests that carry it."""
 
+from collections.abc import Iterable
+
 import msgspec
 from msgspec.structs import replace
 
@@ -59,6 +61,11 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
         """The current and the outgoing witnesses, each once."""
         return tuple(dict.fromkeys(self.witnesses + self.outgoing_witnesses))
 
+    def is_beyond(self, other: "RootRecord") -> bool:
+        """Return whether this record proves a commit that is neither other nor its ancestor."""
+        is_child = self.revision == other.revision + 1 and self.previous_pointer == other.pointer
+        return self.revision > other.revision and not is_child
+
     def derive_record(self, pointer: RootPointer, witnesses: tuple[Witness, ...]) -> "RootRecord":
         outgoing_witnesses = () if witnesses == self.witnesses else self.witnesses
         return RootRecord(
@@ -71,6 +78,11 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 INITIAL_RECORD = RootRecord(0, INITIAL_POINTER, INITIAL_POINTER, (), ())
+
+
+def select_newest(records: Iterable[RootRecord]) -> RootRecord:
+    """Return the first record that has the highest revision."""
+    return max(records, key=lambda record: record.revision)
 
 
 class MarkReply(msgspec.Struct, frozen=True):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -14,8 +15,9 @@ from dualgap.consensus.root_record import (
     RootPointer,
     RootRecord,
     count_optional_peers,
+    select_newest,
 )
-from dualgap.consensus.witness_client import SplitVoteError, WitnessClient, select_newest
+from dualgap.consensus.witness_client import SplitVoteError, WitnessClient
 from dualgap.consensus.witness_selection import WitnessSelector, select_initial_witnesses
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
@@ -31,6 +33,7 @@ RETRY_INTERVAL = 0.05
 # A read does not wait for an earlier one that busy witnesses delay.
 READ_OVERLAP_SECONDS = 0.01
 Prefetch = Callable[[RootPointer], object]
+Result = TypeVar("Result")
 
 
 def _decode_value(value: bytes | None) -> RootRecord:
@@ -41,9 +44,7 @@ async def read_root_record(metadata: MetadataStore) -> RootRecord:
     return _decode_value(await metadata.read_value(ROOT_KEY))
 
 
-async def _retry_operation(
-    operation: Callable[[], Awaitable[RootRecord]],
-) -> tuple[RootRecord, bool]:
+async def _retry_operation(operation: Callable[[], Awaitable[Result]]) -> tuple[Result, bool]:
     """Return the result of operation, and whether an earlier attempt had an unknown outcome."""
     deadline = get_loop_time() + RETRY_TIMEOUT
     is_retry = False
@@ -60,7 +61,8 @@ async def _retry_operation(
 class RootRegister:
     """No method returns or acknowledges a pointer before its record is marked (see RootRecord).
 
-    With replica_count = 1 there are no witnesses, and every stored record counts as marked.
+    With replica_count = 1 there are no witnesses, and every stored record counts as marked. All
+    servers then keep the last commit, and refuse to start with a store that lacks it.
     The first commit of a cluster gives it new_cluster_id.
     """
 
@@ -128,8 +130,6 @@ class RootRegister:
 
     async def declare_witness_lost(self, node_id: str) -> None:
         """Apply an operator's decision that a witness will not return with its disk."""
-        if not self._has_marks:
-            raise ConflictError("a cluster on SQLite has no witnesses")
         await self._marks.declare_witness_lost(node_id, await read_root_record(self._metadata))
 
     async def maintain_witnesses(self) -> None:
@@ -159,6 +159,8 @@ class RootRegister:
             current = await self._recover_record()
             if current.witnesses != base.witnesses:
                 return
+            if any(mark.is_beyond(current) for mark in marks.values()):
+                return  # That server belongs to a discarded history, and will exit.
             # The first record needs majorities of both groups, and the second ends the transition.
             while current.witnesses != witnesses or current.outgoing_witnesses:
                 record = current.derive_record(current.pointer, witnesses)
@@ -210,6 +212,8 @@ class RootRegister:
         stored, is_retry = await _retry_operation(lambda: self._swap_record(base, record))
         if stored != record and not is_retry:
             return False
+        if stored == record and not self._has_marks:
+            await _retry_operation(lambda: self._marks.broadcast_mark(record))
         if stored == record:
             stored, _ = await _retry_operation(lambda: self._raise_marks(record))
         if stored != record:
@@ -244,12 +248,14 @@ class RootRegister:
             record = await self._swap_record(record, successor)
 
     async def _search_servers(self, record: RootRecord) -> RootRecord:
-        """Return the newest of record and all servers' marks, or a new cluster's first record."""
+        """Return the newest mark that continues record, or a new cluster's first record."""
         servers = {server.address: server for server in self._blobs.server_set.servers}
-        marks = await self._marks.peek_marks(servers)
-        own_marks = (mark for mark in marks.values() if record.cluster_id in ("", mark.cluster_id))
-        newest = select_newest([record, *own_marks])
-        if newest != INITIAL_RECORD:
+        chain = await self._marks.read_chain(record)
+        marks = chain.marks
+        if record.witnesses or any(mark.witnesses for mark in marks.values()):
+            first = record if record.witnesses else chain.select_first_record()
+            if (newest := chain.follow_witnesses(first)) == record:
+                chain.require_no_later_mark(record)
             return newest
         if len(silent := sorted(servers.keys() - marks.keys())) > 1:
             raise UnavailableError(
@@ -262,4 +268,4 @@ class RootRegister:
         if any(listings):
             raise UnavailableError("servers store blobs, but no known server has a high-water mark")
         witnesses = select_initial_witnesses([servers[address] for address in sorted(marks)])
-        return newest.derive_record(newest.pointer, witnesses)
+        return record.derive_record(record.pointer, witnesses)

@@ -13,10 +13,11 @@ from dualgap.consensus.root_record import (
     RootRecord,
     SkipHolder,
     count_optional_peers,
+    select_newest,
 )
 from dualgap.consensus.root_register import read_root_record
-from dualgap.consensus.witness_client import WitnessClient, describe_absent_witness, select_newest
-from dualgap.errors import UnavailableError
+from dualgap.consensus.witness_client import WitnessClient, describe_absent_witness
+from dualgap.errors import ConflictError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.disk import Disk
 from dualgap.storage.record_files import read_record_file, write_record_file
@@ -94,6 +95,37 @@ class WitnessService:
                 await asyncio.sleep(CATCH_UP_RETRY_INTERVAL)
         logger.info("mark_caught_up sequence=%d", self._mark.pointer.sequence)
         await asyncio.Future()
+
+    @property
+    def has_mark(self) -> bool:
+        return self._mark != INITIAL_RECORD
+
+    async def verify_history(self) -> None:
+        """Raise ConflictError, which ends the server, if the cluster lacks a commit of its mark.
+
+        Raises UnavailableError while a rollback of etcd may explain that.
+        """
+        await self._loaded.wait()
+        mark = self._mark
+        stored = await read_root_record(self._metadata)
+        difference = (
+            f"server {self._node_id} has the commit with sequence={mark.pointer.sequence}, which "
+            f"the metadata store at sequence={stored.pointer.sequence} lacks"
+        )
+        restore_remedy = "If a backup without this server was restored, empty its data directory"
+        if self._metadata.replica_count == 1:
+            if mark != stored and mark.revision >= stored.revision:
+                raise ConflictError(
+                    f"{difference}: use the current SQLite file, together with its -wal file. "
+                    f"{restore_remedy}. To accept the loss of the later commits, delete "
+                    "marks/mark-0 and marks/mark-1 in it"
+                )
+        elif mark.is_beyond(stored) and all(
+            witness.node_id != self._node_id for witness in stored.all_witnesses
+        ):
+            if stored.witnesses and await self._client.raise_marks(stored) == stored:
+                raise ConflictError(f"{difference}, as its witnesses confirm. {restore_remedy}")
+            raise UnavailableError(f"{difference}, and no leader has restored it")
 
     async def _read_peers(self) -> RootRecord:
         """Return the newest mark, following changes of the witnesses to the current ones."""

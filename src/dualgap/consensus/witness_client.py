@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Iterable
 
 from dualgap.concurrency import gather_results
+from dualgap.consensus.mark_chain import MarkChain
 from dualgap.consensus.root_record import (
     MarkReply,
     PeekMark,
@@ -12,10 +13,12 @@ from dualgap.consensus.root_record import (
     SkipHolder,
     Witness,
     count_majority,
+    select_newest,
 )
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.tasks import CompletionQueue, TaskSet
+from dualgap.transport.calls import Request
 
 RAISE_TIMEOUT = 2.0
 PEEK_TIMEOUT = 1.0
@@ -30,11 +33,6 @@ def describe_absent_witness(witness: Witness, address: str) -> str:
         f"witness {witness.node_id} at {address} does not answer (start it, or if its "
         f"disk is lost, run `dualgap node declare-lost {witness.node_id}`)"
     )
-
-
-def select_newest(records: Iterable[RootRecord]) -> RootRecord:
-    """Return the first record that has the highest revision."""
-    return max(records, key=lambda record: record.revision)
 
 
 def _has_quorum(record: RootRecord, replies: dict[Witness, MarkReply]) -> bool:
@@ -139,9 +137,8 @@ class WitnessClient:
 
     async def declare_witness_lost(self, node_id: str, stored: RootRecord) -> None:
         """Let the running servers continue without a witness. stored may be rolled back."""
-        addresses = [server.address for server in self._blobs.server_set.servers]
-        addresses += map(self.resolve_address, stored.witnesses)
-        marks = await self.peek_marks(dict.fromkeys(addresses))
+        chain = await self.read_chain(stored)
+        marks = chain.marks
         if len(marks) < 2:
             raise UnavailableError(f"{len(marks)} servers answered, 2 are required")
         witnesses = {
@@ -153,19 +150,37 @@ class WitnessClient:
             raise NotFoundError(f"node {node_id!r} is not a witness")
         if (address := self.resolve_address(witnesses[node_id])) in marks:
             raise ConflictError(f"node {node_id!r} is not lost: a server answers at {address}")
+        if stored.witnesses:
+            chain.require_no_later_mark(chain.follow_witnesses(stored))
         await gather_results(
             self._blobs.network.call(address, SkipHolder(node_id), RAISE_TIMEOUT)
             for address in marks
         )
 
+    async def broadcast_mark(self, record: RootRecord) -> None:
+        """Store a committed record without witnesses on every live server that answers."""
+        addresses = [server.address for server in self._blobs.server_set.servers if server.is_live]
+        if not await self._collect_marks(addresses, RaiseMark(record), RAISE_TIMEOUT):
+            raise UnavailableError(f"no server stored the mark: start one of {addresses}")
+
+    async def read_chain(self, stored: RootRecord) -> MarkChain:
+        """Return the marks of all known servers, and of the witnesses of stored."""
+        addresses = [server.address for server in self._blobs.server_set.servers]
+        addresses += map(self.resolve_address, stored.all_witnesses)
+        return MarkChain(await self.peek_marks(dict.fromkeys(addresses)), self.resolve_address)
+
     async def peek_marks(self, addresses: Iterable[str]) -> dict[str, RootRecord]:
         """Return the stored marks of the servers that answer, by address."""
+        return await self._collect_marks(addresses, PeekMark(), PEEK_TIMEOUT)
+
+    async def _collect_marks(
+        self, addresses: Iterable[str], request: Request[MarkReply], timeout: float
+    ) -> dict[str, RootRecord]:
         marks = {}
 
-        async def peek_mark(address: str) -> None:
+        async def call_server(address: str) -> None:
             with contextlib.suppress(UnavailableError):
-                reply = await self._blobs.network.call(address, PeekMark(), PEEK_TIMEOUT)
-                marks[address] = reply.mark
+                marks[address] = (await self._blobs.network.call(address, request, timeout)).mark
 
-        await gather_results(peek_mark(address) for address in addresses)
+        await gather_results(map(call_server, addresses))
         return marks

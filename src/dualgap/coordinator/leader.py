@@ -143,6 +143,9 @@ class Leader:
             with contextlib.suppress(UnavailableError):
                 await self._operations.run_exclusively(self._operations.archive_jobs)
                 report = self._collector.report
+                await self._term.registry.release_disks(
+                    report is not None and not report.under_replicated_count
+                )
                 await self._term.registry.expire_nodes(
                     report is not None and not report.missing_count
                 )
@@ -165,6 +168,8 @@ class Leader:
     async def _get_status(self) -> api.ClusterStatus:
         self._update_server_set()
         report = await self._collector.confirm_report()
+        if report is not None and not report.under_replicated_count:
+            await self._term.registry.release_disks(are_blobs_moved=True)
         members = self._term.registry.list_known_nodes()
         return api.ClusterStatus(
             leader=self._term.context.node_id,

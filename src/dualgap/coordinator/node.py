@@ -19,6 +19,7 @@ from dualgap.coordinator.term import TICK_SECONDS, BlockTableCache, Term
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.committed_state import find_manifest
 from dualgap.node.context import NodeContext
+from dualgap.node.disk_registration import release_lost_disk
 from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply, LeaderRedirect, NodeLoad
@@ -110,7 +111,11 @@ class Coordinator:
         return self.blobs.server_set
 
     async def _declare_server_lost(self, request: api.DeclareServerLost) -> None:
-        await self._register.declare_witness_lost(request.node_id)
+        metadata, node_id = self.context.metadata, request.node_id
+        if metadata.replica_count > 1:
+            return await self._register.declare_witness_lost(node_id)
+        servers = await list_registered_nodes(metadata, "server")
+        await release_lost_disk(self.context, node_id, servers)
 
     async def _handle_as_leader(self, request: Request[Any]) -> Any:
         if self._leader is None:

@@ -5,6 +5,7 @@ import logging
 import msgspec
 
 from dualgap.consensus.metadata import MetadataStore
+from dualgap.node.disk_registration import release_drained_disks
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.membership import Member, Membership
@@ -45,6 +46,14 @@ class NodeRegistry:
                 await self._metadata.delete_value(get_registration_key(role, node_id))
                 del self._registered[node_id]
                 logger.info("node_expired node=%s", node_id)
+
+    async def release_disks(self, are_blobs_moved: bool) -> None:
+        """Without replicas, let drained servers return with an empty disk if are_blobs_moved."""
+        if self._metadata.replica_count == 1:
+            servers = self._membership.list_members("server")
+            node_ids = {server.identity.node_id for server in servers}
+            drained_ids = node_ids.intersection(self._membership.drained_nodes)
+            await release_drained_disks(self._metadata, drained_ids, are_blobs_moved)
 
     async def _register_workers(self) -> None:
         """Let later leaders list the absent ones. Workers would all call the store at once."""

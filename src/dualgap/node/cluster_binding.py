@@ -13,6 +13,7 @@ its cluster id is durable, and one that has blobs but no id joins only a cluster
 """
 
 import logging
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 import msgspec
@@ -59,6 +60,7 @@ class ClusterBinding:
         self._disks = disks
         self._has_marks = context.metadata.replica_count > 1
         self._store_id = ""
+        self._is_bound = False
         self._proven_ids: set[str] | None = None  # None unless there are blobs without an id.
         self._is_id_durable = False
         self._is_save_pending = False
@@ -67,18 +69,29 @@ class ClusterBinding:
         context.network.cluster_tag = UNBOUND_TAG
         context.router.admit_caller = self.admit_caller
 
-    async def bind_store(self) -> None:
-        """Learn the store id, after which the node admits callers. Raises like verify_store."""
+    @property
+    def is_restricted(self) -> bool:
+        """Whether the node has an id or blobs that tie it to one cluster."""
+        return bool(self.cluster_id) or self._proven_ids is not None
+
+    async def bind_store(self, verify_disks: Callable[[], Awaitable[None]] | None) -> None:
+        """Learn the store id, after which the node admits callers. Raises like verify_store.
+
+        verify_disks may call other nodes, and raises to refuse the store too.
+        """
         store_id = await self._context.metadata.read_store_id()
         if self._disks is not None:
             await run_disk_operation(self._load_cluster_id, self._disks, store_id)
         await self.verify_store()
         self._store_id = store_id
         self._update_tag()
+        if verify_disks is not None:
+            await verify_disks()
+        self._is_bound = True
 
     async def verify_store(self) -> None:
         """Raise ConflictError, which ends the node, if the store belongs to another cluster."""
-        stored = await self._store_reads.submit_item(None) if self._is_restricted else None
+        stored = await self._store_reads.submit_item(None) if self.is_restricted else None
         if stored is not None and not self._accepts_store(stored):
             raise self._create_store_error(stored.cluster_id)
 
@@ -95,7 +108,7 @@ class ClusterBinding:
     async def admit_caller(self, cluster_tag: str) -> None:
         """Raise UnavailableError unless the caller belongs to this cluster, or names no cluster."""
         node_id, network = self._context.node_id, self._context.network
-        if not self._store_id:
+        if not self._is_bound:
             raise UnavailableError(f"node {node_id} has not reached the metadata store yet")
         if cluster_tag == network.cluster_tag and self.cluster_id and not self._is_save_pending:
             return
@@ -109,10 +122,6 @@ class ClusterBinding:
         """Raise UnavailableError if a blob with stamp would have no owner after a restart."""
         if stamp > FIRST_ROOT_STAMP and not self._is_id_durable and self._proven_ids is None:
             raise UnavailableError(f"node {self._context.node_id} has not stored its cluster id")
-
-    @property
-    def _is_restricted(self) -> bool:
-        return bool(self.cluster_id) or self._proven_ids is not None
 
     def _load_cluster_id(self, disks: ServerDisks, store_id: str) -> None:
         record = read_record_file(disks.marks, CLUSTER_FILE, _ClusterRecord)
@@ -138,7 +147,7 @@ class ClusterBinding:
         if store_id != self._store_id:
             return False
         if not cluster_id:
-            if self._disks is None or not self._is_restricted:
+            if self._disks is None or not self.is_restricted:
                 return True
             return self._accepts_store(await self._store_reads.submit_item(None))
         if not self._accepts_id(cluster_id):

@@ -31,6 +31,7 @@ from dualgap.transport.calls import Access, Request
 
 logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
+JoinStep = Callable[[], Awaitable[None]]
 HEARTBEAT_TIMEOUT = 1.0
 READ_TIMEOUT = 4.0
 DISCOVERY_SECONDS = 0.5
@@ -90,6 +91,7 @@ class LeaderLink:
         self.leader_losses = Notifier()
         self.received_servers = asyncio.Event()
         self._context = context
+        self._registration_key = get_registration_key(role, context.node_id)
         self._get_load = get_load
         self._leader_address: str | None = None
         self._coordinator_addresses: list[str] = []
@@ -131,8 +133,19 @@ class LeaderLink:
         self.blobs.server_set = ServerSet(servers, self._context.metadata.replica_count)
         self._server_set_id = None
 
-    async def run(self) -> None:
-        await self._join_cluster()
+    async def run(
+        self, verify_disks: JoinStep | None = None, verify_history: JoinStep | None = None
+    ) -> None:
+        """verify_disks precedes the first admitted request, and verify_history any heartbeat."""
+        start_time = get_loop_time()
+        steps = (
+            lambda: self.binding.bind_store(verify_disks),
+            self._find_coordinator,
+            verify_history,
+        )
+        for step in filter(None, steps):
+            await self._retry_join_step(step, start_time)
+        self.joined.set()
         await gather_results([self._renew_registration(), self._follow_leaders()])
 
     async def _get_identity(self, request: GetIdentity) -> NodeIdentity:
@@ -148,15 +161,7 @@ class LeaderLink:
                 f"no coordinator answers as the leader: start one of [{addresses}]"
             )
 
-    async def _join_cluster(self) -> None:
-        start_time = get_loop_time()
-        await self._retry_join_step(self.binding.bind_store, start_time)
-        await self._retry_join_step(self._find_coordinator, start_time)
-        self.joined.set()
-
-    async def _retry_join_step(
-        self, run_step: Callable[[], Awaitable[None]], start_time: float
-    ) -> None:
+    async def _retry_join_step(self, run_step: JoinStep, start_time: float) -> None:
         is_worker = self.identity.role == "worker"
         max_delay = MAX_WORKER_JOIN_DELAY_SECONDS if is_worker else MAX_JOIN_DELAY_SECONDS
         warning_time = get_loop_time() + JOIN_WARNING_SECONDS
@@ -186,15 +191,18 @@ class LeaderLink:
     async def register_node(self) -> None:
         if self.identity.role == "worker":
             await self.joined.wait()
-        key = get_registration_key(self.identity.role, self.identity.node_id)
-        metadata = self._context.metadata
         await self.binding.verify_store()
-        value = await metadata.read_value(key)
+        if not await self.verify_registration():
+            value = msgspec.msgpack.encode(self.identity)
+            await self._context.metadata.put_value(self._registration_key, value)
+
+    async def verify_registration(self) -> bool:
+        """Return whether this process is registered. Raises like require_stopped_process."""
+        value = await self._context.metadata.read_value(self._registration_key)
         previous = None if value is None else msgspec.msgpack.decode(value, type=NodeIdentity)
         if previous is not None and previous.address != self.identity.address:
             await require_stopped_process(self._context, previous, self.identity)
-        if previous != self.identity:
-            await metadata.put_value(key, msgspec.msgpack.encode(self.identity))
+        return previous == self.identity
 
     async def _follow_leaders(self) -> None:
         next_discovery_time = get_loop_time() + self._compute_discovery_delay()

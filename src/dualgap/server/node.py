@@ -1,12 +1,16 @@
 """The server: stores blobs, may hold the high-water mark, and hosts the shards sent to it."""
 
+import asyncio
+import contextlib
+
 from dualgap.concurrency import gather_results
 from dualgap.consensus.witness import WitnessService
 from dualgap.errors import UnavailableError
 from dualgap.node.cluster_binding import ServerDisks
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.context import NodeContext
-from dualgap.node.leader_link import LeaderLink
+from dualgap.node.disk_registration import register_disk, require_replaceable_disk
+from dualgap.node.leader_link import REGISTRATION_SECONDS, LeaderLink, list_registered_nodes
 from dualgap.protocol.heartbeats import AttemptId, NodeLoad
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.memory import estimate_shard_bytes, require_memory
@@ -55,8 +59,39 @@ class Server:
         context.router.add_handler(ApplyStep, self._apply_step)
 
     async def run(self) -> None:
-        services = (self._link, self._blob_service, self._witness_service)
-        await gather_results([*(service.run() for service in services), self._release_idle_hosts()])
+        witness = self._witness_service
+        await gather_results(
+            [
+                self._link.run(self._verify_disks, witness.verify_history),
+                witness.run(),
+                self._serve_blobs(),
+                self._release_idle_hosts(),
+            ]
+        )
+
+    async def _serve_blobs(self) -> None:
+        await self._link.joined.wait()  # A server that will be refused stores and deletes nothing.
+        await gather_results([self._blob_service.run(), self._monitor_history()])
+
+    async def _monitor_history(self) -> None:
+        """End a server that was paused or unreachable while a backup was restored."""
+        while True:
+            await asyncio.sleep(REGISTRATION_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._witness_service.verify_history()
+
+    async def _verify_disks(self) -> None:
+        """Without replicas, raise ConflictError unless the disks and the store belong together."""
+        context, metadata = self._context, self._context.metadata
+        if metadata.replica_count > 1:
+            return
+        await self._witness_service.verify_history()
+        await self._link.verify_registration()
+        for previous in await list_registered_nodes(metadata, "server"):
+            is_replaced = previous.node_id == context.node_id or previous.address == context.address
+            if is_replaced and not self.binding.is_restricted:
+                await require_replaceable_disk(context, previous.node_id)
+        await register_disk(context, self._disk, self._witness_service.has_mark)
 
     async def _release_idle_hosts(self) -> None:
         while True:

@@ -1,0 +1,23 @@
+# With SQLite, a server without its disk took the only copy of the root
+
+**Found by** an independent model tester of operations, at f43e12c.
+
+**Symptom.** A server started once while its disk was not mounted. After the disk was mounted, no leader was ever elected:
+"no server has Root".
+
+**Cause.** An empty directory could join under any node id. With one replica it received the only copy of the next term's root.
+
+**Fix.** With one replica, each start stores a new disk id among the packs and then in the store
+(`node/disk_registration.py`). A server that lacks the stored id exits before it admits a request. That also refuses a copy of
+the directory from before its last start. An empty server is refused at the id or address of any registered one, which covers
+the first start after an upgrade. `node declare-lost`, or a completed drain, admits an empty disk.
+
+**Tests.** `test_server_without_replicas_needs_the_disk_that_it_last_used` and
+`test_operator_lets_a_server_without_replicas_start_empty`.
+
+**Rejected.** A constant id per disk accepts an old copy, and the store of a copied cluster.
+
+**Cost.** One file sync and one store write per start, and one store read per second and per status on the leader. A server
+whose disk is really lost needs one command. The store has the new keys `disks/` and `released-disks/`, and `blobs/` an empty
+file `disk-ID`. A copy of a running server's directory has the current id until the next start; it is a lost disk, which one
+replica does not survive.

@@ -1,0 +1,114 @@
+"""Keeps a server without replicas from running with another disk than the one it last used.
+
+Such a server would receive the only copy of new roots, which vanish when the right disk returns.
+So every start stores a new *disk id*, first as the name of an empty file among the packs, and then
+in the metadata store. An empty disk lacks the stored id, and so does a copy once the other has run.
+"""
+
+import contextlib
+import logging
+
+from dualgap.concurrency import run_disk_operation
+from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.root_register import read_root_record
+from dualgap.errors import ConflictError, NotFoundError, UnavailableError
+from dualgap.node.context import NodeContext
+from dualgap.node.duplicate_nodes import PROBE_TIMEOUT
+from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
+from dualgap.storage.disk import Disk
+
+logger = logging.getLogger(__name__)
+
+DISK_FILE_PREFIX = "disk-"
+DISK_KEY_PREFIX = "disks/"
+# A key with this prefix lets a server start once with any disk.
+RELEASE_KEY_PREFIX = "released-disks/"
+DRAINED, LOST = b"drained", b"lost"
+
+
+async def _is_disk_required(metadata: MetadataStore, node_id: str) -> bool:
+    return await metadata.read_value(RELEASE_KEY_PREFIX + node_id) is None
+
+
+async def release_lost_disk(
+    context: NodeContext, node_id: str, registered_servers: list[NodeIdentity]
+) -> None:
+    """Apply an operator's decision that a server will not return with its disk."""
+    metadata = context.metadata
+    addresses = [server.address for server in registered_servers if server.node_id == node_id]
+    if not addresses and await metadata.read_value(DISK_KEY_PREFIX + node_id) is None:
+        raise NotFoundError(f"node {node_id!r} is not a server")
+    for address in addresses:
+        with contextlib.suppress(UnavailableError):
+            running = await context.network.call(address, GetIdentity(), PROBE_TIMEOUT)
+            if running.node_id == node_id:
+                raise ConflictError(f"node {node_id!r} is not lost: it answers at {address}")
+    await metadata.put_value(RELEASE_KEY_PREFIX + node_id, LOST)
+
+
+async def release_drained_disks(
+    metadata: MetadataStore, drained_ids: set[str], are_blobs_moved: bool
+) -> None:
+    """Release the disks of drained_ids if are_blobs_moved, and require those of others again."""
+    keys = {RELEASE_KEY_PREFIX + node_id for node_id in drained_ids}
+    releases = await metadata.list_values(RELEASE_KEY_PREFIX)
+    for key, cause in releases.items():
+        if cause == DRAINED and key not in keys:
+            await metadata.delete_value(key)
+    for key in sorted(keys - releases.keys()) if are_blobs_moved else ():
+        await metadata.put_value(key, DRAINED)
+
+
+def _create_disk_error(node_id: str) -> ConflictError:
+    return ConflictError(
+        f"the data directory is empty, or is not the one that server {node_id} last used with this "
+        "metadata store, which has the only copy of its blobs: mount that disk, or correct "
+        "--data-directory and --metadata-endpoints. If the disk is lost, run "
+        f"`dualgap node declare-lost {node_id}`"
+    )
+
+
+async def require_replaceable_disk(context: NodeContext, previous_id: str) -> None:
+    """Raise ConflictError unless an empty server may have the id or address of server previous_id.
+
+    This covers what register_disk cannot: a node id that was only stored on the absent disk, and a
+    server whose release had no disk ids.
+    """
+    metadata = context.metadata
+    if previous_id == context.node_id and await metadata.read_value(DISK_KEY_PREFIX + previous_id):
+        return
+    has_commits = (await read_root_record(metadata)).revision > 0
+    if has_commits and await _is_disk_required(metadata, previous_id):
+        raise _create_disk_error(previous_id)
+
+
+async def register_disk(context: NodeContext, disk: Disk, has_mark: bool) -> None:
+    """Replace the disk id. Raises ConflictError, and changes nothing, if disk lacks the stored one.
+
+    A server gets a mark only after this step, so has_mark means that some store has had its id.
+    """
+    metadata, node_id, key = context.metadata, context.node_id, DISK_KEY_PREFIX + context.node_id
+    stored = await metadata.read_value(key)
+    files = await run_disk_operation(disk.list_files)
+    names = {name for name in files if name.startswith(DISK_FILE_PREFIX)}
+    if is_required := await _is_disk_required(metadata, node_id):
+        if stored is None and has_mark:
+            raise ConflictError(
+                f"server {node_id} joined after this metadata store was copied or backed up: "
+                "correct --metadata-endpoints, or after a restore, empty the data directory"
+            )
+        if stored and stored.decode() not in names:
+            raise _create_disk_error(node_id)
+    new_name = DISK_FILE_PREFIX + context.incarnation
+    try:
+        await run_disk_operation(disk.write_file, new_name, 0, [])
+        await run_disk_operation(disk.sync_file, new_name)
+    except OSError as error:  # A full server must start, to delete blobs.
+        logger.warning("disk_id_not_saved error=%s", error)
+        new_name = (stored or b"").decode()
+    if await metadata.swap_value(key, stored, new_name.encode()) != new_name.encode():
+        raise UnavailableError(f"another process is starting as node {node_id}")
+    if not is_required:
+        await metadata.delete_value(RELEASE_KEY_PREFIX + node_id)
+    for name in sorted(names - {new_name}):
+        await run_disk_operation(disk.delete_file, name)

@@ -1,0 +1,244 @@
+"""Servers whose disks do not belong to the metadata store's history, in the simulator."""
+
+import asyncio
+import math
+
+import pytest
+
+from dualgap.errors import ConflictError, NotFoundError, UnavailableError
+from dualgap.node.disk_registration import DISK_KEY_PREFIX
+from dualgap.node.retries import retry_unavailable
+from dualgap.protocol import api
+from tests.simulation.cluster import Cluster, Machine
+from tests.simulation.identity_faults import copy_machine
+from tests.simulation.metadata import MetadataServer
+from tests.simulation.network import MemoryNetwork
+from tests.simulation.scenario import Scenario
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+class Operator:
+    """Starts and stops the machines of an idle cluster. A commit drains or undrains its worker."""
+
+    def __init__(self, replica_count, server_count):
+        counts = {"server_count": server_count, "coordinator_count": 1, "worker_count": 1}
+        self.cluster = cluster = Cluster(Scenario(0, replica_count, **counts))
+        self.machines = list(cluster.machines.values())
+        self.servers = cluster.list_machines("server")
+        self.refusals = {}
+        self._network = MemoryNetwork(cluster.bus, cluster.scheduler.control_loop, "client")
+
+    def run_steps(self, steps):
+        self.cluster.scheduler.run_coroutine(asyncio.wait_for(steps(), 600))
+
+    async def start_machines(self, machines):
+        for machine in machines:
+
+            def record_refusal(task, machine=machine):
+                if task.cancelled():  # The simulation has ended.
+                    return
+                assert isinstance(task.exception(), ConflictError)
+                self.refusals[machine.node_id] = str(task.exception())
+                machine.begin_outage(loses_power=False)
+
+            machine._report_exit = record_refusal
+            self.refusals.pop(machine.node_id, None)
+            machine.end_outage()
+        await asyncio.sleep(15.0)
+
+    async def stop_machines(self, machines):
+        for machine in machines:
+            if machine.node:
+                machine.begin_outage(loses_power=False)
+        await asyncio.sleep(1.0)
+
+    async def send_request(self, request, timeout=math.inf):
+        return await retry_unavailable(
+            lambda: self._network.call("coordinator-0", request, 5.0), timeout
+        )
+
+    async def commit_drains(self, *states):
+        for is_draining in states:
+            await self.send_request(api.DrainNode("worker-0", is_draining))
+
+    async def is_worker_drained(self):
+        status = await self.send_request(api.GetStatus(), 20.0)
+        return next(node.is_draining for node in status.nodes if node.node_id == "worker-0")
+
+
+def copy_disks(machines):
+    return {disk: disk.create_snapshot() for machine in machines for disk in machine.disks}
+
+
+def restore_disks(snapshots):
+    for disk, snapshot in snapshots.items():
+        disk.restore_snapshot(snapshot)
+
+
+def erase_disks(machine):
+    restore_disks({disk: {} for disk in machine.disks})
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "added_count", "order"),
+    [
+        *((3, count, order) for count in (2, 5) for order in ("first", "together", "last")),
+        (3, 2, "after_etcd_loss"),
+        (3, 2, "never_stopped"),
+        (1, 1, "first"),
+        (1, 1, "last"),
+    ],
+)
+def test_servers_added_after_a_backup_do_not_undo_its_restore(replica_count, added_count, order):
+    operator = Operator(replica_count, replica_count)
+    cluster, originals = operator.cluster, operator.machines
+    added = [Machine(cluster, "server", 3 + index) for index in range(added_count)]
+
+    async def restore_backup():
+        await operator.start_machines(originals)
+        await operator.stop_machines(originals)
+        backup, store_backup = copy_disks(originals), cluster.metadata.revisions[-1:]
+        await operator.start_machines(originals + added)
+        for server in operator.servers if added_count == 5 else ():
+            await operator.send_request(api.DrainNode(server.node_id))
+            await asyncio.sleep(3.0)
+        await operator.commit_drains(*[False, True] * 20)
+        if order == "never_stopped":
+            for machine in added:
+                machine.loop.pause_count += 1
+        await operator.stop_machines(originals + added * (order != "never_stopped"))
+        restore_disks(backup)
+        cluster.metadata.revisions = store_backup
+        expected_disks = copy_disks(added)
+
+        others = [machine for machine in originals if machine.role != "server"]
+        groups = {
+            "first": [added + others, operator.servers],
+            "together": [added + originals],
+            "last": [originals, added],
+        }
+        for machines in groups.get(order, [originals]):
+            await operator.start_machines(machines)
+        if order == "after_etcd_loss":
+            await operator.stop_machines(originals)
+            cluster.metadata.revisions = [{}]
+            await operator.start_machines(added + others)
+            await operator.start_machines(operator.servers)
+        if order == "never_stopped":
+            for machine in added:
+                machine.loop.resume_process()
+            await asyncio.sleep(15.0)
+        assert not await operator.is_worker_drained()
+        assert operator.refusals.keys() == {machine.node_id for machine in added}
+        assert all("empty its data directory" in text for text in operator.refusals.values())
+        assert order == "never_stopped" or copy_disks(added) == expected_disks
+
+        for machine in added:
+            erase_disks(machine)
+        await operator.start_machines(added)
+        assert not operator.refusals and not await operator.is_worker_drained()
+
+    operator.run_steps(restore_backup)
+
+
+@pytest.mark.parametrize("disk", ["empty", "empty_with_new_id", "empty_at_upgrade", "old"])
+def test_server_without_replicas_needs_the_disk_that_it_last_used(disk):
+    operator = Operator(1, 2)
+    server, machines = operator.servers[1], operator.machines
+
+    async def start_with_another_disk():
+        await operator.start_machines(machines)
+        await operator.stop_machines(machines)
+        old_disks = copy_disks([server])
+        await operator.start_machines(machines)
+        await operator.commit_drains(True)
+        await operator.stop_machines(machines)
+        current_disks, store = copy_disks([server]), operator.cluster.metadata
+        disk_id = store.read_value(DISK_KEY_PREFIX + "server-1")
+        restore_disks(old_disks) if disk == "old" else erase_disks(server)
+        if disk == "empty_with_new_id":
+            server.node_id = "new"
+        if disk == "empty_at_upgrade":
+            store.put_value(DISK_KEY_PREFIX + "server-1", None)
+        await operator.start_machines(machines)
+        assert "declare-lost server-1" in operator.refusals.pop(server.node_id)
+        store.put_value(DISK_KEY_PREFIX + "server-1", disk_id)
+        server.node_id = "server-1"
+        restore_disks(current_disks)
+        await operator.start_machines([server])
+        assert not operator.refusals and await operator.is_worker_drained()
+
+    operator.run_steps(start_with_another_disk)
+
+
+@pytest.mark.parametrize("decision", ["drain", "undrain", "declare_lost"])
+def test_operator_lets_a_server_without_replicas_start_empty(decision):
+    operator = Operator(1, 2)
+    server = operator.servers[1]
+
+    async def replace_disk():
+        await operator.start_machines(operator.machines)
+        for node_id, error_type in ("server-1", ConflictError), ("worker-0", NotFoundError):
+            with pytest.raises(error_type):
+                await operator.send_request(api.DeclareServerLost(node_id))
+        if decision != "declare_lost":
+            await operator.send_request(api.DrainNode("server-1"))
+            while (await operator.send_request(api.GetStatus())).under_replicated_blob_count != 0:
+                await asyncio.sleep(0.01)
+        if decision == "undrain":
+            await operator.send_request(api.DrainNode("server-1", False))
+            await asyncio.sleep(2.0)
+        await operator.stop_machines([server])
+        if decision == "declare_lost":
+            await operator.send_request(api.DeclareServerLost("server-1"))
+        erase_disks(server)
+        await operator.start_machines([server])
+        assert bool(operator.refusals) == (decision == "undrain")
+
+    operator.run_steps(replace_disk)
+
+
+def test_servers_without_replicas_refuse_a_store_that_lacks_the_last_commit():
+    operator = Operator(1, 2)
+    store = operator.cluster.metadata
+
+    async def lose_last_commit():
+        await operator.start_machines(operator.machines)
+        old_revisions = store.revisions[-1:]
+        await operator.commit_drains(True)
+        await operator.stop_machines(operator.machines)
+        current_revisions, store.revisions = store.revisions, old_revisions
+        expected_disks = copy_disks(operator.servers)
+        await operator.start_machines(operator.machines)
+        with pytest.raises(UnavailableError):
+            await operator.send_request(api.ListDatasets(), 10.0)
+        assert all("-wal" in operator.refusals[server.node_id] for server in operator.servers)
+        assert copy_disks(operator.servers) == expected_disks
+        await operator.stop_machines(operator.machines)
+        store.revisions = current_revisions
+        await operator.start_machines(operator.machines)
+        assert await operator.is_worker_drained()
+
+    operator.run_steps(lose_last_commit)
+
+
+def test_server_without_replicas_refuses_the_store_of_a_copy_that_has_run():
+    operator = Operator(1, 1)
+    cluster, (server,) = operator.cluster, operator.servers
+
+    async def use_copied_store():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines(operator.machines)
+        store = MetadataServer("copy")
+        store.revisions = cluster.metadata.revisions[-1:]
+        copies = [copy_machine(cluster, item, "copy-", store) for item in operator.machines]
+        await operator.start_machines(copies)
+        await operator.stop_machines([copy for copy in copies if copy.role == "server"])
+        assert not operator.refusals
+        server.metadata, expected_disks = store, copy_disks([server])
+        await operator.start_machines([server])
+        assert "--metadata-endpoints" in operator.refusals["server-0"]
+        assert copy_disks([server]) == expected_disks
+
+    operator.run_steps(use_copied_store)
