@@ -6,10 +6,13 @@ import lzma
 import re
 import zipfile
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
 
 from dualgap.data.locations import AnyLocation, Location, parse_location, sort_naturally
 from dualgap.errors import InvalidInputError, InvalidRowError
+
+PathCheck = Callable[[Location], None]
 
 # Spark's rule, which skips _SUCCESS and .crc files but not the partition directory _slot=3.
 HIDDEN_NAME = re.compile(r"\..*|_[^=]*|.*\._COPYING_", re.DOTALL)
@@ -33,31 +36,60 @@ def list_partition_files(
     require_plain_directory = functools.cache(_require_plain_directory)
     for path in map(parse_location, paths):
         with translate_errors(path):
-            found = list(walk_files(path, require_plain_directory))
-            for parent in path.resolve().parents:
-                with contextlib.suppress(OSError):  # Access may be limited to path.
-                    require_plain_directory(parent)
+            found = find_files(path, check_directory=require_plain_directory)
         if not found:
             raise InvalidInputError(f"{path}: the directory contains no data files")
         files += found
-    if keep_duplicates:
-        return files
-    return sort_naturally({path.resolve(): path for path in files}.values(), str)
+    return files if keep_duplicates else select_distinct_files(files)
 
 
-def walk_files(path: Location, check_directory: Callable[[Location], None]) -> Iterator[Location]:
+def find_files(
+    path: Location,
+    check_child: PathCheck = lambda _: None,
+    check_directory: PathCheck | None = None,
+) -> list[Location]:
+    """Return the data files at or under path. check_child may refuse a path before it is read."""
+    check_directory = check_directory or _require_plain_directory
+    files = list(walk_files(path, check_directory, check_child))
+    for parent in path.resolve().parents:
+        with contextlib.suppress(OSError):  # Access may be limited to path.
+            check_directory(parent)
+    return files
+
+
+def select_distinct_files(files: Iterable[Location]) -> list[Location]:
+    """Return one path to each file, in natural order.
+
+    A path without links is preferred: a link such as `latest` later leads to another file.
+    """
+    distinct: dict[Location, Location] = {}
+    for path in files:
+        target = path.resolve()
+        if target not in distinct or _count_links(path) <= _count_links(distinct[target]):
+            distinct[target] = path
+    return sort_naturally(distinct.values(), str)
+
+
+def walk_files(
+    path: Location, check_directory: PathCheck, check_child: PathCheck = lambda _: None
+) -> Iterator[Location]:
     if path.is_dir():
         children: list[Location] = list(path.iterdir())
         if any(child.name in TABLE_LOGS for child in children):
             check_directory(path)
         for child in sorted(children, key=lambda child: child.name):
             if not HIDDEN_NAME.fullmatch(child.name):
-                yield from walk_files(child, check_directory)
+                check_child(child)
+                yield from walk_files(child, check_directory, check_child)
     elif path.is_file():
         yield path
     else:
         path.stat()  # Raises the cause if the path is missing or inaccessible.
         raise InvalidInputError(f"{path.name} is not a regular file; save its content to one")
+
+
+def _count_links(path: Location) -> int:
+    return sum(map(Path.is_symlink, (path, *path.parents))) if isinstance(path, Path) else 0
 
 
 def _require_plain_directory(directory: Location) -> None:

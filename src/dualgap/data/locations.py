@@ -67,10 +67,10 @@ class RemotePath:
         return self.is_file() or self.is_dir()
 
     def is_file(self) -> bool:
-        return bool(self._info.is_file)
+        return bool(self._info.is_file) and not self._is_directory_marker
 
     def is_dir(self) -> bool:
-        return bool(self._info.type.name == "Directory")
+        return bool(self._info.type.name == "Directory") or self._is_directory_marker
 
     def stat(self) -> RemoteStatus:
         if not self.exists():
@@ -79,11 +79,17 @@ class RemotePath:
         return RemoteStatus(self._info.size or 0, (self._info.mtime_ns or 0) // 10**9)
 
     def iterdir(self) -> Iterator[Self]:
-        from pyarrow.fs import FileSelector
-
-        file_system, path = self._locate()
-        for info in file_system.get_file_info(FileSelector(path)):
-            yield type(self)(self.origin, self.path / info.base_name, self.query, info)
+        directory, infos = self._locate()[1].rstrip("/"), self._list_children()
+        directory_paths = {info.path for info in infos if not info.is_file}
+        for info in infos:
+            name = info.path.removeprefix(directory).removeprefix("/")
+            if name in ("", ".", "..") or "/" in name or info.path == directory:
+                raise InvalidInputError(
+                    f"keys that start with {f'{directory}/{name}/'!r} have an empty, '.' or '..' "
+                    "segment, and cannot be read; rename them"
+                )
+            if not (info.is_file and not info.size and info.path in directory_paths):
+                yield type(self)(self.origin, self.path / name, self.query, info)
 
     def open(self, mode: str, buffering: int = REMOTE_BUFFER_BYTE_COUNT) -> io.BufferedReader:
         return io.BufferedReader(self.open_native(), buffering)
@@ -96,6 +102,23 @@ class RemotePath:
     def _info(self) -> Any:
         file_system, path = self._locate()
         return self.listed_info or file_system.get_file_info(path)
+
+    @functools.cached_property
+    def _is_directory_marker(self) -> bool:
+        """Some writers create an empty object with the name of each prefix."""
+        info = self._info
+        if self.listed_info or not info.is_file or info.size:  # iterdir omits markers.
+            return False
+        try:
+            return bool(self._list_children())
+        except (FileNotFoundError, NotADirectoryError):
+            return False
+
+    def _list_children(self) -> list[Any]:
+        from pyarrow.fs import FileSelector
+
+        file_system, path = self._locate()
+        return list(file_system.get_file_info(FileSelector(path)))
 
     def _locate(self) -> tuple[Any, str]:
         file_system, root = _open_file_system(f"{self.origin}/{self.query}")

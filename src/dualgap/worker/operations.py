@@ -1,7 +1,9 @@
 """Serves a client's requests to import the worker's files, and to evaluate or audit a model."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
@@ -36,6 +38,9 @@ from dualgap.worker.import_directory import ImportDirectory
 
 # An operation is cancelled, and its result dropped, when no request has named it for this long.
 EXPIRY_SECONDS = 30.0
+# A reply of None restarts the client's retry_timeout, so an operation that fails after such a
+# reply is started again only this often.
+MAX_RESTART_COUNT = 3
 READ_TIMEOUT = 60.0
 # One batch is fetched while another is evaluated.
 CONCURRENT_BATCH_COUNT = 2
@@ -72,32 +77,43 @@ def add_operation_handlers(
     context.router.add_handler(AuditShare, poll_share, Access.OPERATOR)
 
 
+@dataclass
+class _Operation:
+    task: asyncio.Task[Any] | None = None
+    expiry_timer: asyncio.TimerHandle | None = None
+    has_outlasted_poll: bool = False
+    restart_count: int = 0
+
+
 class _PolledOperations:
     def __init__(self) -> None:
-        self._tasks: dict[str, asyncio.Task[Any]] = {}
-        self._expiry_timers: dict[str, asyncio.TimerHandle] = {}
+        self._operations = defaultdict[str, _Operation](_Operation)
 
     async def poll_operation(self, handler: _Handler, request: Any) -> Any:
         """Start the operation unless it is known. Return its result, or None while it runs."""
-        operation_id = request.operation_id
-        if operation_id in self._tasks:
-            self._expiry_timers[operation_id].cancel()
-        else:
-            self._tasks[operation_id] = start_shared_task(handler(request))
-        self._expiry_timers[operation_id] = asyncio.get_running_loop().call_later(
-            EXPIRY_SECONDS, self._expire_operation, operation_id
+        operation = self._operations[request.operation_id]
+        if operation.expiry_timer:
+            operation.expiry_timer.cancel()
+        operation.expiry_timer = asyncio.get_running_loop().call_later(
+            EXPIRY_SECONDS, self._expire_operation, request.operation_id
         )
-        task = self._tasks[operation_id]
+        task = operation.task = operation.task or start_shared_task(handler(request))
         await asyncio.wait([task], timeout=POLL_SECONDS)
-        if not task.done() or self._tasks.get(operation_id) is not task:
+        if operation.task is not task:
             return None
-        if has_task_failed(task):
-            self._expire_operation(operation_id)  # The client's retry starts it again.
+        if not task.done():
+            operation.has_outlasted_poll = True
+            return None
+        if has_task_failed(task) and operation.restart_count < MAX_RESTART_COUNT:
+            operation.restart_count += operation.has_outlasted_poll
+            operation.task, operation.has_outlasted_poll = None, False  # For the client's retry.
         return task.result()
 
     def _expire_operation(self, operation_id: str) -> None:
-        self._expiry_timers.pop(operation_id).cancel()
-        self._tasks.pop(operation_id).cancel()
+        operation = self._operations.pop(operation_id)
+        if operation.task:
+            operation.task.cancel()
+        operation.task = None
 
 
 async def _audit_shard(network: Network, audits: AuditTasks, request: AuditShard) -> ShardAudit:
