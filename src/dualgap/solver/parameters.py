@@ -102,6 +102,7 @@ class PassParameters(msgspec.Struct, frozen=True):
 
 class StepParameters(msgspec.Struct, frozen=True):
     """With measures_gram, reports include the dense Gram matrix, weighted by the duals' slack.
+    With resets_metric, they include it with only the row weights, as the statistics do.
 
     The workers' momenta cancel only if their last changes sum to that of v. If some have left
     since, the others multiply theirs by change_scale.
@@ -114,6 +115,7 @@ class StepParameters(msgspec.Struct, frozen=True):
     repair: DualRepair = DualRepair()
     measures_gram: bool = False
     change_scale: float = 1.0
+    resets_metric: bool = False
 
     @property
     def is_statistics(self) -> bool:
@@ -145,8 +147,8 @@ class WorkerReport(msgspec.Struct, frozen=True):
 
     weight_sum covers all assigned rows. thread_count is the number of threads of a pass over them.
     dense_sums is the exact change of the dense block's sums. dense_matrix is the triangular factor
-    of the added rows after STATISTICS, and otherwise that of measures_gram. slope_share is the
-    share of its slopes that the pass added.
+    of the added rows after STATISTICS, and otherwise that of measures_gram or resets_metric.
+    slope_share is the share of its slopes that the pass added.
     """
 
     row_count: int

@@ -116,8 +116,9 @@ def create_solver_state(
     """A warm start has dense_weights, and with problem.keeps_sums also the previous job's state."""
     choice = plan_statistics(problem)
     dense = create_dense_state(problem, dense_weights, previous.dense if previous else None)
+    metric = MetricSchedule(is_inherited=problem.keeps_sums and bool(problem.dense_features))
     return SolverState(
-        StepKind.STATISTICS, choice.proximal, choice.passes, choice.controller, dense
+        StepKind.STATISTICS, choice.proximal, choice.passes, choice.controller, dense, metric=metric
     )
 
 
@@ -160,6 +161,10 @@ def plan_step(problem: Problem, state: SolverState) -> StepParameters:
     if state.kind == StepKind.REPAIR:
         dense = replace(dense, direction=state.repair.direction)
         return StepParameters(state.kind, state.proximal, dense, PassParameters(), repair, True)
+    if state.metric.is_inherited:
+        return StepParameters(
+            state.kind, state.proximal, dense, state.passes, repair, resets_metric=True
+        )
     row, feature, rest = estimate_next_residuals(problem, replace(state, repair=DenseRepair()))
     is_near = row + feature < _REPAIR_PREPARATION_RATIO * problem.target_gap
     measures_gram = is_near and rest > problem.target_gap
@@ -249,8 +254,13 @@ def decide_step(
     if state.kind == StepKind.STATISTICS:
         return Decision(state, step)
     factor = None
-    if parameters.measures_gram and sum(item.row_count for item in reports) == problem.row_count:
-        factor = compute_factor(*(decode_matrix(report.dense_matrix) for report in reports))
+    if sum(item.row_count for item in reports) == problem.row_count:
+        matrices = (decode_matrix(report.dense_matrix) for report in reports)
+        if parameters.resets_metric:
+            updated = replace(dense, factor=compute_factor(*matrices).tobytes())
+            state = replace(state, metric=MetricSchedule(), dense=updated)
+        elif parameters.measures_gram:
+            factor = compute_factor(*matrices)
     step_count = state.controller.safeguard.step_count
     if factor is not None and state.metric.is_due(problem, state.controller.safeguard):
         penalty = summarize_model(problem, state)[0].penalty / problem.weight_sum

@@ -164,7 +164,7 @@ class DenseBlock:
         if kind == StepKind.STATISTICS:
             matrices = (decode_matrix(report.dense_matrix) for report in reports)
             factor = compute_factor(decode_matrix(state.factor), *matrices)
-            # Removed rows stay in the factor, which is scaled to the rows' present weight.
+            # Retired rows stay in the factor until a pass resets it. Scale it to the new weight.
             if self.intercept_count and factor[0, 0]:
                 square_sums, _ = create_dense_sums(self.problem, limbs).compute_square_sums()
                 factor *= math.sqrt(square_sums[0]) / abs(factor[0, 0])

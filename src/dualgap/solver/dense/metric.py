@@ -26,10 +26,14 @@ _MIN_CHANGE_RATIO = 1.3
 
 
 class MetricSchedule(msgspec.Struct, frozen=True):
-    """min_objective is the smallest objective at an update, in mean-loss units."""
+    """min_objective is the smallest objective at an update, in mean-loss units.
+
+    is_inherited means that the factor still includes the rows and the updates of earlier jobs.
+    """
 
     next_step: int = _FIRST_STEP
     min_objective: float = math.inf
+    is_inherited: bool = False
 
     def is_due(self, problem: Problem, safeguard: Safeguard) -> bool:
         """The fallback needs a constant metric, and textbook CoCoA+ has none."""

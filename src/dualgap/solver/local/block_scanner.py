@@ -23,6 +23,7 @@ from dualgap.solver.local.scans import (
     add_statistics,
     evaluate_rows,
 )
+from dualgap.solver.method.losses import SQUARED
 from dualgap.solver.parameters import DualRepair
 from dualgap.solver.problem import Problem
 
@@ -76,13 +77,25 @@ class BlockScanner:
         return count, sum(sums, np.zeros(SUM_COUNT))
 
     def compute_slack_factor(self, duals: Integers) -> Floats:
+        return self._compute_factor(lambda scan, factor: add_slack_factor(scan, duals, factor))
+
+    def compute_gram_factor(self) -> Floats:
+        """Return the factor that add_statistics gives. With squared loss, every slack is 1."""
+        settings, no_duals = self._scan.settings._replace(loss=SQUARED), np.empty(0, np.int64)
+        return self._compute_factor(
+            lambda scan, factor: add_slack_factor(
+                scan._replace(settings=settings), no_duals, factor
+            )
+        )
+
+    def _compute_factor(self, add_rows: Callable[[Scan, Floats], None]) -> Floats:
         size = len(self._scan.dense_weights)
         factors = np.zeros((self._thread_count, size, size))
-        self._scan_blocks(lambda thread, scan: add_slack_factor(scan, duals, factors[thread]))
+        self._scan_blocks(lambda thread, scan: add_rows(scan, factors[thread]))
         return compute_factor(*factors)
 
     def add_square_sums(self, square_sums: Floats) -> float:
-        """Add S_kj by number, or subtract that of retired blocks. Return the change of weight."""
+        """Add S_kj by number, and return the sum of the weights."""
         sums = square_sums[: self._matrix.numbering.count]
         private = self._create_private_sums(sums)
         _, weights = self._scan_blocks(

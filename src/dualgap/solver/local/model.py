@@ -33,7 +33,7 @@ from dualgap.solver.method.model_payloads import ShardModel, decode_columns, dec
 from dualgap.solver.problem import Problem
 
 _LOOKAHEAD = 24
-# Subtracting blocks leaves rounding errors in S_kj, which must not make a share 0 or negative.
+# S_kj is 0 for a feature whose rows have left the worker.
 _MIN_SHARE = 2.0**-30
 _MAX_SINGLE = 1e37
 # Pages beyond the last record are not touched, and take no memory.

@@ -161,7 +161,7 @@ def add_square_sums(scan: Scan, private: Floats, shared: Floats) -> float:
         for index in range(size):
             prefetch_rows(rows, start + index, private, shared, None, True)
             entries = read_entries(rows[start + index, ADDRESS])
-            weight = scan.sign * batch[WEIGHT + index]
+            weight = batch[WEIGHT + index]
             weight_sum += weight
             for entry in range(entries.private_count):
                 private[entries.private[entry]] += weight

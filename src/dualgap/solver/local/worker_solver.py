@@ -93,11 +93,12 @@ class WorkerSolver:
             self._fingerprints.update(group.fingerprints)
         self._model.reserve_records()
         added = [item for item in selection if not item.is_retired]
-        self._update_sums([], added, labels or self._summed_labels)
+        self._add_sums(added, labels or self._summed_labels)
 
     def remove_blocks(self, keys: Collection[int]) -> None:
+        if not self._summed.keys().isdisjoint(keys):
+            self._clear_sums()
         if keys:
-            self._update_sums(sorted(self._summed.keys() & keys), [], self._summed_labels)
             self.matrix.remove_blocks(keys)
             for key in keys:
                 self._fingerprints.pop(key, None)
@@ -122,31 +123,32 @@ class WorkerSolver:
     def select_blocks(
         self, selection: Sequence[BlockSelection], labels: tuple[float, float]
     ) -> None:
-        """Prepare for passes over selection. Only blocks that differ from the last one are read."""
+        """Prepare for passes over selection. If it only adds blocks, no others are read."""
         if (selection, labels) != (self._last_selection, self._summed_labels):
-            items, summed = {item.key: item for item in selection}, self._summed
-            removed = [key for key, item in summed.items() if items.get(key) != item]
-            added = [item for item in selection if summed.get(item.key) != item]
-            self._update_sums(removed, added, labels)
+            if not set(selection).issuperset(self._summed.values()):
+                self._clear_sums()
+            self._add_sums([item for item in selection if item.key not in self._summed], labels)
         self._last_selection = list(selection)
 
-    def _update_sums(
-        self, removed_keys: list[int], added: list[BlockSelection], labels: tuple[float, float]
-    ) -> None:
-        changes = [self._summed.pop(key)._replace(is_retired=True) for key in removed_keys]
+    def _clear_sums(self) -> None:
+        """Subtracting a block would leave a rounding error that can exceed the other rows' sums."""
+        self._square_sums, self._weight_sum = np.zeros(0), 0.0
+        self._summed, self._last_selection = {}, None
+
+    def _add_sums(self, added: list[BlockSelection], labels: tuple[float, float]) -> None:
         if labels != self._summed_labels and any(
-            len({*item.weight_scales}) > 1 for item in (*changes, *self._summed.values())
+            len({*item.weight_scales}) > 1 for item in self._summed.values()
         ):
-            changes = list(self._summed.values())
-            self._square_sums, self._weight_sum = np.zeros(0), 0.0
+            added = [*self._summed.values(), *added]
+            self._clear_sums()
         self._summed.update((item.key, item) for item in added)
         self._summed_labels, self._last_selection = labels, None
         count, threads = self.matrix.numbering.count, self.matrix.threads
         self._square_sums = extend_array(self._square_sums, count, threads)
         dense_count, (negative, positive) = len(self.matrix.dense_features), labels
         settings = RowSettings(0, negative, positive - negative, 0.0, 1.0, 1.0, dense_count, False)
-        if changes := changes + added:
-            scanner = BlockScanner(self.matrix, changes, settings, np.zeros(dense_count))
+        if added:
+            scanner = BlockScanner(self.matrix, added, settings, np.zeros(dense_count))
             self._weight_sum += scanner.add_square_sums(self._square_sums)
 
     def prepare_scan(self, step: StepInput) -> None:
@@ -238,7 +240,9 @@ class WorkerSolver:
         if passes.revisit_share and clock() < 1:
             runner.revisit_rows(duals != step.duals, passes.revisit_share, generator, clock)
         totals, factor = runner.merge_threads(), b""
-        if parameters.measures_gram:
+        if parameters.resets_metric:
+            factor = self._create_scanner(step, False).compute_gram_factor().tobytes()
+        elif parameters.measures_gram:
             # A late worker estimates the factor from the share of its blocks that it has time for.
             sample = step.selection[: math.ceil(runner.progress * len(step.selection))]
             scanner = self._create_scanner(step._replace(selection=sample), False)
