@@ -46,6 +46,10 @@ class MemoryDisk:
         file = self._get_file(name)
         file.durable_content = file.content
 
+    def truncate_file(self, name, size):
+        file = self._get_file(name)
+        file.content = file.content[:size]
+
     def delete_file(self, name):
         if name in self.files:
             self._deleted_files[name] = self.files.pop(name)

@@ -76,6 +76,9 @@ class History:
             state = State(self.replicas, pointer.digest)
             if not self.candidates:
                 self.replicas.check_durability(state.references)
+                known = self.states[-1].references
+                added = {key: name for key, name in state.references.items() if key not in known}
+                self.replicas.check_new_references(added, state.root.drained_nodes)
                 self._check_requested_changes(self.states[-1], state)
         self.candidates[pointer.digest] = state
         if not self._has_rollbacks:

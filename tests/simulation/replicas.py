@@ -17,6 +17,7 @@ class ReplicaIndex:
         self.damaged_files = []
         self.lost_disks = []
         self._servers = cluster.list_machines("server")
+        self._replica_count = cluster.scenario.replica_count
         self._majority_count = cluster.scenario.replica_count // 2 + 1
         self._contents = {}
         self._records = {}
@@ -47,6 +48,18 @@ class ReplicaIndex:
                 raise Violation(
                     "durability", f"{references[digest]} {digest} is durable on {count} servers"
                 )
+
+    def check_new_references(self, references, drained_nodes):
+        """Require a majority of copies on the servers that remain after the drains."""
+        remaining = [server for server in self._servers if server.node_id not in drained_nodes]
+        if not self._replica_count <= len(remaining) < len(self._servers):
+            return
+        stored = list(map(self._list_durable_blobs, remaining))
+        for digest, description in references.items():
+            count = sum(digest in blobs for blobs in stored)
+            if count < self._majority_count and not self._was_damaged(digest):
+                message = f"new {description} {digest} is on {count} servers that are not draining"
+                raise Violation("durability", message)
 
     def record_damage(self, file):
         """Keep the content before the fault, and the file itself for its later appends."""

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from dualgap.protocol.manifest import Manifest, Plan
 from dualgap.protocol.records import BlockList, Dataset, JobArchive, Root, RoundHistory
+from dualgap.storage.weights import WeightIndex
 
 
 def get_submitted_options(job):
@@ -64,6 +65,12 @@ class State:
         references.update((job.history, "round history") for job in self.jobs)
         active_jobs = [job for job in root.jobs if job.is_active]
         versions = [version for model in root.models.values() for version in model.versions]
+        for job in active_jobs:
+            candidates = [job.best_version, *(item.version for item in job.recent_rounds[-1:])]
+            versions += filter(None, candidates)
+        for digest in filter(None, (version.weights for version in versions)):
+            references[digest] = "weight index"
+            references.update(dict.fromkeys(get_record(digest, WeightIndex).parts, "weight part"))
         evaluated = [job.evaluated_version for job in active_jobs if job.evaluated_version]
         manifests = [job.head for job in active_jobs] + [version.manifest for version in versions]
         manifests += [version.dual_manifest for version in versions + evaluated]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from dualgap.consensus import witness
 from dualgap.consensus.witness import WitnessService
 from dualgap.consensus.witness_client import WitnessClient
-from dualgap.coordinator import garbage_collector, leader, root_writer
+from dualgap.coordinator import garbage_collector, leader, references, root_writer
 from dualgap.coordinator.leader import Leader
 from dualgap.coordinator.reads import StateReader
 from dualgap.node import cluster_binding, leader_link
@@ -160,7 +160,7 @@ def report_gap_from_partial_sum(monkeypatch):
 
 def collect_referenced_blob(monkeypatch):
     """The collector retains the last difference of each chain of duals, but not its snapshot."""
-    original = garbage_collector.list_references
+    original = references.list_references
 
     def list_references(record):
         if hasattr(record, "groups"):
@@ -168,7 +168,7 @@ def collect_referenced_blob(monkeypatch):
             record = replace(record, groups=groups)
         return original(record)
 
-    monkeypatch.setattr(garbage_collector, "list_references", list_references)
+    monkeypatch.setattr(references, "list_references", list_references)
 
 
 def delete_rewritten_blob(monkeypatch):
@@ -176,13 +176,19 @@ def delete_rewritten_blob(monkeypatch):
     original = BlobService._delete_blobs
 
     def delete_blobs(service, request):
-        return original(service, replace(request, horizon=2**62))
+        return original(service, replace(request, horizon=2**62, protected_stamps=None))
 
     monkeypatch.setattr(BlobService, "_delete_blobs", delete_blobs)
 
 
 def commit_expired_import(monkeypatch):
     monkeypatch.setattr(root_writer, "validate_stamp", lambda root, stamp: None)
+    skip_durability_check(monkeypatch)
+
+
+def skip_durability_check(monkeypatch):
+    """That check would refuse most of the commits that another broken safeguard permits."""
+    monkeypatch.setattr(root_writer.RootWriter, "_require_durable_blobs", skip_check)
 
 
 def apply_request_twice(monkeypatch):
@@ -233,6 +239,7 @@ def forget_store_id(monkeypatch):
 def admit_duplicate_node(monkeypatch):
     for module in leader_link, leader:
         monkeypatch.setattr(module, "require_stopped_process", skip_check)
+    skip_durability_check(monkeypatch)
 
 
 def count_one_server_twice(monkeypatch):

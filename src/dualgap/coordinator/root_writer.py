@@ -9,19 +9,35 @@ from msgspec.structs import replace
 from dualgap.concurrency import Notifier, gather_results, get_loop_time, start_shared_task
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
+from dualgap.coordinator.references import ReferenceGraph
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.protocol.api import IMPORT_LEASE_SECONDS
 from dualgap.protocol.records import Root
 from dualgap.protocol.transitions import validate_stamp
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.blob_messages import PutBlob
+from dualgap.storage.digests import Digest
+from dualgap.storage.durability import DurabilityCheck
+from dualgap.storage.placement import ServerSet
 from dualgap.storage.records import EncodedRecord
 
 Transition = Callable[[Root], Root]
+MAX_COPY_ATTEMPT_COUNT = 2
+
+
+class _NotDurableError(UnavailableError):
+    def __init__(self, check: DurabilityCheck) -> None:
+        super().__init__("the new blobs of a commit are on too few servers that are not draining")
+        self.check = check
 
 
 class RootWriter:
-    """root and pointer are the last state that this leader read or committed."""
+    """root and pointer are the last state that this leader read or committed.
+
+    Every blob that a commit newly references is durable as defined by DurabilityCheck.
+    drain_sequence is that of this leader's last commit that changed the drained nodes.
+    """
 
     def __init__(
         self, register: RootRegister, blobs: BlobClient, pointer: RootPointer, root: Root
@@ -31,7 +47,9 @@ class RootWriter:
         self.is_fenced = False
         self.commits = Notifier()
         self.last_stamp = 0
+        self.drain_sequence = 0
         self.register = register
+        self.references = ReferenceGraph(blobs)
         self._blobs = blobs
         self._lock = asyncio.Lock()
         self._held_stamps: list[int] = []
@@ -48,8 +66,9 @@ class RootWriter:
             self._held_stamps.remove(stamp)
 
     def renew_import_lease(self, lease_id: str, stamp: int | None) -> int:
-        """Hold stamp for an import, or a new stamp if the horizon has passed it."""
-        if stamp is None or stamp < self.root.horizon:
+        """Hold stamp for an import, or a new stamp if it has expired or was never issued."""
+        root = self.root
+        if stamp is None or stamp not in root.protected_stamps or stamp > root.sequence + 1:
             stamp = self._issue_stamp()
         self._import_leases[lease_id] = (stamp, get_loop_time() + IMPORT_LEASE_SECONDS)
         return stamp
@@ -71,15 +90,23 @@ class RootWriter:
             raise UnavailableError("this coordinator is no longer the leader")
 
     async def advance_horizon(self, limit: int) -> None:
-        """Commit the largest horizon up to limit that no open attempt or import prevents."""
+        """Commit the largest horizon up to limit that no open attempt prevents.
+
+        The stamps of open imports stay protected. A limit below the horizon, as in a new leader's
+        grace period, changes nothing.
+        """
 
         def set_horizon(root: Root) -> Root:
             now = get_loop_time()
             leases = {key: lease for key, lease in self._import_leases.items() if lease[1] > now}
             self._import_leases = leases
-            stamps = [*self._held_stamps, *(stamp for stamp, _ in leases.values())]
-            horizon = min(limit, root.sequence + 1, *stamps)
-            return replace(root, horizon=horizon) if horizon > root.horizon else root
+            horizon = min(limit, root.sequence + 1, *self._held_stamps)
+            stamps = {stamp for stamp, _ in leases.values() if stamp in root.protected_stamps}
+            leased_stamps = tuple(sorted(stamp for stamp in stamps if stamp < horizon))
+            is_changed = (horizon, leased_stamps) != (root.horizon, root.leased_stamps)
+            if horizon < root.horizon or not is_changed:
+                return root
+            return replace(root, horizon=horizon, leased_stamps=leased_stamps)
 
         await asyncio.shield(start_shared_task(self._swap_root(set_horizon, None)))
 
@@ -96,7 +123,19 @@ class RootWriter:
         effect, unless is_fenced, in which case the next leader finds out.
         """
         self._issue_stamp()
-        return await asyncio.shield(start_shared_task(self._swap_root(transition, stamp, records)))
+        commit = self._commit_with_copies(transition, stamp, records)
+        return await asyncio.shield(start_shared_task(commit))
+
+    async def _commit_with_copies(
+        self, transition: Transition, stamp: int | None, records: Sequence[EncodedRecord]
+    ) -> Root:
+        """Add the replicas that the new blobs lack. Other commits continue during the copies."""
+        for _ in range(MAX_COPY_ATTEMPT_COUNT):
+            try:
+                return await self._swap_root(transition, stamp, records)
+            except _NotDurableError as error:
+                await error.check.add_replicas(stamp or self._issue_stamp())
+        return await self._swap_root(transition, stamp, records)
 
     def _issue_stamp(self) -> int:
         self.last_stamp = self.root.sequence + 1
@@ -114,13 +153,13 @@ class RootWriter:
             if root is self.root:
                 return root
             root = replace(root, sequence=self.pointer.sequence + 1)
-            digest, *_ = await gather_results(
-                self._blobs.put_encoded_record(record, root.sequence, RECORD_TIMEOUT)
-                for record in (EncodedRecord.create(root), *records)
-            )
-            pointer = RootPointer(root.sequence, digest)
+            encoded = EncodedRecord.create(root)
+            await self._store_new_blobs(root, [encoded, *records])
+            pointer = RootPointer(root.sequence, encoded.digest)
             try:
                 await self.register.swap_pointer(self.pointer, pointer)
+                if root.drained_nodes != self.root.drained_nodes:
+                    self.drain_sequence = root.sequence
                 self.pointer, self.root = pointer, root
             except (ConflictError, UnavailableError) as error:
                 self.is_fenced = True
@@ -128,3 +167,26 @@ class RootWriter:
             finally:
                 self.commits.notify_waiters()
             return root
+
+    async def _store_new_blobs(self, root: Root, records: Sequence[EncodedRecord]) -> None:
+        """Store records, and at the same time confirm the other blobs that root adds."""
+        server_set = self._blobs.server_set.apply_drains(root.drained_nodes)
+
+        async def store_record(record: EncodedRecord) -> None:
+            content = memoryview(record.content)
+            request = PutBlob(record.digest, root.sequence, True, content, is_commit=True)
+            await self._blobs.send_put(request, RECORD_TIMEOUT, server_set)
+
+        contents = {record.digest: record.content for record in records}
+        confirmation = self._require_durable_blobs(root, server_set, contents)
+        await gather_results([*map(store_record, records), confirmation])
+
+    async def _require_durable_blobs(
+        self, root: Root, server_set: ServerSet, contents: dict[Digest, bytes]
+    ) -> None:
+        digests, is_complete = await self.references.find_new_blobs(self.root, root, contents)
+        check = DurabilityCheck(self._blobs.network, server_set, root.protected_stamps, digests)
+        if not await check.query_servers():
+            raise _NotDurableError(check)
+        if not is_complete:
+            raise UnavailableError("a record that the commit references cannot be read")

@@ -6,7 +6,7 @@ from dualgap.consensus.root_register import read_root_record
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.protocol.api import CountResponses, Role
-from dualgap.storage.blob_messages import FindBlobs
+from dualgap.storage.blob_messages import CheckDisk
 from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Request
 
@@ -18,13 +18,13 @@ class CheckReadiness(Request[None], frozen=True):
 
 
 async def require_ready_role(context: NodeContext, role: Role, server_set: ServerSet) -> None:
-    """A coordinator must answer a read. A server must serve blobs, and vote if it is needed."""
+    """A coordinator must answer a read. A server must store blobs, and vote if it is needed."""
     network = context.network
     if role == "coordinator":
         await network.call(context.address, CountResponses(), READINESS_TIMEOUT)
     if role != "server":
         return
-    await network.call(context.address, FindBlobs([]), READINESS_TIMEOUT)
+    await network.call(context.address, CheckDisk(), READINESS_TIMEOUT)
     record = await read_root_record(context.metadata)
     usable_count = len({server.address for server in server_set.servers if server.accepts_blobs})
     if record.outgoing_witnesses or 0 < len(record.witnesses) < count_voters(usable_count):

@@ -9,6 +9,7 @@ from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary
 from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.storage.blob_client import BlobRange
+from dualgap.storage.blob_messages import ProtectedStamps
 from dualgap.storage.digests import Digest
 
 JobState = Literal["queued", "running", "certified", "failed", "cancelled"]
@@ -187,8 +188,10 @@ class Job(msgspec.Struct, frozen=True):
         return sum(candidate.holdout_loss is not None for candidate in self.candidates)
 
     def list_held_versions(self) -> list[Version]:
-        versions = (self.evaluated_version, self.best_version) if self.is_active else ()
-        return list(filter(None, versions))
+        """The last round's version is included because no model retains that of a candidate."""
+        last_versions = (record.version for record in self.recent_rounds[-1:])
+        versions = (self.evaluated_version, self.best_version, *last_versions)
+        return list(filter(None, versions)) if self.is_active else []
 
     @property
     def target_gap(self) -> float:
@@ -222,7 +225,7 @@ class Root(msgspec.Struct, frozen=True):
     """Blob: all mutable state. Each leader increments epoch, and each change sequence.
 
     leader makes the roots of two candidates differ, so that only one sees its swap succeed.
-    Unreferenced blobs with a stamp below horizon may be deleted at any time. jobs is in
+    Unreferenced blobs without one of protected_stamps may be deleted at any time. jobs is in
     submission order. responses holds the kind and body of recent responses by request id, and
     forgotten_response_count older ones have been removed from it.
 
@@ -246,3 +249,9 @@ class Root(msgspec.Struct, frozen=True):
     name_response_counts: dict[int, int] = {}
     forgotten_name_bound: int | None = None
     deleted_names: tuple[int, ...] = ()
+    leased_stamps: tuple[int, ...] = ()
+
+    @property
+    def protected_stamps(self) -> ProtectedStamps:
+        """Those from horizon on, and leased_stamps, which belong to older open imports."""
+        return ProtectedStamps(self.horizon, self.leased_stamps)

@@ -42,7 +42,7 @@ RETAINED_NAME_COUNT = 256
 
 def validate_stamp(root: Root, stamp: int) -> None:
     """Refuse to reference blobs that garbage collection may already have deleted."""
-    if stamp < root.horizon:
+    if stamp not in root.protected_stamps:
         raise ExpiredStampError(
             f"blobs with stamp={stamp} expired before their commit (horizon={root.horizon}); retry"
         )

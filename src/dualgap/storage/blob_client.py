@@ -70,15 +70,15 @@ class BlobClient:
 
     async def put_record(self, record: msgspec.Struct, stamp: int, timeout: float) -> Digest:
         """Like put_blob, but full servers still accept it, so that deletions can be committed."""
-        return await self.put_encoded_record(EncodedRecord.create(record), stamp, timeout)
+        content, digest = EncodedRecord.create(record)
+        return await self.send_put(PutBlob(digest, stamp, True, memoryview(content)), timeout)
 
-    async def put_encoded_record(self, record: EncodedRecord, stamp: int, timeout: float) -> Digest:
-        request = PutBlob(record.digest, stamp, True, memoryview(record.content))
-        return await self.send_put(request, timeout)
-
-    async def send_put(self, request: PutBlob, timeout: float) -> Digest:
-        self._health.probe_suspects(self.server_set.servers)
-        write = QuorumWrite(self._health, self._write_timer, self.server_set, request, timeout)
+    async def send_put(
+        self, request: PutBlob, timeout: float, server_set: ServerSet | None = None
+    ) -> Digest:
+        server_set = server_set or self.server_set
+        self._health.probe_suspects(server_set.servers)
+        write = QuorumWrite(self._health, self._write_timer, server_set, request, timeout)
         await write.write_blob()
         return request.digest
 
@@ -91,6 +91,15 @@ class BlobClient:
         return decode_record(await self.get_blob(digest, timeout), record_type)
 
     async def get_ranges(self, ranges: Sequence[BlobRange], timeout: float) -> list[Buffer]:
+        return await self._create_read(timeout).read_ranges(ranges)
+
+    async def get_available_blobs(
+        self, digests: Sequence[Digest], timeout: float
+    ) -> list[Buffer | None]:
+        """Return None for each blob that is missing, or cannot be read within timeout."""
+        ranges = list(map(create_whole_range, digests))
+        return await self._create_read(timeout).read_available_ranges(ranges)
+
+    def _create_read(self, timeout: float) -> HedgedRead:
         self._health.probe_suspects(self.server_set.servers)
-        read = HedgedRead(self._health, self._read_timer, self.server_set, timeout)
-        return await read.read_ranges(ranges)
+        return HedgedRead(self._health, self._read_timer, self.server_set, timeout)

@@ -9,6 +9,7 @@ from dualgap.transport.calls import Request
 
 MAX_REPLY_SIZE = 4 << 20
 UNKNOWN_LENGTH = 1 << 62
+UNREADABLE_LENGTH = -1
 MAX_RELAY_TIMEOUT = 120.0
 
 Unsigned = Annotated[int, msgspec.Meta(ge=0, le=UNKNOWN_LENGTH)]
@@ -23,13 +24,32 @@ class BlobRange(msgspec.Struct, frozen=True, array_like=True):
     digest: Digest
 
 
+class ProtectedStamps(msgspec.Struct, frozen=True):
+    """The stamps that exempt an unreferenced blob from deletion."""
+
+    horizon: int
+    leased_stamps: tuple[int, ...] = ()
+
+    def __contains__(self, stamp: int) -> bool:
+        return stamp >= self.horizon or stamp in self.leased_stamps
+
+    @property
+    def min_stamp(self) -> int:
+        return min((self.horizon, *self.leased_stamps))
+
+
 class PutBlob(Request[str], frozen=True):
-    """Store content durably, with a stamp of at least stamp, and return the server's node id."""
+    """Store content durably, with a stamp of at least stamp, and return the server's node id.
+
+    With is_commit, the leader is storing a root. The write may use all free space, and a server
+    that considers itself draining accepts it, since that root may end the drain.
+    """
 
     digest: Digest
     stamp: Unsigned
     may_use_reserve: bool
     content: memoryview
+    is_commit: bool = False
 
 
 class RelayPutBlob(Request[None], frozen=True):
@@ -49,26 +69,45 @@ class ReadExtents(Request[list[memoryview | None]], frozen=True):
 
 
 class FindBlobs(Request[list[Digest]], frozen=True):
-    """Return those of digests that the server stores."""
+    """Return those of digests that the server stores.
+
+    With protected_stamps, return only those that are readable and have one of these stamps.
+    """
 
     digests: list[Digest]
+    protected_stamps: ProtectedStamps | None = None
+
+
+class CheckDisk(Request[None], frozen=True):
+    """Raises UnavailableError if the server's writes fail although its disk is not full."""
 
 
 class VerifyBlob(Request[None], frozen=True):
-    """Remove the server's copy of a blob if it is corrupt."""
+    """Remove a blob from the server's index if it is corrupt."""
 
     digest: Digest
 
 
 class ListBlobs(Request[list[tuple[Digest, int, int]]], frozen=True):
-    """Return (digest, stamp, length) of every stored blob."""
+    """Return (digest, stamp, length) of every stored blob.
+
+    includes_unreadable adds the blobs without an intact copy, with UNREADABLE_LENGTH. With
+    awaits_drain, the server answers only once it refuses new blobs.
+    """
+
+    includes_unreadable: bool = False
+    awaits_drain: bool = False
 
 
 class DeleteBlobs(Request[int], frozen=True):
-    """Delete those of digests whose stamp is below horizon, and return their count."""
+    """Delete those of digests whose stamp is below horizon, and return their count.
+
+    protected_stamps replaces that condition, except on servers of release 0.2.0.
+    """
 
     digests: list[Digest]
     horizon: int
+    protected_stamps: ProtectedStamps | None = None
 
 
 class ReplicateBlobs(Request[list[Digest]], frozen=True):

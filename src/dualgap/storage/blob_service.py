@@ -4,17 +4,20 @@ import asyncio
 import contextlib
 import errno
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
-from dualgap.concurrency import run_disk_operation
+from dualgap.concurrency import gather_results, get_loop_time, run_disk_operation
 from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
+    UNREADABLE_LENGTH,
+    CheckDisk,
     DeleteBlobs,
     FindBlobs,
     ListBlobs,
+    ProtectedStamps,
     PutBlob,
     ReadExtents,
     RelayPutBlob,
@@ -32,9 +35,14 @@ logger = logging.getLogger(__name__)
 
 # Deleting data requires a root commit and then compaction, so both must work on a full server.
 RECORD_RESERVE_SIZE = 64 << 20
+REWRITE_RESERVE_SIZE = 16 << 20
 COMPACTION_RESERVE_SIZE = 8 << 20
 SCRUB_BYTES_PER_SECOND = 4 << 20
 SCRUB_PASS_INTERVAL = 30.0
+# At this interval, the bytes of all deleted blobs are erased, and failed reads are repeated.
+PURGE_INTERVAL = 30.0
+DISK_PROBE_INTERVAL = 1.0
+DRAIN_POLL_SECONDS, DRAIN_TIMEOUT = 0.02, 2.5
 REPLICATION_READ_TIMEOUT = 10.0
 # Large reads and large writes each occupy at most this many disk threads, so that neither kind
 # delays the other, or the small operations of a commit.
@@ -61,6 +69,7 @@ class BlobService:
         self._blobs = blobs
         self._admit_write = admit_write
         self._store = PackStore(disk)
+        self._reserved_byte_count = 0
         self._index_loaded = asyncio.Event()
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
         self._bulk_writes = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
@@ -69,6 +78,7 @@ class BlobService:
         self._add_handler(ReadExtents, self._read_extents, Access.OPERATOR)
         self._add_handler(ReadExtents, self._read_weight_extents, Access.READER)
         self._add_handler(FindBlobs, self._find_blobs, Access.READER)
+        self._add_handler(CheckDisk, self._check_disk, Access.NODE)
         self._add_handler(VerifyBlob, self._verify_blob, Access.OPERATOR)
         self._add_handler(ListBlobs, self._list_blobs, Access.NODE)
         self._add_handler(DeleteBlobs, self._delete_blobs, Access.NODE)
@@ -76,19 +86,51 @@ class BlobService:
 
     @property
     def is_writable(self) -> bool:
+        return self._store.write_error is None and self._has_free_space
+
+    @property
+    def _has_free_space(self) -> bool:
         return self._disk.get_free_byte_count() > RECORD_RESERVE_SIZE
+
+    @property
+    def _is_removable(self) -> bool:
+        servers = self._blobs.server_set.list_removable_servers()
+        return any(server.node_id == self._node_id for server in servers)
 
     async def run(self) -> None:
         await run_disk_operation(self._store.load_index)
         self._index_loaded.set()
+        await gather_results([self._scrub_packs(), self._purge_packs(), self._probe_failed_disk()])
+
+    async def _scrub_packs(self) -> None:
         while True:
-            try:
-                # Newest first: after a power loss, those are the packs that can be torn.
-                for name in reversed(self._store.list_packs()):
+            # Newest first: after a power loss, those are the packs that can be torn.
+            for name in reversed(self._store.list_packs()):
+                with _log_disk_error("scrub_failed"):
                     await asyncio.sleep(await self._store.scrub_pack(name) / SCRUB_BYTES_PER_SECOND)
-            except OSError as error:
-                logger.warning("scrub_failed error=%s", error)
             await asyncio.sleep(SCRUB_PASS_INTERVAL)
+
+    async def _purge_packs(self) -> None:
+        """This needs no leader, so it also frees the space that a full cluster needs to get one."""
+        while True:
+            with _log_disk_error("read_retry_failed"):
+                await self._store.retry_failed_reads()
+            await asyncio.sleep(PURGE_INTERVAL)
+            with _log_disk_error("compaction_failed"):
+                await self._store.reclaim_space(min_garbage_share=0)
+
+    async def _probe_failed_disk(self) -> None:
+        while True:
+            await asyncio.sleep(DISK_PROBE_INTERVAL)
+            with contextlib.suppress(OSError):
+                if self._store.write_error is not None and self._has_free_space:
+                    await self._store.probe_disk()
+
+    async def _check_disk(self, request: CheckDisk) -> None:
+        if self._store.write_error is not None and self._has_free_space:
+            raise UnavailableError(
+                f"server {self._node_id} cannot write to its disk: {self._store.write_error}"
+            )
 
     def _add_handler(
         self,
@@ -107,29 +149,44 @@ class BlobService:
 
         self._router.add_handler(request_type, handle_request, access)
 
-    def _require_space(self, byte_count: int, reserve_size: int) -> None:
-        free_byte_count = self._disk.get_free_byte_count()
+    @contextlib.contextmanager
+    def _reserve_space(self, byte_count: int, reserve_size: int) -> Iterator[None]:
+        """Raise DiskFullError unless reserve_size remains after this and all admitted writes."""
+        free_byte_count = max(0, self._disk.get_free_byte_count() - self._reserved_byte_count)
         if free_byte_count - byte_count < reserve_size:
             raise DiskFullError(
                 f"the disk is full: byte_count={byte_count} free_byte_count={free_byte_count} "
                 f"reserve_size={reserve_size}"
             )
+        self._reserved_byte_count += byte_count
+        try:
+            yield
+        finally:
+            self._reserved_byte_count -= byte_count
+
+    def _refuse_if_removable(self, request: PutBlob) -> None:
+        if self._is_removable and not request.is_commit:
+            raise UnavailableError(f"server {self._node_id} is draining")
 
     async def _put_blob(self, request: PutBlob) -> str:
         self._admit_write(request.stamp)
-        reserve_size = COMPACTION_RESERVE_SIZE if request.may_use_reserve else RECORD_RESERVE_SIZE
-        self._require_space(len(request.content), reserve_size)
+        self._refuse_if_removable(request)
         if compute_digest(request.content) != request.digest:
             raise InvalidInputError(f"content does not match digest={request.digest!r}")
         blob = StampedBlob(request.digest, request.stamp, request.content)
-        async with _limit_if_large(self._bulk_writes, len(blob.content)):
-            await self._store.write_blobs([blob])
+        reserve_size = COMPACTION_RESERVE_SIZE if request.may_use_reserve else RECORD_RESERVE_SIZE
+        with self._reserve_space(len(blob.content), 0 if request.is_commit else reserve_size):
+            async with _limit_if_large(self._bulk_writes, len(blob.content)):
+                await self._store.write_blobs([blob])
+        # If a drain began during the write, the listing that it relies on may lack this blob.
+        self._refuse_if_removable(request)
         return self._node_id
 
     async def _relay_blob(self, request: RelayPutBlob) -> None:
         await self._blobs.send_put(request.put, request.timeout)
 
     async def _read_extents(self, request: ReadExtents) -> list[bytes | None]:
+        await self._store.recover_blobs(digest for digest, _, _ in request.extents)
         extents = []
         remaining_size = MAX_REPLY_SIZE
         for digest, offset, length in request.extents:
@@ -150,6 +207,7 @@ class BlobService:
     async def _read_weight_extents(self, request: ReadExtents) -> list[bytes | None]:
         """A reader's credential gives access to weights, and to no other blob."""
         digests = list(dict.fromkeys(digest for digest, _, _ in request.extents))
+        await self._store.recover_blobs(digests)
         headers = await self._store.read_extents([(digest, 0, HEADER_SIZE) for digest in digests])
         if not all(header is None or is_weight_blob(header) for header in headers):
             # The header may be corrupt, so the caller must try the other replicas.
@@ -160,27 +218,41 @@ class BlobService:
         return await self._read_extents(ReadExtents(extents))
 
     async def _find_blobs(self, request: FindBlobs) -> list[Digest]:
-        return [digest for digest in request.digests if digest in self._store.entries]
+        entries, stamps = self._store.entries, request.protected_stamps
+
+        def is_stored(digest: Digest) -> bool:
+            if stamps is None:
+                return digest in entries or self._store.has_recent_read_error(digest)
+            return digest in entries and entries[digest].stamp in stamps
+
+        return list(filter(is_stored, request.digests))
 
     async def _verify_blob(self, request: VerifyBlob) -> None:
         if entry := self._store.entries.get(request.digest):
             await self._store.scrub_pack(entry.file_name)
 
     async def _list_blobs(self, request: ListBlobs) -> list[tuple[Digest, int, int]]:
-        entries = self._store.entries
-        return [(digest, entry.stamp, entry.length) for digest, entry in entries.items()]
+        deadline = get_loop_time() + DRAIN_TIMEOUT
+        while request.awaits_drain and not self._is_removable:
+            if get_loop_time() > deadline:
+                raise UnavailableError(f"server {self._node_id} has not been told of its drain")
+            await asyncio.sleep(DRAIN_POLL_SECONDS)
+        store = self._store
+        listing = [(digest, entry.stamp, entry.length) for digest, entry in store.entries.items()]
+        for digest in store.list_unreadable_blobs() if request.includes_unreadable else ():
+            listing.append((digest, store.get_stamp(digest) or 0, UNREADABLE_LENGTH))
+        return listing
 
     async def _delete_blobs(self, request: DeleteBlobs) -> int:
+        protected_stamps = request.protected_stamps or ProtectedStamps(request.horizon)
         deleted_count = 0
         for digest in request.digests:
-            entry = self._store.entries.get(digest)
-            if entry is not None and entry.stamp < request.horizon:
+            stamp = self._store.get_stamp(digest)
+            if stamp is not None and stamp not in protected_stamps:
                 self._store.remove_blob(digest)
                 deleted_count += 1
-        try:
+        with _log_disk_error("compaction_failed"):
             await self._store.reclaim_space()
-        except OSError as error:
-            logger.warning("compaction_failed error=%s", error)
         return deleted_count
 
     async def _replicate_blobs(self, request: ReplicateBlobs) -> list[Digest]:
@@ -193,13 +265,23 @@ class BlobService:
             [create_whole_range(digest) for digest in request.digests if digest not in contents],
             contents,
         )
-        self._require_space(sum(map(len, contents.values())), RECORD_RESERVE_SIZE)
-        await self._store.write_blobs(
-            [StampedBlob(digest, request.stamp, content) for digest, content in contents.items()]
-        )
+        # Surplus replicas are deleted only after a rewrite of the others, also on full servers.
+        is_rewrite = len(contents) == len(local_blobs)
+        reserve_size = REWRITE_RESERVE_SIZE if is_rewrite else RECORD_RESERVE_SIZE
+        blobs = [StampedBlob(digest, request.stamp, value) for digest, value in contents.items()]
+        with self._reserve_space(sum(map(len, contents.values())), reserve_size):
+            await self._store.write_blobs(blobs)
         for item in corrupt_ranges:
             await network.call(address, VerifyBlob(item.blob), REPLICATION_READ_TIMEOUT)
         return list(contents)
+
+
+@contextlib.contextmanager
+def _log_disk_error(event: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        logger.warning("%s error=%s", event, error)
 
 
 def _limit_if_large(

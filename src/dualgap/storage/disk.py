@@ -29,6 +29,10 @@ class Disk(Protocol):
         """Make the content and the directory entry of the file survive a power loss."""
         ...
 
+    def truncate_file(self, name: str, size: int) -> None:
+        """Remove the bytes from offset size on. They may reappear after a power loss."""
+        ...
+
     def delete_file(self, name: str) -> None:
         """Delete the file if it exists. It may reappear after a power loss."""
         ...
@@ -76,6 +80,9 @@ class FileDisk:
                 if os.access(parent, os.R_OK | os.W_OK):
                     sync_directory(parent)
             self._is_directory_durable = True
+
+    def truncate_file(self, name: str, size: int) -> None:
+        os.truncate(self._get_path(name), size)
 
     def delete_file(self, name: str) -> None:
         self._durable_names.discard(name)

@@ -65,14 +65,21 @@ class HedgedRead:
         self._candidates: dict[Digest, list[ServerInfo]] = {}
         self._absent_blobs: set[Digest] = set()
 
-    async def read_ranges(self, ranges: Sequence[BlobRange]) -> list[Buffer]:
+    async def read_available_ranges(self, ranges: Sequence[BlobRange]) -> list[Buffer | None]:
+        await self._read_until_timeout(ranges)
+        return [self._contents.get(item.digest) for item in ranges]
+
+    async def _read_until_timeout(self, ranges: Sequence[BlobRange]) -> str:
+        """Return the cause for the ranges that remain unread."""
         try:
             async with asyncio.timeout(self._timeout):
                 await self._read_from_replicas(ranges, excluded=(), is_hedge=False)
         except TimeoutError:
-            cause = f"timeout={self._timeout:g} s expired"
-        else:
-            cause = "no reachable server has an intact copy"
+            return f"timeout={self._timeout:g} s expired"
+        return "no reachable server has an intact copy"
+
+    async def read_ranges(self, ranges: Sequence[BlobRange]) -> list[Buffer]:
+        cause = await self._read_until_timeout(ranges)
         for item in self._select_unread(ranges):
             if item.blob in self._absent_blobs:
                 raise MissingBlobError(f"no server stores blob {item.blob}")

@@ -1,6 +1,6 @@
 """Garbage collection, replica repair and removal of surplus replicas, run by the leader.
 
-Every deletion is conditional on `stamp < horizon`, evaluated by the server. Before a surplus
+Every deletion is conditional on an unprotected stamp, evaluated by the server. Before a surplus
 replica is deleted, the retained replicas are verified and stamped with that horizon or more. The
 replicas retained by the pass with the highest horizon therefore survive every delayed deletion.
 """
@@ -9,6 +9,7 @@ import logging
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 from xxhash import xxh3_64_intdigest
@@ -16,7 +17,14 @@ from xxhash import xxh3_64_intdigest
 from dualgap.concurrency import gather_results, get_loop_time, run_blocking
 from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.blob_messages import BlobRange, DeleteBlobs, ListBlobs, ReplicateBlobs
+from dualgap.storage.blob_messages import (
+    UNREADABLE_LENGTH,
+    BlobRange,
+    DeleteBlobs,
+    ListBlobs,
+    ProtectedStamps,
+    ReplicateBlobs,
+)
 from dualgap.storage.digests import Digest
 from dualgap.storage.hedged_read import split_into_batches
 from dualgap.storage.placement import ServerInfo, rank_servers, select_servers
@@ -34,13 +42,15 @@ class MaintenanceReport(msgspec.Struct, frozen=True):
     """The state after a pass.
 
     A referenced blob is missing if no server that answered has it, and under-replicated if fewer
-    than replica_count of those that are not draining have it. The other fields count replicas.
+    than replica_count of those that are not draining have it, or if its replicas could be in more
+    zones. The other counts are of replicas. has_all_listings is false if a live server was skipped.
     """
 
     under_replicated_count: int = 0
     missing_count: int = 0
     deleted_count: int = 0
     stored_byte_count: int = 0
+    has_all_listings: bool = True
 
 
 @dataclass
@@ -49,31 +59,52 @@ class _Replicas:
     stamps: dict[str, int] = field(default_factory=dict)  # by server address
 
 
+class _CopyGroup(NamedTuple):
+    """Copies to one target that can share a request. A full target accepts only rewrites."""
+
+    source: str
+    is_rewrite: bool
+    leased_stamp: int | None
+
+
 async def maintain_blobs(
-    blobs: BlobClient, referenced: Collection[Digest], horizon: int, repairs_staged: bool = False
+    blobs: BlobClient,
+    referenced: Collection[Digest],
+    horizon: int,
+    leased_stamps: tuple[int, ...] = (),
+    repairs_staged: bool = False,
 ) -> MaintenanceReport:
     """Run one pass. Unreachable servers are skipped.
 
-    The caller has committed horizon, and no later commit adds a blob that is outside referenced
-    and was put with a stamp below horizon. The other unreferenced blobs are *staged*: an open
+    The caller has committed horizon and leased_stamps, and later commits add only blobs that are in
+    referenced or have a protected stamp. Unreferenced blobs with such a stamp are *staged*: an open
     import or attempt may still commit them. With repairs_staged they count as referenced.
     """
-    return await _MaintenancePass(blobs, referenced, horizon, repairs_staged).run_pass()
+    stamps = ProtectedStamps(horizon, leased_stamps)
+    return await _MaintenancePass(blobs, referenced, stamps, repairs_staged).run_pass()
 
 
 class _MaintenancePass:
     def __init__(
-        self, blobs: BlobClient, referenced: Collection[Digest], horizon: int, repairs_staged: bool
+        self,
+        blobs: BlobClient,
+        referenced: Collection[Digest],
+        protected_stamps: ProtectedStamps,
+        repairs_staged: bool,
     ) -> None:
         self._network = blobs.network
         self._server_set = blobs.server_set
         self._referenced = frozenset(referenced)
-        self._horizon = horizon
+        self._protected_stamps = protected_stamps
+        self._horizon = protected_stamps.horizon
         self._repairs_staged = repairs_staged
         self._start_time = get_loop_time()
         self._servers: dict[str, ServerInfo] = {}  # Those that answered and are not draining.
         self._replicas: dict[Digest, _Replicas] = {}
-        self._copies: dict[str, dict[str, list[BlobRange]]] = {}  # by target, then by source
+        self._writable_zones: set[str] = set()
+        self._has_all_listings = True
+        self._unreadable: dict[Digest, list[str]] = {}  # The addresses of such copies.
+        self._copies: dict[str, dict[_CopyGroup, list[BlobRange]]] = {}  # by target
         self._copy_sizes: Counter[str] = Counter()
         self._retained: dict[Digest, list[str]] = {}
         self._confirmed: set[tuple[Digest, str]] = set()
@@ -87,14 +118,13 @@ class _MaintenancePass:
         await gather_results(self._copy_blobs(address) for address in self._copies)
         await self._delete_surplus()
         missing_count = len(self._referenced - self._replicas.keys())
-        unrepaired_count = sum(
-            len(self._list_holders(digest)) < self._server_set.replica_count for digest in deficient
-        )
+        unrepaired_count = sum(self._count_required_copies(digest) > 0 for digest in deficient)
         return MaintenanceReport(
             under_replicated_count=unrepaired_count + missing_count,
             missing_count=missing_count,
             deleted_count=self._deleted_count,
             stored_byte_count=self._stored_byte_count,
+            has_all_listings=self._has_all_listings,
         )
 
     async def _call_server(
@@ -107,25 +137,35 @@ class _MaintenancePass:
             return None
 
     async def _collect_garbage(self, server: ServerInfo) -> None:
-        listing = await self._call_server(server.address, ListBlobs(), LIST_TIMEOUT)
+        is_removable = server in self._server_set.list_removable_servers()
+        request = ListBlobs(includes_unreadable=True, awaits_drain=is_removable)
+        listing = await self._call_server(server.address, request, LIST_TIMEOUT)
         if listing is None:
+            self._has_all_listings = False
             return
         if not server.is_draining:
             self._servers[server.address] = server
         garbage = {}
         for digest, stamp, length in listing:
-            self._stored_byte_count += length
-            if digest in self._referenced or (self._repairs_staged and stamp >= self._horizon):
-                if digest not in self._replicas:
-                    self._replicas[digest] = _Replicas(length)
-                self._replicas[digest].stamps[server.address] = stamp
-            elif stamp < self._horizon:
-                garbage[digest] = length
+            self._stored_byte_count += max(0, length)
+            if digest not in self._referenced:
+                if stamp not in self._protected_stamps:
+                    garbage[digest] = max(0, length)
+                    continue
+                if not self._repairs_staged:
+                    continue
+            if length == UNREADABLE_LENGTH:
+                self._unreadable.setdefault(digest, []).append(server.address)
+                continue
+            if digest not in self._replicas:
+                self._replicas[digest] = _Replicas(length)
+            self._replicas[digest].stamps[server.address] = stamp
         if garbage:
             await self._delete_blobs(server.address, garbage)
 
     async def _delete_blobs(self, address: str, lengths: dict[Digest, int]) -> None:
-        request = DeleteBlobs(list(lengths), self._horizon)
+        stamps = self._protected_stamps
+        request = DeleteBlobs(list(lengths), stamps.min_stamp, stamps)
         if deleted_count := await self._call_server(address, request, UPDATE_TIMEOUT):
             self._deleted_count += deleted_count
             self._stored_byte_count -= sum(lengths.values())
@@ -134,22 +174,40 @@ class _MaintenancePass:
         stamps = self._replicas[digest].stamps
         return [self._servers[address] for address in stamps if address in self._servers]
 
+    def _count_required_copies(self, digest: Digest) -> int:
+        """Return how many more replicas give replica_count, in as many zones as possible."""
+        holders, replica_count = self._list_holders(digest), self._server_set.replica_count
+        zones = {server.zone for server in holders}
+        zone_count = min(replica_count, len(zones | self._writable_zones))
+        return max(0, replica_count - len(holders), zone_count - len(zones))
+
+    def _find_protected_stamp(self, digest: Digest) -> int | None:
+        stamps = self._replicas[digest].stamps.values()
+        return max((stamp for stamp in stamps if stamp in self._protected_stamps), default=None)
+
     def _plan_copies(self) -> list[Digest]:
         """Fill _copies and _retained, and return the under-replicated blobs."""
         replica_count = self._server_set.replica_count
         writable = [server for server in self._servers.values() if server.is_writable]
-        counts = ((len(self._list_holders(digest)), digest) for digest in self._replicas)
+        self._writable_zones = {server.zone for server in writable}
+        counts = (
+            (count, digest)
+            for digest in self._replicas
+            if (count := len(self._list_holders(digest))) != replica_count
+            or digest in self._unreadable
+            or self._count_required_copies(digest)
+        )
         deficient = []
         # Blobs with the fewest replicas come first, because the size of a pass is limited.
-        for count, digest in sorted(item for item in counts if item[0] != replica_count):
+        for _, digest in sorted(counts):
             holders = self._list_holders(digest)
             stamps = self._replicas[digest].stamps
-            if count < replica_count:
+            if copy_count := self._count_required_copies(digest):
                 deficient.append(digest)
                 others = (server for server in writable if server.address not in stamps)
                 ranked = rank_servers(others, digest)
-                self._add_copies(digest, select_servers(ranked, replica_count - count, holders))
-            elif max(stamps.values()) < self._horizon:
+                self._add_copies(digest, select_servers(ranked, copy_count, holders))
+            elif self._find_protected_stamp(digest) is None:
                 ranked = rank_servers(holders, digest)
                 ranked.sort(key=lambda server: not server.is_writable)
                 retained = select_servers(ranked, replica_count)
@@ -165,33 +223,39 @@ class _MaintenancePass:
         # The source varies between passes, so that one broken link cannot block a repair.
         sources = sorted(replicas.stamps)
         source = sources[xxh3_64_intdigest(f"{digest}{self._start_time}".encode()) % len(sources)]
+        stamp = self._find_protected_stamp(digest)
+        leased_stamp = stamp if stamp in self._protected_stamps.leased_stamps else None
         for target in targets:
             sizes[target.address] += replicas.length
-            ranges = self._copies.setdefault(target.address, {}).setdefault(source, [])
+            group = _CopyGroup(source, target.address in replicas.stamps, leased_stamp)
+            ranges = self._copies.setdefault(target.address, {}).setdefault(group, [])
             ranges.append(BlobRange(digest, 0, replicas.length, digest))
 
     async def _copy_blobs(self, target: str) -> None:
-        failure_count = 0
-        for source, ranges in self._copies[target].items():
-            for batch in split_into_batches(ranges):
+        failed_sources: set[str] = set()
+        groups = self._copies[target]
+        for group in sorted(groups, key=lambda group: not group.is_rewrite):
+            for batch in split_into_batches(groups[group]):
+                if group.source in failed_sources:
+                    break
                 digests = [item.blob for item in batch]
                 # A copy of a staged blob must not expire before the original.
                 stamps = (max(self._replicas[digest].stamps.values()) for digest in digests)
-                request = ReplicateBlobs(digests, source, max(self._horizon, *stamps))
+                stamp = group.leased_stamp or max(self._horizon, *stamps)
+                request = ReplicateBlobs(digests, group.source, stamp)
                 stored = await self._call_server(target, request, UPDATE_TIMEOUT)
                 if stored is None:
-                    failure_count += 1
-                    break
-                for digest in stored:
+                    failed_sources.add(group.source)
+                for digest in stored or ():
                     self._confirm_replica(digest, target)
-            if failure_count > 1:  # Failures with two sources indicate a faulty target.
+            if len(failed_sources) > 1:  # This indicates a faulty target.
                 return
 
     def _confirm_replica(self, digest: Digest, address: str) -> None:
         replicas = self._replicas[digest]
         if address not in replicas.stamps:
             self._stored_byte_count += replicas.length
-        replicas.stamps[address] = self._horizon
+        replicas.stamps.setdefault(address, self._horizon)
         self._confirmed.add((digest, address))
 
     async def _delete_surplus(self) -> None:
@@ -201,4 +265,6 @@ class _MaintenancePass:
                 for server in self._list_holders(digest):
                     if server.address not in retained:
                         surplus[server.address][digest] = self._replicas[digest].length
+                for address in self._unreadable.get(digest, ()):
+                    surplus[address][digest] = 0
         await gather_results(self._delete_blobs(*item) for item in surplus.items())

@@ -3,15 +3,23 @@
 Concurrent small writes share one append and one fsync. A large write gets a file of its own.
 The index changes only on the event loop, and only after the write has completed. Removal is not
 logged, so a removed blob may reappear after a restart, and is then removed again.
+
+A *fallback* is a copy outside the index: one that could not be read or verified, or a duplicate
+found at a start, when it is unknown which copy is durable. Its file is kept until the blob has been
+written again or removed.
 """
 
+import asyncio
+import contextlib
+import errno
 import logging
+import math
 import re
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from dualgap.concurrency import run_disk_operation
+from dualgap.concurrency import get_loop_time, run_disk_operation
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk
 from dualgap.storage.pack_format import (
@@ -28,6 +36,10 @@ logger = logging.getLogger(__name__)
 LARGE_WRITE_SIZE = 1 << 20
 SHARED_PACK_SIZE = 4 << 20
 PACK_NAME_PATTERN = re.compile(r"(\d+)\.pack")
+# These errors say nothing about the stored data.
+RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+# For this long after a read error, a blob counts as unavailable instead of missing.
+TRANSIENT_ERROR_SECONDS = 120.0
 
 Extent = tuple[Digest, int, int]  # blob, offset, length
 
@@ -40,26 +52,44 @@ class StampedBlob(NamedTuple):
 
 @dataclass
 class _Pack:
+    """scanned_entries is None unless read errors may have hidden other entries from the scan."""
+
     size: int = 0
     live_size: int = 0
-    is_damaged: bool = False
+    is_sealed: bool = False
+    is_being_written: bool = False
     live_digests: dict[Digest, None] = field(default_factory=dict)
+    fallback_count: int = 0
+    scanned_entries: set[PackEntry] | None = None
 
     @property
     def is_appendable(self) -> bool:
-        return self.size < SHARED_PACK_SIZE and not self.is_damaged
+        return self.size < SHARED_PACK_SIZE and not self.is_sealed
+
+    @property
+    def is_unused(self) -> bool:
+        has_copies = self.live_digests or self.fallback_count or self.scanned_entries is not None
+        return not (has_copies or self.is_being_written)
 
 
 class PackStore:
-    """load_index must complete before any other call."""
+    """load_index must complete before any other call.
+
+    write_error is that of the last failed write, until probe_disk succeeds.
+    """
 
     def __init__(self, disk: Disk) -> None:
         self.entries: dict[Digest, PackEntry] = {}
+        self.write_error: str | None = None
         self._disk = disk
         self._packs: dict[str, _Pack] = {}
+        self._fallbacks: dict[Digest, list[PackEntry]] = {}
+        self._read_error_times: dict[Digest, float] = {}
+        self._failed_write_size = 0
         self._next_pack_index = 0
-        self._shared_name: str | None = None
+        self._shared_name = ""
         self._appends = Batcher(self._append_batch)
+        self._compaction_lock = asyncio.Lock()
 
     def load_index(self) -> None:
         """Read the headers of all pack files. Blocks."""
@@ -67,18 +97,24 @@ class PackStore:
             if not (match := PACK_NAME_PATTERN.fullmatch(name)):
                 continue
             self._next_pack_index = int(match[1]) + 1
-            self._packs[name] = _Pack(size)
-            has_duplicate = False
-            for digest, entry in scan_pack(self._disk, name, size):
-                # A duplicate that was never acknowledged may be torn or only in the page cache.
-                # It must be intact and durable before it supersedes an acknowledged entry.
-                if digest in self.entries:
-                    if self._read_verified(digest, entry) is None:
-                        continue
-                    has_duplicate = True
-                self._insert_entry(digest, entry)
-            if has_duplicate:
-                self._disk.sync_file(name)
+            scanned, is_complete = self._scan_pack(name, size)
+            entries = None if is_complete else {entry for _, entry in scanned}
+            self._packs[name] = _Pack(size, scanned_entries=entries)
+            for digest, entry in scanned:
+                # A duplicate that was never acknowledged may be torn.
+                if digest not in self.entries or self._read_verified(digest, entry) is not None:
+                    self._add_stored_copy(digest, entry)
+
+    def get_stamp(self, digest: Digest) -> int | None:
+        """Return the highest stamp of the blob's copies, or None if there is no copy."""
+        return max((entry.stamp for entry in self._list_copies(digest)), default=None)
+
+    def list_unreadable_blobs(self) -> list[Digest]:
+        return [digest for digest in self._fallbacks if digest not in self.entries]
+
+    def has_recent_read_error(self, digest: Digest) -> bool:
+        error_time = self._read_error_times.get(digest, -math.inf)
+        return get_loop_time() - error_time < TRANSIENT_ERROR_SECONDS
 
     async def write_blobs(self, blobs: Sequence[StampedBlob]) -> None:
         """Store blobs. A duplicate is written again, which also replaces a corrupt copy."""
@@ -92,73 +128,106 @@ class PackStore:
         entries = [self.entries.get(digest) for digest, _, _ in extents]
         if not any(entries):
             return [None] * len(extents)
-        contents = await run_disk_operation(
+        results = await run_disk_operation(
             lambda: [
                 None if entry is None else self._read_entry(entry, offset, length)
                 for entry, (_, offset, length) in zip(entries, extents, strict=True)
             ]
         )
-        for index, entry in enumerate(entries):
-            if entry is not None and contents[index] is None:
-                # Either the file is damaged, or the blob moved to another file during the read.
-                self._discard_corrupt_entry(extents[index][0], entry)
-                (contents[index],) = await self.read_extents([extents[index]])
+        contents = [result if isinstance(result, bytes) else None for result in results]
+        for index, (digest, offset, length) in enumerate(extents):
+            # Either the read failed, or the blob moved to another file during the read.
+            is_unread = entries[index] and contents[index] is None and digest in self.entries
+            if is_unread and (blob := await self._read_any_copy(digest)):
+                contents[index] = bytes(blob.content[offset : offset + length])
         return contents
 
     async def read_blobs(self, digests: Iterable[Digest]) -> list[StampedBlob]:
-        """Return the intact blobs among digests, and remove the corrupt ones from the index."""
+        """Return the intact blobs among digests, and remove the others from the index."""
         entries = {digest: self.entries[digest] for digest in digests if digest in self.entries}
         if not entries:
             return []
-        contents = await run_disk_operation(
+        results = await run_disk_operation(
             lambda: [self._read_verified(digest, entry) for digest, entry in entries.items()]
         )
-        blobs, unread = [], []
-        for (digest, entry), content in zip(entries.items(), contents, strict=True):
-            if content is None:
-                self._discard_corrupt_entry(digest, entry)
-                unread.append(digest)
-            else:
-                blobs.append(StampedBlob(digest, entry.stamp, content))
-        return blobs + await self.read_blobs(unread)
+        blobs = []
+        for (digest, entry), result in zip(entries.items(), results, strict=True):
+            if isinstance(result, bytes):
+                blobs.append(StampedBlob(digest, entry.stamp, result))
+            elif blob := await self._read_any_copy(digest):
+                blobs.append(blob)
+        return blobs
+
+    async def recover_blobs(self, digests: Iterable[Digest]) -> None:
+        """Return those of digests to the index that have a fallback which is now intact."""
+        for digest in dict.fromkeys(digests):
+            if digest not in self.entries:
+                await self._read_any_copy(digest)
+
+    async def retry_failed_reads(self) -> None:
+        """Index the entries and the blobs that have become readable."""
+        for name, pack in list(self._packs.items()):
+            if pack.scanned_entries is not None:
+                scanned, is_complete = await run_disk_operation(self._scan_pack, name, pack.size)
+                for digest, entry in scanned:
+                    if entry not in pack.scanned_entries:
+                        pack.scanned_entries.add(entry)
+                        self._add_stored_copy(digest, entry)
+                if is_complete:
+                    pack.scanned_entries = None
+        await self.recover_blobs(self.list_unreadable_blobs())
 
     def remove_blob(self, digest: Digest) -> None:
-        """Remove digest from the index. Its space is freed with its pack file."""
-        entry = self.entries.pop(digest)
-        pack = self._packs[entry.file_name]
-        del pack.live_digests[digest]
-        pack.live_size -= HEADER_SIZE + entry.length
+        """Forget every copy of a blob. Their space is freed with their pack files."""
+        if digest in self.entries:
+            self._pop_entry(digest)
+        self._remove_fallbacks(digest)
 
-    async def reclaim_space(self) -> None:
-        """Delete packs that are less than half live, after rewriting their live blobs.
+    async def reclaim_space(self, min_garbage_share: float = 0.5) -> None:
+        """Delete the packs with at least min_garbage_share, after rewriting their live blobs.
 
-        Packs without live blobs come first, because they need no free space.
+        Packs without live blobs come first, because they need no free space. The pack that receives
+        appends is included only with min_garbage_share=0.
         """
-        sparse_packs = sorted(
-            (pack.live_size, name)
-            for name, pack in self._packs.items()
-            if name != self._shared_name and 2 * pack.live_size <= pack.size
-        )
-        for _, name in sparse_packs:
-            if pack := self._packs.get(name):
-                await self.write_blobs(await self.read_blobs(pack.live_digests))
-                await self._delete_unused_pack(name)
+        async with self._compaction_lock:
+            sparse_packs = sorted(
+                (pack.live_size, name)
+                for name, pack in self._packs.items()
+                if pack.live_size < max(1, pack.size)
+                and pack.size - pack.live_size >= min_garbage_share * pack.size
+                and (name != self._shared_name or min_garbage_share == 0)
+            )
+            for _, name in sparse_packs:
+                if pack := self._packs.get(name):
+                    pack.is_sealed = True
+                    await self.write_blobs(await self.read_blobs(pack.live_digests))
+                    await self._delete_unused_pack(name)
+            for digest in [digest for digest in self._fallbacks if digest in self.entries]:
+                await self.write_blobs(await self.read_blobs([digest]))
+
+    async def probe_disk(self) -> None:
+        """Clear write_error if a file as large as that of the failed write can be stored."""
+        name = self._allocate_name()
+        await run_disk_operation(self._write_parts, name, 0, [bytes(self._failed_write_size)])
+        await run_disk_operation(self._disk.delete_file, name)
+        self.write_error = None
 
     def list_packs(self) -> list[str]:
         """Return the names of the pack files, oldest first."""
         return sorted(self._packs)
 
     async def scrub_pack(self, name: str) -> int:
-        """Remove the corrupt blobs of a pack, and return the number of bytes verified.
+        """Remove a pack's corrupt blobs from the index, and return the number of bytes verified.
 
-        Intact blobs that follow a corrupt header are rewritten, since a restart would lose them.
+        Intact blobs that a scan does not find are rewritten, since a restart would lose them.
         """
         if (pack := self._packs.get(name)) is None:
             return 0
         size, live_size, digests = pack.size, pack.live_size, list(pack.live_digests)
-        scanned = await run_disk_operation(lambda: dict(scan_pack(self._disk, name, size)))
-        if max((entry.offset + entry.length for entry in scanned.values()), default=0) < size:
-            pack.is_damaged = True
+        entries, _ = await run_disk_operation(self._scan_pack, name, size)
+        scanned = {entry for _, entry in entries}
+        if sum(HEADER_SIZE + entry.length for entry in scanned) < size:
+            pack.is_sealed = True
             digests = list(pack.live_digests)
         blobs = await self.read_blobs(digests)
         await self.write_blobs(
@@ -166,22 +235,19 @@ class PackStore:
         )
         return live_size
 
-    def _is_unreachable(self, digest: Digest, name: str, scanned: dict[Digest, PackEntry]) -> bool:
+    def _is_unreachable(self, digest: Digest, name: str, scanned: set[PackEntry]) -> bool:
         entry = self.entries.get(digest)
-        return entry is not None and entry.file_name == name and entry != scanned.get(digest)
+        return entry is not None and entry.file_name == name and entry not in scanned
 
     def _allocate_name(self) -> str:
         self._next_pack_index += 1
         return f"{self._next_pack_index - 1:012d}.pack"
 
     async def _append_batch(self, batch: list[Sequence[StampedBlob]]) -> None:
-        if self._shared_name is None or not self._packs[self._shared_name].is_appendable:
+        pack = self._packs.get(self._shared_name)
+        if pack is None or not pack.is_appendable:
             self._shared_name = self._allocate_name()
-        try:
-            await self._write_pack(self._shared_name, [blob for blobs in batch for blob in blobs])
-        except OSError:
-            self._shared_name = None  # A scan would not reach entries that follow a torn one.
-            raise
+        await self._write_pack(self._shared_name, [blob for blobs in batch for blob in blobs])
 
     async def _write_pack(self, name: str, blobs: Sequence[StampedBlob]) -> None:
         pack = self._packs.get(name) or _Pack()
@@ -189,54 +255,129 @@ class PackStore:
         parts: list[Buffer] = []
         written = []
         for digest, stamp, content in blobs:
-            if digest in self.entries:
-                stamp = max(stamp, self.entries[digest].stamp)
+            stamp = max(stamp, self.get_stamp(digest) or 0)
             parts += encode_header(digest, stamp, len(content)), content
             written.append((digest, PackEntry(name, end_offset + HEADER_SIZE, len(content), stamp)))
             end_offset += HEADER_SIZE + len(content)
+        pack.is_being_written = True
         try:
             await run_disk_operation(self._write_parts, name, pack.size, parts)
+        except OSError as error:
+            logger.warning("pack_write_failed file=%s error=%s", name, error)
+            pack.is_sealed = True
+            self.write_error, self._failed_write_size = str(error), end_offset
+            raise
         finally:
-            # Registered only now, so that reclaim_space cannot delete a file during its write.
-            pack.size = end_offset
+            pack.size, pack.is_being_written = end_offset, False
             self._packs[name] = pack
-        superseded = [self.entries[digest] for digest, _ in written if digest in self.entries]
+        superseded = [entry for digest, _ in written for entry in self._list_copies(digest)]
         for digest, entry in written:
-            self._insert_entry(digest, entry)
+            if digest not in self.entries or self.entries[digest].stamp <= entry.stamp:
+                self.remove_blob(digest)
+                self._insert_entry(digest, entry)
         for entry in superseded:
             await self._delete_unused_pack(entry.file_name)
 
     def _write_parts(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
-        self._disk.write_file(name, offset, parts)
-        self._disk.sync_file(name)
+        try:
+            self._disk.write_file(name, offset, parts)
+            self._disk.sync_file(name)
+        except OSError:
+            # After a failed sync the bytes stay readable, and no later sync makes them durable.
+            with contextlib.suppress(OSError):
+                if offset:
+                    self._disk.truncate_file(name, offset)
+                else:
+                    self._disk.delete_file(name)
+            raise
 
     async def _delete_unused_pack(self, name: str) -> None:
-        pack = self._packs.get(name)
-        if pack is not None and not pack.live_digests and name != self._shared_name:
+        if (pack := self._packs.get(name)) is not None and pack.is_unused:
             del self._packs[name]
             await run_disk_operation(self._disk.delete_file, name)
 
+    def _list_copies(self, digest: Digest) -> list[PackEntry]:
+        indexed = [self.entries[digest]] if digest in self.entries else []
+        return indexed + self._fallbacks.get(digest, [])
+
     def _insert_entry(self, digest: Digest, entry: PackEntry) -> None:
-        if digest in self.entries:
-            if self.entries[digest].stamp > entry.stamp:
-                return
-            self.remove_blob(digest)
         self.entries[digest] = entry
         pack = self._packs[entry.file_name]
         pack.live_digests[digest] = None
         pack.live_size += HEADER_SIZE + entry.length
 
-    def _discard_corrupt_entry(self, digest: Digest, entry: PackEntry) -> None:
-        if self.entries.get(digest) == entry:
-            logger.warning("corrupt_blob_removed digest=%s file=%s", digest, entry.file_name)
-            self._packs[entry.file_name].is_damaged = True
-            self.remove_blob(digest)
+    def _pop_entry(self, digest: Digest) -> PackEntry:
+        entry = self.entries.pop(digest)
+        pack = self._packs[entry.file_name]
+        del pack.live_digests[digest]
+        pack.live_size -= HEADER_SIZE + entry.length
+        return entry
 
-    def _read_entry(self, entry: PackEntry, offset: int, length: int) -> bytes | None:
+    def _demote_entry(self, digest: Digest) -> None:
+        """Turn the indexed copy into a fallback."""
+        entry = self._pop_entry(digest)
+        self._fallbacks.setdefault(digest, []).append(entry)
+        self._packs[entry.file_name].fallback_count += 1
+
+    def _remove_fallbacks(self, digest: Digest) -> None:
+        self._read_error_times.pop(digest, None)
+        for entry in self._fallbacks.pop(digest, ()):
+            self._packs[entry.file_name].fallback_count -= 1
+
+    def _add_stored_copy(self, digest: Digest, entry: PackEntry) -> None:
+        """Index a copy that may not be durable, and keep the indexed one as a fallback."""
+        stamp = max(entry.stamp, self.get_stamp(digest) or 0)
+        if digest in self.entries:
+            self._demote_entry(digest)
+        self._insert_entry(digest, entry._replace(stamp=stamp))
+
+    def _promote_fallback(self, digest: Digest, entry: PackEntry) -> None:
+        logger.info("blob_recovered digest=%s file=%s", digest, entry.file_name)
+        self._add_stored_copy(digest, entry)
+        self._fallbacks[digest].remove(entry)
+        self._packs[entry.file_name].fallback_count -= 1
+        if not self._fallbacks[digest]:
+            self._remove_fallbacks(digest)
+
+    async def _read_any_copy(self, digest: Digest) -> StampedBlob | None:
+        """Try each copy once, and leave the first intact one in the index."""
+        tried: set[PackEntry] = set()
+        while entry := next((one for one in self._list_copies(digest) if one not in tried), None):
+            tried.add(entry)
+            result = await run_disk_operation(self._read_verified, digest, entry)
+            if isinstance(result, bytes):
+                if digest not in self.entries and entry in self._list_copies(digest):
+                    self._promote_fallback(digest, entry)
+                return StampedBlob(digest, entry.stamp, result)
+            if self.entries.get(digest) == entry:
+                logger.warning(
+                    "corrupt_blob_removed digest=%s file=%s error=%s",
+                    digest,
+                    entry.file_name,
+                    result or "the content does not match the digest",
+                )
+                self._packs[entry.file_name].is_sealed = True
+                self._demote_entry(digest)
+                if result is not None:
+                    self._read_error_times[digest] = get_loop_time()
+        return None
+
+    def _scan_pack(self, name: str, size: int) -> tuple[list[tuple[Digest, PackEntry]], bool]:
+        """Return the entries, and whether every read succeeded."""
+        read_errors: list[OSError] = []
+        return list(scan_pack(self._disk, name, size, read_errors)), not read_errors
+
+    def _read_entry(self, entry: PackEntry, offset: int, length: int) -> bytes | OSError | None:
+        """Return None if the file is absent or too short, and the error of a failed read."""
         offset = min(offset, entry.length)
         length = min(length, entry.length - offset)
-        return read_extent(self._disk, entry.file_name, entry.offset + offset, length)
+        try:
+            return read_extent(self._disk, entry.file_name, entry.offset + offset, length)
+        except OSError as error:
+            if error.errno in RESOURCE_ERRNOS:
+                raise
+            return error
 
-    def _read_verified(self, digest: Digest, entry: PackEntry) -> bytes | None:
-        content = self._read_entry(entry, 0, entry.length)
-        return content if content is not None and compute_digest(content) == digest else None
+    def _read_verified(self, digest: Digest, entry: PackEntry) -> bytes | OSError | None:
+        result = self._read_entry(entry, 0, entry.length)
+        return None if isinstance(result, bytes) and compute_digest(result) != digest else result

@@ -1,9 +1,10 @@
 """Chooses a blob's servers by rendezvous hashing, spread over zones."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 import msgspec
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from dualgap.storage.digests import Digest
@@ -39,6 +40,27 @@ class ServerSet(msgspec.Struct, frozen=True):
         """
         usable_count = len({server.address for server in self.servers if server.accepts_blobs})
         return self.replica_count if usable_count > self.replica_count else self.majority_count
+
+    def list_removable_servers(self) -> list[ServerInfo]:
+        """Return the draining servers, or none if fewer than replica_count others would remain.
+
+        An operator may erase these at any time, so they receive no blobs and count as no replica.
+        """
+        remaining_count = len({server.address for server in self.servers if not server.is_draining})
+        if remaining_count < self.replica_count:
+            return []
+        return [server for server in self.servers if server.is_draining]
+
+    def list_remaining_servers(self) -> list[ServerInfo]:
+        """Return the others. An earlier node id at a removable server's address is omitted."""
+        removable = self.list_removable_servers()
+        addresses = {server.address for server in removable if server.is_live}
+        others = (server for server in self.servers if server not in removable)
+        return [server for server in others if server.address not in addresses]
+
+    def apply_drains(self, node_ids: Container[str]) -> "ServerSet":
+        servers = (replace(item, is_draining=item.node_id in node_ids) for item in self.servers)
+        return replace(self, servers=tuple(servers))
 
     def is_relay_faster(self, traffic_share: float) -> bool:
         """Return whether servers should copy the blobs of a writer with this share of an import.

@@ -34,7 +34,7 @@ class QuorumWrite:
         self._request = request
         self._deadline = get_loop_time() + timeout
         self._size_factor = compute_size_factor(request)
-        self._unused = rank_servers(server_set.servers, request.digest)
+        self._unused = rank_servers(server_set.list_remaining_servers(), request.digest)
         self._calls: CompletionQueue[str] = CompletionQueue(health.background_tasks)
         self._pending: dict[asyncio.Task[str], tuple[ServerInfo, float]] = {}
         # Keyed by the node id in the reply, because two addresses can lead to one server.

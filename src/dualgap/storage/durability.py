@@ -1,0 +1,125 @@
+"""Confirms that blobs are durable on enough servers for a commit to reference them."""
+
+import contextlib
+from collections.abc import Container, Sequence
+
+from dualgap.concurrency import gather_results
+from dualgap.errors import ExpiredStampError, UnavailableError
+from dualgap.storage.blob_messages import FindBlobs, ProtectedStamps, ReplicateBlobs
+from dualgap.storage.digests import Digest
+from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
+from dualgap.tasks import CompletionQueue, TaskSet
+from dualgap.transport.calls import Network
+
+# Servers that have not answered by then are awaited only for blobs that no other server has.
+HEDGE_DELAY = 0.25
+QUERY_TIMEOUT = 5.0
+COPY_TIMEOUT = 15.0
+COPY_BATCH_SIZE = 16
+
+# The servers that have each blob, by address.
+Holders = dict[Digest, dict[str, ServerInfo]]
+
+
+class DurabilityCheck:
+    """A blob is *durable* if majority_count remaining servers have it with a protected stamp.
+
+    Neither the removal of a drained server nor a delayed deletion can then lose it.
+    """
+
+    def __init__(
+        self,
+        network: Network,
+        server_set: ServerSet,
+        protected_stamps: ProtectedStamps,
+        digests: Sequence[Digest],
+    ) -> None:
+        self._network = network
+        self._server_set = server_set
+        self._protected_stamps = protected_stamps
+        self._servers = server_set.list_remaining_servers()
+        self._holders: Holders = {digest: {} for digest in digests}
+        self._responsive: dict[str, ServerInfo] = {}
+
+    async def query_servers(self) -> bool:
+        """Return whether all blobs are durable."""
+        count = self._server_set.majority_count
+        await self._find_holders(self._holders, self._servers, count, self._protected_stamps)
+        return not self._list_deficient_blobs()
+
+    async def add_replicas(self, stamp: int) -> None:
+        """Copy the blobs that query_servers did not find durable from any server that has them.
+
+        Raises ExpiredStampError if a blob is lost, and UnavailableError if that is unknown.
+        """
+        majority_count = self._server_set.majority_count
+        sources: Holders = {digest: {} for digest in self._list_deficient_blobs()}
+        await self._find_holders(sources, self._server_set.servers, 1, None)
+        targets = [server for server in self._responsive.values() if server in self._servers]
+        copies: dict[tuple[str, str], list[Digest]] = {}
+        for digest, addresses in sources.items():
+            if not addresses or len(targets) < majority_count:
+                raise self._create_error(digest, is_found=bool(addresses))
+            for target in self._select_targets(digest, targets, addresses):
+                copies.setdefault((target.address, next(iter(addresses))), []).append(digest)
+        await gather_results(self._copy_blobs(*key, copies[key], stamp) for key in copies)
+
+    def _select_targets(
+        self, digest: Digest, servers: Sequence[ServerInfo], source_addresses: Container[str]
+    ) -> list[ServerInfo]:
+        """Prefer servers whose copy lacks only the stamp, and then those that accept blobs."""
+        holders = self._holders[digest]
+        ranked = rank_servers((item for item in servers if item.address not in holders), digest)
+        ranked = select_servers(ranked, len(ranked), holders.values())
+        ranked.sort(key=lambda item: (item.address not in source_addresses, not item.accepts_blobs))
+        return ranked[: self._server_set.majority_count - len(holders)]
+
+    def _list_deficient_blobs(self) -> list[Digest]:
+        count = self._server_set.majority_count
+        return [digest for digest, holders in self._holders.items() if len(holders) < count]
+
+    async def _find_holders(
+        self,
+        holders: Holders,
+        servers: Sequence[ServerInfo],
+        holder_count: int,
+        stamps: ProtectedStamps | None,
+    ) -> None:
+        """Fill holders until each blob has holder_count, or no further answer is due."""
+        request = FindBlobs(list(holders), stamps)
+
+        async def query_server(server: ServerInfo) -> None:
+            with contextlib.suppress(UnavailableError):
+                for digest in await self._network.call(server.address, request, QUERY_TIMEOUT):
+                    holders[digest][server.address] = server
+                self._responsive[server.address] = server
+
+        with TaskSet() as tasks:
+            queries = CompletionQueue[None](tasks)
+            for server in servers if holders else ():
+                queries.start_task(query_server(server))
+            min_count = 0
+            while queries.pending_count and min_count < holder_count:
+                can_copy = min_count and len(self._responsive) >= holder_count
+                query = await queries.poll_task(HEDGE_DELAY if can_copy else QUERY_TIMEOUT)
+                if query is None:
+                    return
+                query.result()
+                min_count = min(map(len, holders.values()))
+
+    async def _copy_blobs(
+        self, target: str, source: str, digests: list[Digest], stamp: int
+    ) -> None:
+        for start in range(0, len(digests), COPY_BATCH_SIZE):
+            request = ReplicateBlobs(digests[start : start + COPY_BATCH_SIZE], source, stamp)
+            await self._network.call(target, request, COPY_TIMEOUT)
+
+    def _create_error(self, digest: Digest, is_found: bool) -> UnavailableError:
+        majority_count = self._server_set.majority_count
+        silent = [item.node_id for item in self._servers if item.address not in self._responsive]
+        if not is_found and len(silent) < majority_count:
+            return ExpiredStampError(f"blob {digest} was lost before its commit; retry")
+        return UnavailableError(
+            f"blob {digest} is not confirmed by {majority_count} servers that are not draining; "
+            f"start the servers that do not answer ({', '.join(silent)})"
+        )
