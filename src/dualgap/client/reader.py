@@ -1,8 +1,11 @@
 """Keeps a serving process supplied with a model's newest version."""
 
+import contextlib
 import functools
 import logging
+import os
 import threading
+import weakref
 from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
@@ -22,6 +25,7 @@ from dualgap.protocol.records import Version
 
 logger = logging.getLogger(__name__)
 _IDENTITY_FIELDS = ("version", "manifest", "committed_at")
+_OPEN_READERS: "weakref.WeakSet[ModelReader]" = weakref.WeakSet()
 
 
 class ModelReader:
@@ -31,6 +35,7 @@ class ModelReader:
     a refused read, a corrupt download or an older version leaves it in place. Each download is
     verified against its hash, and replaces the model with one assignment, so every method may be
     called from any thread. With poll_seconds=None, only refresh_model checks for a new version.
+    A forked child polls through a connection of its own.
     """
 
     def __init__(
@@ -51,22 +56,22 @@ class ModelReader:
             )
         self._name = model
         self._selector = follow
-        self._refresh_lock = threading.Lock()
-        self._stop_event = threading.Event()
-        self._thread = threading.Thread(
-            target=self._poll_versions, args=(poll_seconds,), name="dualgap-reader", daemon=True
-        )
+        self._poll_seconds = poll_seconds
         self.last_error: DualgapError | None = None
-        tls_path = None if tls_directory is None else Path(tls_directory)
-        self._connection = Connection(cluster, tls_path, retry_timeout)
-        self._loop = LoopThread(self._connection.network.close)
+        tls_path = None if tls_directory is None else Path(tls_directory).absolute()
+        self._create_connection = functools.partial(Connection, cluster, tls_path, retry_timeout)
+        # A child keeps its parent's entry, whose finalizers would change descriptors that both use.
+        self._connections: list[tuple[Connection, LoopThread]] = []
+        self._is_connected = False
+        connection, loop = self._get_connection()
         try:
-            download = download_model(self._connection, model, follow)
-            self._version, self._model = self._loop.run_coroutine(download)
+            download = download_model(connection, model, follow)
+            self._version, self._model = loop.run_coroutine(download)
+            self._start_polling()
         except BaseException:
-            self._loop.close()
+            loop.close()
             raise
-        self._thread.start()
+        _OPEN_READERS.add(self)
 
     def __enter__(self) -> Self:
         return self
@@ -137,23 +142,58 @@ class ModelReader:
         with self._refresh_lock:
             previous = self._model
             try:
-                self._loop.run_coroutine(self._load_new_version())
+                with self._connection_lock:
+                    if self._stop_event.is_set():
+                        raise DualgapError("the reader is closed")
+                    connection, loop = self._get_connection()
+                loop.run_coroutine(self._load_new_version(connection))
                 self.last_error = None
-            except DualgapError as error:
-                if self.last_error is None and not self._stop_event.is_set():
-                    logger.warning("refresh_failed model=%s error=%r", self._name, str(error))
-                self.last_error = error
+            except Exception as error:
+                self._record_error(error)
             return self._model is not previous
 
     def close(self) -> None:
         """Stop polling. The current model remains usable."""
-        self._stop_event.set()
-        self._loop.close()
-        self._thread.join()
+        _OPEN_READERS.discard(self)
+        with self._connection_lock:
+            self._stop_event.set()
+        if self._is_connected:
+            self._get_connection()[1].close()
+        if self._thread.is_alive():
+            self._thread.join()
 
-    async def _load_new_version(self) -> None:
-        if self._is_new(await self._connection.send_read(GetVersion(self._name, self._selector))):
-            version, model = await download_model(self._connection, self._name, self._selector)
+    def _get_connection(self) -> tuple[Connection, LoopThread]:
+        if not self._is_connected:
+            connection = self._create_connection()
+            self._connections.append((connection, LoopThread(connection.network.close)))
+            self._is_connected = True
+        return self._connections[-1]
+
+    def _start_polling(self) -> None:
+        self._refresh_lock, self._connection_lock = threading.Lock(), threading.Lock()
+        self._stop_event = threading.Event()
+        self._thread = threading.Thread(
+            target=self._poll_versions, name="dualgap-reader", daemon=True
+        )
+        self._thread.start()
+
+    def _resume_after_fork(self) -> None:
+        """A child has none of its parent's threads, and their locks may be held for ever."""
+        self._is_connected = False
+        try:
+            self._start_polling()
+        except Exception as error:
+            self._record_error(error)
+
+    def _record_error(self, error: Exception) -> None:
+        is_first = self.last_error is None and not self._stop_event.is_set()
+        self.last_error = error if isinstance(error, DualgapError) else DualgapError(repr(error))
+        if is_first:
+            logger.warning("refresh_failed model=%s error=%r", self._name, str(self.last_error))
+
+    async def _load_new_version(self, connection: Connection) -> None:
+        if self._is_new(await connection.send_read(GetVersion(self._name, self._selector))):
+            version, model = await download_model(connection, self._name, self._selector)
             if self._is_new(version):
                 self._version, self._model = version, model
 
@@ -168,6 +208,16 @@ class ModelReader:
             )
         return any(getattr(version, name) != getattr(loaded, name) for name in _IDENTITY_FIELDS)
 
-    def _poll_versions(self, poll_seconds: float | None) -> None:
-        while not self._stop_event.wait(poll_seconds):
-            self.refresh_model()
+    def _poll_versions(self) -> None:
+        while not self._stop_event.wait(self._poll_seconds):
+            # Recording a failure can itself fail, as after a MemoryError.
+            with contextlib.suppress(Exception):
+                self.refresh_model()
+
+
+def _resume_readers() -> None:
+    for reader in list(_OPEN_READERS):
+        reader._resume_after_fork()
+
+
+os.register_at_fork(after_in_child=_resume_readers)
