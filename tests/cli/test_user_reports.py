@@ -1,5 +1,7 @@
 """Training faults that users have reported in other tools."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 import scipy.sparse
@@ -143,12 +145,11 @@ def test_row_weight_equals_copies(train_model):
     assert_optimal_for(train_model("rows.npz"), matrix[copies], labels[copies])
 
 
-def test_negative_sampling_rate_weights_negatives(train_model, tmp_path):
+def test_negative_sampling_rate_lowers_the_intercept(train_model, tmp_path):
     matrix, labels = create_problem()
     write_libsvm(tmp_path / "rows", matrix, labels)
-    copies = np.repeat(np.arange(600), np.where(labels == 0, 4, 1))
     model = train_model("rows --negative-sampling-rate 0.25")
-    assert_optimal_for(model, matrix[copies], labels[copies])
+    assert_optimal_for(replace(model, intercept=model.intercept + np.log(4)), matrix, labels)
 
 
 def test_warm_start_restores_duals(run_on_cluster, tmp_path, unique_name):

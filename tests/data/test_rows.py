@@ -62,7 +62,9 @@ def test_slices_concatenate_and_summarize_to_the_whole():
     assert_rows_equal(concatenate_rows(parts), rows)
     summary = summarize_rows(rows)
     merged = merge_summaries(map(summarize_rows, parts))
-    assert replace(merged, dense_columns=()) == replace(summary, dense_columns=())
+    rounded = {"dense_columns": (), "residuals": None}
+    assert replace(merged, **rounded) == replace(summary, **rounded)
+    np.testing.assert_allclose(merged.residuals, summary.residuals, rtol=1e-14)
     np.testing.assert_allclose(merged.dense_columns, summary.dense_columns)
     assert (summary.feature_count, summary.max_absolute_value) == (6, 3)
     assert [label for label, _ in summary.label_weights] == [0, 1, 2]

@@ -2,6 +2,7 @@ import math
 
 import numpy as np
 import pytest
+import scipy.optimize
 
 from dualgap.data.matrices import create_rows
 from dualgap.data.specification import FeatureSpecification
@@ -12,9 +13,10 @@ from dualgap.protocol.records import Dataset, JobOptions, Partition
 SIGNS = np.resize([1.0, -1.0], 1000)
 
 
-def plan_gap(labels, **options):
-    summary = summarize_rows(create_rows(np.eye(len(labels), 2), labels, None))
-    dataset = Dataset(FeatureSpecification(), (Partition("id", "name", "", summary, 2),))
+def plan_gap(labels, offsets=None, sampling_rate=1.0, **options):
+    summary = summarize_rows(create_rows(np.eye(len(labels), 2), labels, None, offsets=offsets))
+    partition = Partition("id", "name", "", summary, 2, negative_sampling_rate=sampling_rate)
+    dataset = Dataset(FeatureSpecification(), (partition,))
     options = JobOptions("job", "model", ("rows",), **options)
     return create_plan(options, {"rows": dataset}, 1, None).problem.target_gap
 
@@ -40,3 +42,41 @@ def test_default_gap_follows_the_variance_of_the_labels(labels, expected_gap):
 def test_default_gap_follows_the_entropy_of_rare_clicks(rate):
     entropy = -rate * math.log(rate) - (1 - rate) * math.log(1 - rate)
     assert plan_gap(np.arange(1000) < 1000 * rate) == pytest.approx(min(1e-4, 1e-3 * entropy))
+
+
+def compute_constant_loss(loss, labels, offsets, weights, fit_intercept):
+    def compute_loss(intercept):
+        margins = (2 * labels - 1) * (offsets + intercept)
+        losses = np.logaddexp(0, -margins) if loss == "logistic" else np.maximum(0, 1 - margins)
+        return np.average(losses, weights=weights)
+
+    return scipy.optimize.minimize_scalar(compute_loss).fun if fit_intercept else compute_loss(0)
+
+
+@pytest.mark.parametrize("loss", ["logistic", "hinge"])
+@pytest.mark.parametrize("rate", [1.0, 0.2])
+@pytest.mark.parametrize(
+    ("deviation", "shift", "fit_intercept"),
+    [(0, 0, True), (1.5, 0, False), (1.5, 1000, True), (1.5, -3, True)],
+)
+def test_default_gap_of_a_classification_includes_offsets(
+    loss, rate, deviation, shift, fit_intercept
+):
+    generator = np.random.default_rng(0)
+    margins = generator.choice([-7.0, 5.0], 20_000) + generator.normal(0, deviation, 20_000)
+    margins[0] = 1e4
+    labels = 1.0 * (margins + generator.logistic(size=20_000) > 0)
+    gap = plan_gap(labels, margins + shift, rate, loss=loss, fit_intercept=fit_intercept)
+    weights = np.where((labels == 0) & (loss == "hinge"), 1 / rate, 1)
+    offsets = margins + shift - (loss == "logistic") * math.log(rate)
+    expected = 1e-3 * compute_constant_loss(loss, labels, offsets, weights, fit_intercept)
+    assert expected < 0.8e-4
+    assert 0.85 * expected <= gap <= (1 + 1e-9) * expected
+
+
+@pytest.mark.parametrize("start", [1.7e9, 1.7e12])
+@pytest.mark.parametrize("seed", range(4))
+def test_default_gap_of_a_regression_is_independent_of_large_offsets(start, seed):
+    offsets = start + np.random.default_rng(seed).integers(0, 86_400, 1000)
+    gap = plan_gap(offsets + 10 + SIGNS / 8, offsets, loss="squared")
+    assert gap == pytest.approx(1e-3 / 128, rel=1e-6)

@@ -1,7 +1,7 @@
 """Bounds the leader's Python work in executed lines. Long callbacks would let its lease expire."""
 
 import sys
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import numpy as np
 import pytest
@@ -29,7 +29,7 @@ def create_table(block_count):
     blocks = BlockList((BlockReference(BlobRange("segment", 0, 1, "content"), 10, 40),) * 100)
     count, summary = block_count // 100, merge_summaries([])
     partitions = tuple(Partition(name, name, "list", summary, 1) for name in map(str, range(count)))
-    plan = Plan("job", None, None, partitions, (1.0,) * count)
+    plan = Plan("job", Mock(has_sampling_offsets=True), None, partitions, (1.0,) * count)
     read_block_lists = AsyncMock(return_value=[blocks] * count)
 
     def run_callbacks():

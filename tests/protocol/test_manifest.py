@@ -80,7 +80,9 @@ def test_round_replaces_only_included_blocks(staged, expected_remainder):
 
 
 def test_joined_table_sends_blocks_with_their_scales_and_retirement():
-    table = join_block_tables([create_block_table(create_blocks(key)) for key in "ab"], [2, 0.5], 1)
+    table = join_block_tables(
+        [create_block_table(create_blocks(key)) for key in "ab"], [2, 0.5], 1, True
+    )
     first, *_, last = create_blocks("ab")
     content = msgpack.encode(table.get_encoded_blocks([0, 3]))
     assert msgpack.decode(content, type=list[Block]) == [

@@ -12,7 +12,9 @@ def create_table(block_counts, row_counts=25_000, first_key=0):
     rows = np.broadcast_to(row_counts, len(block_counts))[partitions]
     keys = np.arange(first_key, first_key + len(rows), dtype=np.uint64)
     ones = np.ones(len(rows))
-    return BlockTable(len(rows), ones, keys, rows, 40 * rows, 150 * rows, ones, ones, partitions)
+    return BlockTable(
+        len(rows), ones, keys, rows, 40 * rows, 150 * rows, ones, ones, ones, partitions
+    )
 
 
 def create_shares(worker_count):

@@ -100,7 +100,7 @@ def add_input_arguments(parser: argparse.ArgumentParser) -> None:
         type=float,
         default=1.0,
         metavar="R",
-        help="the files kept each negative row with probability R; weight those rows by 1/R",
+        help="the files kept each negative row with probability R; correct for that",
     )
     parser.add_argument(
         "--max-invalid-rows",

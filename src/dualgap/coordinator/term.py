@@ -36,7 +36,7 @@ class BlockTableCache:
         self._partitions: dict[Partition, BlockTable] = {}
 
     async def read_table(self, plan: Plan) -> BlockTable:
-        key = plan.partitions, plan.weight_scales
+        key = plan.partitions, plan.weight_scales, plan.problem.has_sampling_offsets
         table = await self._tables.get_result(
             (*key, plan.retired_partitions, plan.retired_weight_scales),
             lambda: self._create_table(plan),
@@ -58,7 +58,10 @@ class BlockTableCache:
             await asyncio.sleep(0)
         self._partitions, scales = tables, plan.weight_scales + plan.retired_weight_scales
         return join_block_tables(
-            [tables[item] for item in partitions], scales, len(plan.partitions)
+            [tables[item] for item in partitions],
+            scales,
+            len(plan.partitions),
+            plan.problem.has_sampling_offsets,
         )
 
 

@@ -12,7 +12,7 @@ from dualgap.data.metrics import MetricSums, merge_metric_sums, sum_metrics
 from dualgap.data.model_file import Model, ModelMetadata
 from dualgap.data.parallel import count_cores
 from dualgap.data.readers import list_partition_files, open_source, read_batches
-from dualgap.data.sampling import Floats, correct_rows, validate_sampling_rate
+from dualgap.data.sampling import Floats, validate_sampling_rate
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError
 
@@ -49,10 +49,10 @@ def evaluate_files(
         )
         for batch in read_batches(source, count_cores()):
             rows = batch.rows
-            if metadata.class_labels and negative_sampling_rate != 1:
-                rows = correct_rows(rows, metadata.class_labels, negative_sampling_rate)
-            columns = model.compute_margins(rows), rows.labels, rows.weights
-            parts.append(sum_metrics(model, *columns, MAX_BIN_COUNT))
+            sums, columns = metrics.sum_sampled_metrics(
+                model, rows, negative_sampling_rate, MAX_BIN_COUNT
+            )
+            parts.append(sums)
             if group_column is not None:
                 groups.add_rows(batch.groups, columns)
             pending_row_count += rows.row_count

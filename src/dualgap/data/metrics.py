@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from dualgap.data.labels import validate_labels
 from dualgap.data.model_file import Model, ModelMetadata, compute_sigmoid
 from dualgap.data.rows import Rows
-from dualgap.data.sampling import Floats, compute_positive_shares
+from dualgap.data.sampling import Floats, compute_positive_shares, correct_rows
 from dualgap.errors import InvalidInputError
 
 DEFAULT_BIN_COUNT = 4096
@@ -33,6 +33,8 @@ class MetricSums(msgspec.Struct, frozen=True, array_like=True):
     to an integer of the same order, without the lowest key_shift bits. key_shift is the smallest
     that keeps the number of bins within a limit, so the histogram adapts to any scale of margins,
     does not depend on how rows were split into parts, and is exact for few distinct margins.
+
+    training_sums has the weight and loss sums of the training objective, where they differ.
     """
 
     row_count: int = 0
@@ -41,16 +43,38 @@ class MetricSums(msgspec.Struct, frozen=True, array_like=True):
     penalty: float = 0.0
     histogram: bytes = b""
     key_shift: int = 0
+    training_sums: tuple[float, float] | None = None
+
+    def get_training_sums(self) -> tuple[float, float]:
+        return self.training_sums or (self.weight_sum, self.loss_sum)
 
     @property
     def bins(self) -> NDArray[np.void]:
         return np.frombuffer(self.histogram, BIN_TYPE)
 
 
-def compute_metric_sums(model: Model, rows: Rows) -> MetricSums:
+def compute_metric_sums(
+    model: Model, rows: Rows, negative_sampling_rate: float = 1.0
+) -> MetricSums:
     if class_labels := model.metadata.class_labels:
         validate_labels(class_labels, rows.labels)
-    return sum_metrics(model, model.compute_margins(rows), rows.labels, rows.weights)
+    return sum_sampled_metrics(model, rows, negative_sampling_rate)[0]
+
+
+def sum_sampled_metrics(
+    model: Model, rows: Rows, negative_sampling_rate: float, max_bin_count: int = DEFAULT_BIN_COUNT
+) -> tuple[MetricSums, tuple[Floats, Floats, Floats]]:
+    """Also return the margins, and the labels and weights that estimate the unsampled rows."""
+    margins, training_sums = model.compute_margins(rows), None
+    if model.metadata.class_labels and negative_sampling_rate != 1:
+        if model.metadata.objective.loss == "logistic":
+            shifted = margins - math.log(negative_sampling_rate)
+            sampled = sum_metrics(model, shifted, rows.labels, rows.weights)
+            training_sums = sampled.get_training_sums()
+        rows = correct_rows(rows, model.metadata.class_labels, negative_sampling_rate)
+    columns = margins, rows.labels, rows.weights
+    sums = sum_metrics(model, *columns, max_bin_count)
+    return msgspec.structs.replace(sums, training_sums=training_sums), columns
 
 
 def sum_metrics(
@@ -91,6 +115,7 @@ def merge_metric_sums(
         [np.concatenate([part.bins[name] for part in parts]) for name in SUM_NAMES],
         max_bin_count,
     )
+    weight_sums, loss_sums = zip(*(part.get_training_sums() for part in parts), strict=True)
     return MetricSums(
         row_count=sum(part.row_count for part in parts),
         weight_sum=math.fsum(part.weight_sum for part in parts),
@@ -98,6 +123,7 @@ def merge_metric_sums(
         penalty=max(part.penalty for part in parts),
         histogram=histogram,
         key_shift=key_shift + added_shift,
+        training_sums=(math.fsum(weight_sums), math.fsum(loss_sums)),
     )
 
 
@@ -119,7 +145,8 @@ def report_metrics(
     if sums.row_count == 0:
         raise InvalidInputError("the input has no rows with a positive weight")
     mean_loss = sums.loss_sum / sums.weight_sum
-    common = {"row_count": sums.row_count, "objective": mean_loss + sums.penalty}
+    weight_sum, loss_sum = sums.get_training_sums()
+    common = {"row_count": sums.row_count, "objective": loss_sum / weight_sum + sums.penalty}
     if metadata.objective.loss == "squared":
         return {**common, "rmse": math.sqrt(2 * mean_loss)}
     negatives, positives = sums.bins["negative_weight"], sums.bins["positive_weight"]

@@ -1,11 +1,17 @@
-"""Corrects for downsampled negatives: a negative kept with probability r has weight 1/r."""
+"""Corrects for negatives that were kept with probability r.
+
+Sampling adds ln(1/r) to the log odds, so logistic training adds that offset to each margin. The
+hinge loss and evaluation give the negatives the weight 1/r instead.
+"""
 
 import dataclasses
+import math
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.offset_statistics import OffsetBin
 from dualgap.data.rows import Rows
 from dualgap.data.summary import RowSummary
 from dualgap.errors import InvalidInputError
@@ -47,6 +53,23 @@ def correct_rows(rows: Rows, class_labels: ClassLabels, negative_sampling_rate: 
     return dataclasses.replace(rows, labels=labels, weights=weights)
 
 
+def add_sampling_offset(summary: RowSummary, negative_sampling_rate: float) -> RowSummary:
+    """Return the summary of a classification's rows with ln(1/rate) added to their offsets."""
+    offset = -math.log(negative_sampling_rate)
+    added_sum = offset * summary.weight_sum
+    return msgspec.structs.replace(
+        summary,
+        base_margin_sum=summary.base_margin_sum + added_sum,
+        base_margin_product_sum=summary.base_margin_product_sum
+        + offset * (added_sum + 2 * (summary.base_margin_sum - summary.label_sum)),
+        max_base_margin=summary.max_base_margin + offset,
+        residuals=None,
+        offset_bins=tuple(
+            item._replace(offset=item.offset + offset) for item in summary.offset_bins
+        ),
+    )
+
+
 def correct_summary(
     summary: RowSummary, class_labels: ClassLabels, negative_sampling_rate: float
 ) -> RowSummary:
@@ -65,8 +88,19 @@ def correct_summary(
     labels, weights = correct_labels_and_weights(
         labels, weights, class_labels, negative_sampling_rate
     )
+
+    def correct_bin(item: OffsetBin) -> OffsetBin:
+        negative_share = max(0.0, (class_labels[1] - item.label) / (class_labels[1] - negative))
+        added = item.weight * negative_share * (1 / negative_sampling_rate - 1)
+        weight = item.weight + added
+        return OffsetBin(
+            item.offset, (item.weight * item.label + added * negative) / weight, weight
+        )
+
     return msgspec.structs.replace(
         summary,
+        residuals=None,
+        offset_bins=tuple(map(correct_bin, summary.offset_bins)),
         weight_sum=summary.weight_sum + added_weight,
         max_weight=summary.max_weight / negative_sampling_rate,
         label_sum=summary.label_sum + added_weight * negative,

@@ -10,6 +10,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.offset_statistics import (
+    OffsetBin,
+    Residuals,
+    create_offset_bins,
+    merge_residuals,
+    summarize_residuals,
+)
+
 if TYPE_CHECKING:  # Messages contain summaries, and importing them must not import Numba.
     from dualgap.data.rows import Rows
 
@@ -40,6 +48,9 @@ class RowSummary(msgspec.Struct, frozen=True):
     rows, or a 1 in nearly all. They come from a sample, and only affect the number of rounds.
     large_columns lists (feature, largest absolute value), ascending, wherever that value exceeds
     max_unlisted_value.
+
+    Read residuals and offset_bins through their getters: rows without base margins have no bins,
+    and the summaries of releases before 0.3.0 have neither.
     """
 
     row_count: int
@@ -59,6 +70,8 @@ class RowSummary(msgspec.Struct, frozen=True):
     base_margin_sum: float = 0.0
     base_margin_product_sum: float = 0.0
     max_base_margin: float = 0.0
+    residuals: Residuals | None = None
+    offset_bins: tuple[OffsetBin, ...] = ()
 
 
 _WEIGHTED_FIELDS = (
@@ -68,6 +81,29 @@ _WEIGHTED_FIELDS = (
     "base_margin_sum",
     "base_margin_product_sum",
 )
+
+
+def get_residuals(summary: RowSummary) -> Residuals:
+    """Derived residuals have an outer range, and a variance of at least its rounding error."""
+    if summary.residuals is not None:
+        return summary.residuals
+    mean = (summary.label_sum - summary.base_margin_sum) / summary.weight_sum
+    squares, products = summary.label_square_sum, summary.base_margin_product_sum
+    return Residuals(
+        mean,
+        max(
+            (squares + products) / summary.weight_sum - mean * mean,
+            1e-15 * (squares + abs(products)) / summary.weight_sum,
+        ),
+        summary.min_label - summary.max_base_margin,
+        summary.max_label + summary.max_base_margin,
+    )
+
+
+def get_offset_bins(summary: RowSummary) -> tuple[OffsetBin, ...]:
+    weight = summary.weight_sum
+    total = OffsetBin(summary.base_margin_sum / weight, summary.label_sum / weight, weight)
+    return summary.offset_bins or (total,)
 
 
 def summarize_rows(rows: "Rows") -> RowSummary:
@@ -105,6 +141,8 @@ def summarize_rows(rows: "Rows") -> RowSummary:
         base_margin_sum=float((rows.weights * margins).sum()),
         base_margin_product_sum=float((rows.weights * margins * (margins - 2 * rows.labels)).sum()),
         max_base_margin=float(abs(margins).max()),
+        residuals=summarize_residuals(rows.labels - margins, rows.weights),
+        offset_bins=create_offset_bins(margins, rows.labels, rows.weights) if margins.any() else (),
     )
 
 
@@ -114,6 +152,9 @@ def scale_summary(summary: RowSummary, factor: float) -> RowSummary:
         summary,
         max_weight=factor * summary.max_weight,
         label_weights=tuple((label, factor * weight) for label, weight in summary.label_weights),
+        offset_bins=tuple(
+            item._replace(weight=factor * item.weight) for item in summary.offset_bins
+        ),
         **{name: factor * getattr(summary, name) for name in _WEIGHTED_FIELDS},
     )
 
@@ -130,6 +171,14 @@ def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
     for part in parts:
         for label, weight in part.label_weights:
             weights_by_label[label].append(weight)
+    residuals = None
+    offset_bins: tuple[OffsetBin, ...] = ()
+    if weighted := [part for part in parts if part.weight_sum]:
+        weights = [part.weight_sum for part in weighted]
+        residuals = merge_residuals(list(map(get_residuals, weighted)), weights)
+    if any(part.max_base_margin for part in weighted):
+        bins = sorted(item for part in weighted for item in get_offset_bins(part))
+        offset_bins = create_offset_bins(*np.array(bins).T)
     return RowSummary(
         row_count=sum(part.row_count for part in parts),
         nonzero_count=sum(part.nonzero_count for part in parts),
@@ -146,6 +195,8 @@ def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
         large_columns=large_columns,
         max_unlisted_value=max_unlisted_value,
         max_base_margin=max((part.max_base_margin for part in parts), default=0.0),
+        residuals=residuals,
+        offset_bins=offset_bins,
         **{name: math.fsum(getattr(part, name) for part in parts) for name in _WEIGHTED_FIELDS},
     )
 

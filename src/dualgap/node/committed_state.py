@@ -66,6 +66,7 @@ async def read_plan_blocks(
     partitions = plan.partitions + plan.retired_partitions
     block_lists = await _read_block_lists(blobs, partitions)
     scales = plan.weight_scales + plan.retired_weight_scales
+    has_offset = plan.problem.has_sampling_offsets
 
     def decode_partitions() -> Iterator[list[Block]]:
         first_id = 0
@@ -77,7 +78,9 @@ async def read_plan_blocks(
                 if (block_id := first_id + index) in selected_ids:
                     key = compute_block_key(identity, index, reference)
                     blocks.append(
-                        Block(block_id, key, reference, rate, scales[position], is_retired)
+                        Block(
+                            block_id, key, reference, rate, scales[position], is_retired, has_offset
+                        )
                     )
             yield blocks
             first_id += len(block_list.blocks)

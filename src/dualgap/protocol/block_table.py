@@ -31,6 +31,7 @@ class BlockTable:
     byte_counts: NDArray[np.int64]
     sampling_rates: NDArray[np.float64]
     weight_scales: NDArray[np.float64]
+    has_sampling_offsets: NDArray[np.bool_]
     partition_indices: NDArray[np.int64]
 
     def __len__(self) -> int:
@@ -41,7 +42,8 @@ class BlockTable:
         ids = np.array(block_ids, np.int64)
         columns = self.keys, self.references, self.sampling_rates, self.weight_scales
         is_retired = (ids >= self.current_count).tolist()
-        return tuple(map(Block, block_ids, *(item[ids].tolist() for item in columns), is_retired))
+        flags = is_retired, self.has_sampling_offsets[ids].tolist()
+        return tuple(map(Block, block_ids, *(item[ids].tolist() for item in columns), *flags))
 
     def list_columns(self) -> list[NDArray[Any]]:
         return [getattr(self, field.name) for field in dataclasses.fields(self)[1:]]
@@ -98,12 +100,16 @@ def create_block_table(blocks: Sequence[Block]) -> BlockTable:
         np.array([reference.location.length for reference in references], np.int64),
         np.array([block.negative_sampling_rate for block in blocks], np.float64),
         np.ones(len(blocks)),
+        np.ones(len(blocks), bool),
         np.zeros(len(blocks), np.int64),
     )
 
 
 def join_block_tables(
-    tables: Sequence[BlockTable], weight_scales: Sequence[float], current_table_count: int
+    tables: Sequence[BlockTable],
+    weight_scales: Sequence[float],
+    current_table_count: int,
+    has_sampling_offsets: bool,
 ) -> BlockTable:
     """tables has one for each partition. Those from current_table_count on are retired."""
     counts = list(map(len, tables))
@@ -111,5 +117,6 @@ def join_block_tables(
     return dataclasses.replace(
         BlockTable(sum(counts[:current_table_count]), *map(np.concatenate, columns)),
         weight_scales=np.repeat(np.array(weight_scales, np.float64), counts),
+        has_sampling_offsets=np.full(sum(counts), has_sampling_offsets),
         partition_indices=np.repeat(np.arange(len(counts)), counts),
     )

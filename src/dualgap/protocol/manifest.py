@@ -1,5 +1,6 @@
 """The fixed plan of a job, and the manifest that each of its rounds commits."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 from typing import ClassVar
@@ -56,11 +57,14 @@ class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
     negative_sampling_rate: float
     weight_scale: float = 1.0
     is_retired: bool = False
+    has_sampling_offset: bool = True
 
 
 def select_block(block: Block) -> BlockSelection:
-    scales = block.weight_scale / block.negative_sampling_rate, block.weight_scale
-    return BlockSelection(block.key, scales, block.is_retired)
+    scale, rate = block.weight_scale, block.negative_sampling_rate
+    if block.has_sampling_offset:
+        return BlockSelection(block.key, (scale, scale), block.is_retired, abs(math.log(rate)))
+    return BlockSelection(block.key, (scale / rate, scale), block.is_retired)
 
 
 class DualGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):

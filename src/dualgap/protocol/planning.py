@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from dualgap.data.objective import Objective, resolve_objective
-from dualgap.data.sampling import correct_summary
+from dualgap.data.objective import Loss, Objective, resolve_objective
+from dualgap.data.sampling import ClassLabels, add_sampling_offset, correct_summary
 from dualgap.data.specification import FeatureSpecification, require_same_specification
 from dualgap.data.summary import RowSummary, merge_summaries, scale_summary
 from dualgap.errors import ConflictError, InvalidInputError
@@ -15,6 +15,8 @@ from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
 from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
+from dualgap.solver.certificate.bounds import estimate_rounding_error
+from dualgap.solver.constant_model import fit_constant_model
 from dualgap.solver.problem import Problem, create_problem, find_class_labels
 from dualgap.storage.digests import Digest
 from dualgap.storage.weights import WeightIndex
@@ -43,17 +45,13 @@ def create_plan(
     """A file in two datasets counts once."""
     specification, partitions = _list_partitions(options, datasets)
     previous = start.plan if start else None
-    ages = {
-        partition.identity: age
-        for dataset in reversed([*datasets.values()])
-        for age, partition in enumerate(reversed(dataset.partitions))
-    }
-    half_lives = [ages[item.identity] / (options.half_life or math.inf) for item in partitions]
-    decays = [max(MIN_WEIGHT_SCALE, 2**-count) for count in half_lives]
+    if previous is not None and _has_obsolete_correction(previous):
+        previous = None
+    decays = _compute_decays(options, datasets, partitions)
     weight_scales = _keep_weight_scales(partitions, decays, previous)
     if weight_scales is None:
         previous, weight_scales = None, tuple(decays)
-    summary = _summarize_partitions(partitions, weight_scales, options)
+    summary, class_labels = _summarize_partitions(partitions, weight_scales, options)
     feature_count = options.features or max(1, *(part.feature_count for part in partitions))
     if feature_count < summary.feature_count:
         raise InvalidInputError(
@@ -73,14 +71,23 @@ def create_plan(
     def create_problem_for_gap(gap: float) -> Problem:
         inherited = previous.problem if previous else None
         return create_problem(
-            objective, options.method, gap, summary, feature_count, shard_count, inherited
+            objective,
+            options.method,
+            gap,
+            summary,
+            feature_count,
+            shard_count,
+            inherited,
+            class_labels,
         )
 
     problem = create_problem_for_gap(options.gap or NOMINAL_GAP)
     if options.gap is None:
+        _, constant_loss = fit_constant_model(objective, summary, class_labels)
         problem = create_problem_for_gap(
-            compute_default_gap(objective, summary, problem.constant_loss, problem.summation_error)
+            compute_default_gap(constant_loss, estimate_rounding_error(problem, constant_loss))
         )
+    problem = replace(problem, has_sampling_offsets=options.loss == "logistic")
     retired = (
         _list_retired_partitions(partitions, previous) if previous and problem.keeps_sums else None
     )
@@ -95,6 +102,51 @@ def create_plan(
         starting_weights=start.weights if start and retired is None else None,
         inherits_duals=previous is not None,
     )
+
+
+def compute_weight_sum(options: JobOptions, datasets: Mapping[str, Dataset]) -> float:
+    """Return the n of a penalty such as "10/n"."""
+    _, partitions = _list_partitions(options, datasets)
+    decays = _compute_decays(options, datasets, partitions)
+    return _summarize_partitions(partitions, decays, options)[0].weight_sum / max(decays)
+
+
+def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> ClassLabels | None:
+    """Return the class labels that the stored rows have, whatever a job does to their weights."""
+    summary = merge_summaries(partition.summary for partition in partitions)
+    try:
+        return find_class_labels(Objective(loss, 0.0, 0.0, True), summary)
+    except InvalidInputError as error:
+        names = {
+            tuple(dict(item.summary.label_weights)): item.name for item in reversed(partitions)
+        }
+        listing = "; ".join(
+            f"{name} has {', '.join(map('{:g}'.format, labels))}"
+            for labels, name in sorted(names.items())[:3]
+            if labels
+        )
+        raise InvalidInputError(f"{error} ({listing})" if len(names) > 1 else str(error)) from error
+
+
+def _has_obsolete_correction(plan: Plan) -> bool:
+    """Tell whether the duals of plan belong to weighted negatives, where offsets now apply."""
+    return (
+        plan.problem.objective.loss == "logistic"
+        and not plan.problem.has_sampling_offsets
+        and any(partition.negative_sampling_rate != 1 for partition in plan.partitions)
+    )
+
+
+def _compute_decays(
+    options: JobOptions, datasets: Mapping[str, Dataset], partitions: Sequence[Partition]
+) -> list[float]:
+    ages = {
+        partition.identity: age
+        for dataset in reversed([*datasets.values()])
+        for age, partition in enumerate(reversed(dataset.partitions))
+    }
+    half_lives = [ages[item.identity] / (options.half_life or math.inf) for item in partitions]
+    return [max(MIN_WEIGHT_SCALE, 2**-count) for count in half_lives]
 
 
 def _list_partitions(
@@ -172,32 +224,21 @@ def _list_retired_partitions(
 
 def _summarize_partitions(
     partitions: Sequence[Partition], weight_scales: Sequence[float], options: JobOptions
-) -> RowSummary:
+) -> tuple[RowSummary, ClassLabels | None]:
     summaries = [partition.summary for partition in partitions]
-    try:
-        class_labels = find_class_labels(
-            Objective(options.loss, 0.0, 0.0, True), merge_summaries(summaries)
-        )
-    except InvalidInputError as error:
-        names = {
-            tuple(dict(item.summary.label_weights)): item.name for item in reversed(partitions)
-        }
-        listing = "; ".join(
-            f"{name} has {', '.join(map('{:g}'.format, labels))}"
-            for labels, name in sorted(names.items())[:3]
-            if labels
-        )
-        raise InvalidInputError(f"{error} ({listing})" if len(names) > 1 else str(error)) from error
+    class_labels = find_partition_classes(partitions, options.loss)
     for index, partition in enumerate(partitions):
-        if partition.negative_sampling_rate != 1:
+        if (rate := partition.negative_sampling_rate) != 1:
             if class_labels is None:
                 raise InvalidInputError(
                     "a negative sampling rate needs loss=logistic or loss=hinge"
                 )
-            summaries[index] = correct_summary(
-                partition.summary, class_labels, partition.negative_sampling_rate
+            summaries[index] = (
+                add_sampling_offset(partition.summary, rate)
+                if options.loss == "logistic"
+                else correct_summary(partition.summary, class_labels, rate)
             )
-    return merge_summaries(map(scale_summary, summaries, weight_scales))
+    return merge_summaries(map(scale_summary, summaries, weight_scales)), class_labels
 
 
 def _validate_warm_start(

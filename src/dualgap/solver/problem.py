@@ -11,8 +11,9 @@ from typing import Literal, get_args
 import msgspec
 
 from dualgap.data.objective import Objective
-from dualgap.data.summary import MAX_LISTED_COLUMN_COUNT, RowSummary, get_square_sum
+from dualgap.data.summary import MAX_LISTED_COLUMN_COUNT, RowSummary, get_residuals, get_square_sum
 from dualgap.errors import InvalidInputError
+from dualgap.solver.constant_model import fit_constant_model
 from dualgap.solver.kernels.fixed_point import (
     EPSILON,
     HEADROOM,
@@ -58,6 +59,10 @@ class Problem(msgspec.Struct, frozen=True):
 
     A warm start begins at the weights of another job. Its stored duals, if any, are multiplied by
     inherited_dual_factor. With keeps_sums, it also continues that job's column sums.
+
+    With has_sampling_offsets, a negative sampling rate changes margins instead of weights. With
+    has_residual_labels, base margins are subtracted from the labels, and only the rounding error
+    of that remains in the margins. Releases before 0.3.0 set neither.
     """
 
     objective: Objective
@@ -79,6 +84,8 @@ class Problem(msgspec.Struct, frozen=True):
     is_warm: bool = False
     inherited_dual_factor: float = 1.0
     keeps_sums: bool = False
+    has_sampling_offsets: bool = False
+    has_residual_labels: bool = False
 
     @property
     def dense_count(self) -> int:
@@ -119,7 +126,10 @@ def choose_dense_features(summary: RowSummary) -> tuple[int, ...]:
 
 
 def find_class_labels(objective: Objective, summary: RowSummary) -> tuple[float, float] | None:
-    """Weighted labels between 0 and 1 are rates, which stand for a positive and a negative row."""
+    """Weighted labels between 0 and 1 are rates, which stand for a positive and a negative row.
+
+    summary must be that of the stored rows: any factor of the weights makes the rows look weighted.
+    """
     if objective.loss == "squared":
         return None
     labels = [label for label, _ in summary.label_weights]
@@ -145,20 +155,27 @@ def create_problem(
     feature_count: int,
     shard_count: int,
     previous: Problem | None = None,
+    class_labels: tuple[float, float] | None = None,
 ) -> Problem:
-    """Validate a job's settings. previous is the problem whose duals a warm start inherits."""
+    """Validate a job's settings. previous is the problem whose duals a warm start inherits.
+
+    A classification needs class_labels unless summary has the weights of the stored rows.
+    """
     _validate_settings(method, target_gap, summary, feature_count)
-    class_labels = find_class_labels(objective, summary)
-    mean_label = summary.label_sum / summary.weight_sum
+    class_labels = class_labels or find_class_labels(objective, summary)
+    residuals = get_residuals(summary)
+    mean_label = residuals.mean
     if class_labels is not None:
+        mean_label = summary.label_sum / summary.weight_sum
         mean_label = (mean_label - class_labels[0]) / (class_labels[1] - class_labels[0])
         if len(summary.label_weights) == 2 and summary.label_weights[1][0] == class_labels[1]:
             mean_label = max(mean_label, summary.label_weights[1][1] / summary.weight_sum)
     constant_margin, constant_loss, curvature = _fit_constant_model(objective, summary, mean_label)
-    max_dual = 1.0
+    max_dual, max_base_margin = 1.0, summary.max_base_margin
     if class_labels is None:
-        deviation = max(summary.max_label - constant_margin, constant_margin - summary.min_label)
-        max_dual = _MAX_RESIDUAL_RATIO * max(deviation + summary.max_base_margin, 1e-100)
+        deviation = max(residuals.maximum - constant_margin, constant_margin - residuals.minimum)
+        max_base_margin = min(max_base_margin, EPSILON * max(residuals.maximum, -residuals.minimum))
+        max_dual = _MAX_RESIDUAL_RATIO * max(deviation + max_base_margin, 1e-100)
     dense_features = choose_dense_features(summary)
     if previous is not None and _covers_columns(previous.dense_features, dense_features, summary):
         dense_features = previous.dense_features
@@ -187,12 +204,13 @@ def create_problem(
         constant_margin=constant_margin,
         constant_loss=constant_loss,
         curvature=curvature,
-        max_base_margin=summary.max_base_margin,
+        max_base_margin=max_base_margin,
         dense_features=dense_features,
         scales=scales,
         is_warm=previous is not None,
         inherited_dual_factor=previous.scales.dual_unit / scales.dual_unit if previous else 1.0,
         keeps_sums=keeps_sums,
+        has_residual_labels=class_labels is None,
     )
 
 
@@ -225,10 +243,8 @@ def _fit_constant_model(
     """
     mean_base_margin = summary.base_margin_sum / summary.weight_sum
     if objective.loss == "squared":
-        mean = mean_label - mean_base_margin if objective.fit_intercept else 0.0
-        square_sum = summary.label_square_sum + summary.base_margin_product_sum
-        mean_square = square_sum / summary.weight_sum
-        return mean, max(mean_square - mean * mean, 1e-15 * mean_square, 1e-100) / 2, 1.0
+        intercept, loss = fit_constant_model(objective, summary, None)
+        return intercept, max(loss, 5e-16 * intercept**2, 5e-101), 1.0
     mean_label = min(1 - EPSILON, max(1e-100, mean_label))
     rate = min(mean_label, 1 - mean_label)
     if objective.loss == "hinge":

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
+from itertools import groupby
 from typing import Any
 
 from msgspec.structs import replace
@@ -133,9 +134,11 @@ async def _evaluate_version(
     async def evaluate_batch(blocks: list[Block]) -> MetricSums:
         locations = [block.reference.location for block in blocks]
         contents = await block_cache.get_ranges(locations, READ_TIMEOUT)
-        rows = await run_blocking(decode_batch, blocks, contents, request.class_labels)
-        return await run_blocking(compute_metric_sums, model, rows)
+        rows = await run_blocking(decode_batch, blocks, contents, None)
+        rate = blocks[0].negative_sampling_rate if request.class_labels else 1.0
+        return await run_blocking(compute_metric_sums, model, rows, rate)
 
-    batches = batch_blocks(request.blocks)
+    runs = groupby(request.blocks, lambda block: block.negative_sampling_rate)
+    batches = [batch for _, blocks in runs for batch in batch_blocks(blocks)]
     parts = await map_concurrently(evaluate_batch, batches, CONCURRENT_BATCH_COUNT)
     return BlockMetrics(model.metadata, await run_blocking(merge_metric_sums, parts))

@@ -110,6 +110,16 @@ def choose_dual_scale(problem: Problem, columns: ColumnSummary) -> tuple[float, 
     return 1.0, columns.conjugate
 
 
+def estimate_rounding_error(problem: Problem, constant_loss: float) -> float:
+    """Return what compute_bounds adds to the gap of a model near the best constant one."""
+    is_squared = problem.class_labels is None
+    term_count = problem.nonzero_count / problem.row_count + problem.dense_count + 2
+    margin_error = EPSILON * (abs(problem.constant_margin) + problem.max_base_margin) * term_count
+    loss_error = margin_error * (margin_error + (math.sqrt(2 * constant_loss) if is_squared else 1))
+    row_error = 0.0 if is_squared else 2 * _ROW_ERROR * EPSILON
+    return problem.summation_error * constant_loss + loss_error + row_error
+
+
 def compute_bounds(problem: Problem, columns: ColumnSummary, row_sums: Sequence[float]) -> Bounds:
     """Return true bounds. columns must cover every column, and row_sums every row exactly once."""
     _, conjugate = choose_dual_scale(problem, columns)

@@ -86,6 +86,7 @@ class RowSettings(NamedTuple):
     limit_scale: float
     stored_dense_count: int
     is_shared: bool
+    has_residual_labels: bool = False
 
 
 def create_row_settings(problem: Problem, is_shared: bool = False) -> RowSettings:
@@ -101,6 +102,7 @@ def create_row_settings(problem: Problem, is_shared: bool = False) -> RowSetting
         problem.scales.limit_scale,
         len(problem.dense_features),
         is_shared,
+        problem.has_residual_labels,
     )
 
 
@@ -214,9 +216,12 @@ def load_batch(
             label = positive_weight / weight
         if table.addresses[block, WEIGHTS_ADDRESS]:
             weight *= create_pointer(table.addresses[block, WEIGHTS_ADDRESS], np.float64)[row]
-        base_margin, margins = 0.0, table.addresses[block, BASE_MARGINS_ADDRESS]
+        base_margin = table.margin_shifts[block]
+        margins = table.addresses[block, BASE_MARGINS_ADDRESS]
         if margins:
-            base_margin = create_pointer(margins, np.float64)[row]
+            base_margin += create_pointer(margins, np.float64)[row]
+            if settings.has_residual_labels:
+                label, base_margin = _subtract_exactly(label, base_margin)
         batch[LABEL + index], batch[WEIGHT + index] = label, weight
         batch[BASE_MARGIN + index] = batch[MARGIN + index] = base_margin
         batch[DUAL + index] = duals[np.uint64(position)] if len(duals) else 0
@@ -232,6 +237,14 @@ def load_batch(
     for column in range(len(dense)):
         for index in range(size):
             batch[MARGIN + index] += dense_weights[column] * dense[column, index]
+
+
+@compile_kernel(fastmath=False, forceinline=True)
+def _subtract_exactly(left: float, right: float) -> tuple[float, float]:
+    """Return left - right rounded, and its excess over the exact difference (Knuth's TwoSum)."""
+    difference = left - right
+    rounded_right = left - difference
+    return difference, (difference + rounded_right - left) + (right - rounded_right)
 
 
 @compile_inline_kernel

@@ -53,16 +53,18 @@ class RowTable(NamedTuple):
     """A sequence of blocks as one kernel argument.
 
     A row's position in the sequence is first_rows[block] plus its index in the block.
-    weight_scales multiplies the weights of each block's negative and positive rows.
+    weight_scales multiplies the weights of each block's negative and positive rows, and
+    margin_shifts is added to its base margins.
     """
 
     addresses: Integers
     first_rows: Integers
     weight_scales: Floats
+    margin_shifts: Floats
 
 
 class BlockSelection(NamedTuple):
-    """A block's key, and the factors of its negative and positive rows' weights.
+    """A block's key, the factors of its negative and positive weights, and a term of its margins.
 
     A retired block has left the job's rows, and its statistics are subtracted.
     """
@@ -70,6 +72,7 @@ class BlockSelection(NamedTuple):
     key: int
     weight_scales: tuple[float, float] = (1.0, 1.0)
     is_retired: bool = False
+    margin_shift: float = 0.0
 
 
 class BlockGroup(NamedTuple):
@@ -204,7 +207,8 @@ class LocalMatrix:
             addresses = np.array([block.addresses for block in blocks], np.int64).reshape(-1, 4)
             first_rows = np.cumsum([0, *(block.row_count for block in blocks)])
             scales = np.array([item.weight_scales for item in selection], np.float64).reshape(-1, 2)
-            self._last_table = list(selection), RowTable(addresses, first_rows, scales)
+            shifts = np.array([item.margin_shift for item in selection], np.float64)
+            self._last_table = list(selection), RowTable(addresses, first_rows, scales, shifts)
         return self._last_table[1]
 
 

@@ -1,0 +1,62 @@
+"""The parts of a summary that determine the best constant model of rows with offsets."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+_INTERVAL_COUNT = 32
+
+
+class Residuals(NamedTuple):
+    """Weighted statistics of label - offset. They are centred, because sums of squares cancel."""
+
+    mean: float
+    variance: float
+    minimum: float
+    maximum: float
+
+
+class OffsetBin(NamedTuple):
+    """The weighted means and the weight sum of rows with similar offsets."""
+
+    offset: float
+    label: float
+    weight: float
+
+
+def summarize_residuals(residuals: Floats, weights: Floats) -> Residuals:
+    minimum, shares = float(residuals.min()), weights / weights.sum()
+    mean = minimum + float((shares * (residuals - minimum)).sum())
+    variance = float((shares * (residuals - mean) ** 2).sum())
+    return Residuals(mean, variance, minimum, float(residuals.max()))
+
+
+def merge_residuals(parts: Sequence[Residuals], weights: Sequence[float]) -> Residuals:
+    minimum, weight_sum = min(part.minimum for part in parts), math.fsum(weights)
+    pairs = [(part, weight / weight_sum) for part, weight in zip(parts, weights, strict=True)]
+    mean = minimum + math.fsum(share * (part.mean - minimum) for part, share in pairs)
+    variance = math.fsum(share * (part.variance + (part.mean - mean) ** 2) for part, share in pairs)
+    return Residuals(mean, variance, minimum, max(part.maximum for part in parts))
+
+
+def create_offset_bins(offsets: Floats, labels: Floats, weights: Floats) -> tuple[OffsetBin, ...]:
+    """Cut at equal distances and at equal weights, which resolves both the tails and the bulk.
+
+    Two classes never share a bin. Losses are convex, so that of the means is then a lower bound.
+    """
+    order = np.argsort(offsets, kind="stable")
+    fractions, sums = np.arange(1, _INTERVAL_COUNT) / _INTERVAL_COUNT, np.cumsum(weights[order])
+    quantiles = offsets[order[np.searchsorted(sums, fractions * sums[-1])]]
+    edges = np.union1d(quantiles, offsets.min() + fractions * np.ptp(offsets))
+    indices = 2 * np.searchsorted(edges, offsets) + (2 * labels > labels.min() + labels.max())
+    totals = np.bincount(indices, weights)
+    is_used = totals > 0
+    means = (
+        np.bincount(indices, weights * values)[is_used] / totals[is_used]
+        for values in (offsets, labels)
+    )
+    return tuple(map(OffsetBin, *(column.tolist() for column in (*means, totals[is_used]))))
