@@ -7,6 +7,7 @@ so that they contact no other address.
 import json
 import os
 import subprocess
+import sys
 
 import boto3
 import pandas as pd
@@ -16,6 +17,7 @@ from moto.server import ThreadedMotoServer
 from dualgap.cli.main import main
 from dualgap.data.locations import format_location, parse_location
 from dualgap.errors import InvalidInputError
+from tests.client.worker_disks import format_rows
 from tests.helpers import DUALGAP_COMMAND
 
 CREDENTIAL, REGION = "dummy", "us-east-1"
@@ -38,6 +40,10 @@ class Bucket:
             "AWS_CONFIG_FILE": os.devnull,
             "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
         }
+
+    def put_objects(self, objects):
+        for key, content in objects.items():
+            self.client.put_object(Bucket="logs", Key=f"ads/{key}", Body=content)
 
     def run_command(self, command_line, exit_status=0):
         """An argument that starts with s3:// gets the endpoint."""
@@ -82,6 +88,7 @@ def bucket(tmp_path_factory):
             "s3", endpoint_url=bucket.environment["AWS_ENDPOINT_URL"]
         )
         client.create_bucket(Bucket="logs")
+        bucket.client = client
         for path in filter(os.path.isfile, directory.rglob("*")):
             key = str(path.relative_to(directory))
             client.put_object(Bucket="logs", Key=key, Body=path.read_bytes())
@@ -129,6 +136,57 @@ def test_remote_files_train_and_score(bucket):
 )
 def test_unusable_location_is_refused(run_on_cluster, arguments, message):
     assert message in run_on_cluster(f"import {arguments} --dataset refused", 2)
+
+
+@pytest.mark.parametrize("path", ["s3://logs/ads/marked/day-1/", "marked/day-1 --on-workers"])
+def test_directory_marker_is_no_file(bucket, run_on_cluster, unique_name, path):
+    bucket.put_objects({"marked": b"", "marked/day-1": b"", "marked/day-1/part": format_rows(5)})
+    for arguments in (path, path.replace("/day-1", "")):
+        fields = json.loads(run_on_cluster(f"import {arguments} --dataset {unique_name}"))
+        assert (fields["partition_count"], fields["row_count"]) == (1, 5)
+
+
+@pytest.mark.parametrize("segment", ["", "."])
+def test_key_with_an_unreadable_segment_is_refused(bucket, run_on_cluster, unique_name, segment):
+    bucket.put_objects({f"{unique_name}/{name}": format_rows(5) for name in ("a", f"{segment}/b")})
+    message = run_on_cluster(f"import s3://logs/ads/{unique_name} --dataset refused", 2)
+    assert f"{unique_name}/{segment}/' have an empty" in message
+
+
+def test_window_slides_unless_the_bucket_was_emptied(bucket, run_on_cluster):
+    def replace_objects(row_counts):
+        for row_count in range(1, 6):
+            if row_count not in row_counts:
+                bucket.client.delete_object(Bucket="logs", Key=f"ads/window/{row_count}")
+        bucket.put_objects({f"window/{row_counts[-1]}": format_rows(row_counts[-1])})
+        output = run_on_cluster("import window --on-workers --replace --dataset window")
+        return json.loads(output)["row_count"]
+
+    windows = [1], [1, 2], [2, 3], [4], [4, 5]
+    assert list(map(replace_objects, windows)) == [1, 3, 5, 9, 14]
+
+
+OVERWRITING_PROGRAM = """
+import sys
+from dualgap.data import locations, specification
+from dualgap.ingest.source_files import describe_file, encode_file, inspect_file
+from dualgap.protocol.import_planning import plan_partitions
+
+path, options = locations.parse_location(sys.argv[1]), specification.ReadOptions()
+(plan,) = plan_partitions([describe_file(path, "part", options)], [], 1.0, None, 0).values()
+file_system, key = path._locate()
+with file_system.open_output_stream(key) as file:
+    file.write(b"1 2:1")
+path = locations.parse_location(sys.argv[1])  # As if both versions had one modification time.
+list(encode_file(path, inspect_file(path, "part"), options, plan, 1))
+"""
+
+
+def test_object_overwritten_within_one_second_is_refused(bucket):
+    bucket.put_objects({"overwritten": b"1 1:1"})
+    command = sys.executable, "-c", OVERWRITING_PROGRAM, f"s3://logs/ads/overwritten{bucket.query}"
+    result = subprocess.run(command, env=bucket.environment, capture_output=True, text=True)
+    assert "was modified during the import" in result.stderr
 
 
 def test_uris_are_parsed_without_connecting(tmp_path):

@@ -256,13 +256,8 @@ def test_replacement_keeps_the_partitions_of_a_lost_disk(worker_files, tmp_path)
     assert sorted(count_rows(client, "logs")) == [50, 61, 100, 101]
 
 
-@pytest.mark.parametrize(
-    ("row_counts", "expected_counts"),
-    [([70], []), ([0, 0], []), ([70, 0], []), ([70, 71], [60, 61])],
-)
-def test_reused_names_replace_a_volume_only_if_all_have_rows(
-    worker_files, tmp_path, row_counts, expected_counts
-):
+@pytest.mark.parametrize("row_counts", [[70], [0, 0], [70, 0], [70, 71]])
+def test_reused_names_in_a_new_directory_replace_nothing(worker_files, tmp_path, row_counts):
     _, client, _ = worker_files
     directories = [tmp_path / f"disk-{index}" / "hours" for index in range(2)]
 
@@ -277,8 +272,7 @@ def test_reused_names_replace_a_volume_only_if_all_have_rows(
 
     assert not replace_files(directories[0], [80, 81])
     assert not replace_files(directories[1], [60, 61])
-    deleted = replace_files(directories[1], row_counts)
-    assert [part.summary.row_count for part in deleted] == expected_counts
+    assert not replace_files(directories[1], row_counts)
     assert not client.import_files("hours", "hours", on_workers=True, replace=True).deleted
 
 

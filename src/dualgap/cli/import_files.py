@@ -50,11 +50,14 @@ def run_command(arguments: argparse.Namespace) -> None:
         )
         import_seconds = time.monotonic() - start_time
     fields = describe_dataset(arguments.dataset, result.list_partitions())
-    kept_count = len(result.others) - len(result.deleted) if arguments.replace else 0
-    if kept_count:
+    kept = result.list_kept_partitions() if arguments.replace else []
+    if kept:
+        names = ", ".join(partition.name for partition in kept)
+        options = " ".join(f"--partition {partition.identity}" for partition in kept)
         print_message(
-            f"kept {kept_count} partitions whose files may have been lost with a worker or its "
-            "disk; `dualgap dataset delete` deletes them"
+            f"kept {len(kept)} partitions whose files may have been lost with a worker or its "
+            f"disk, because no marker proves their removal: {names}; "
+            f"`dualgap dataset delete {arguments.dataset} {options}` deletes them"
         )
     fields |= {
         "added_partition_count": len(result.added),
@@ -62,7 +65,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         "invalid_row_count": sum(partition.invalid_row_count for partition in result.added),
         "skipped_partition_count": len(result.skipped),
         "deleted_partition_count": len(result.deleted),
-        "kept_partition_count": kept_count,
+        "kept_partition_count": len(kept),
         "import_seconds": import_seconds,
     }
     print_record(fields, arguments.json)

@@ -15,10 +15,8 @@ from msgspec import structs
 
 from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
 from dualgap.client.deletions import DeletionResult, delete_partitions
+from dualgap.client.import_changes import ImportResult, Source
 from dualgap.client.imports import (
-    ImportResult,
-    PartitionFilter,
-    Source,
     SpecificationChangedError,
     import_sources,
     submit_with_sources,
@@ -26,6 +24,7 @@ from dualgap.client.imports import (
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
+from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import NotFoundError
@@ -108,7 +107,7 @@ class Client:
         """
         paths = list_locations(files)
 
-        def run_import(sources: list[Source], list_replaceable: PartitionFilter) -> ImportResult:
+        def run_import(sources: list[Source], volumes: WorkerVolumes | None = None) -> ImportResult:
             def validate_specification(current: FeatureSpecification | None) -> None:
                 is_shared = all(item.description.specification == current for item in sources)
                 assumed = options.dataset_specification
@@ -122,9 +121,10 @@ class Client:
                     sources,
                     negative_sampling_rate,
                     expected_partitions,
-                    list_replaceable if replace else None,
+                    replace,
                     read_options.max_invalid_rows,
                     validate_specification,
+                    volumes,
                 )
             )
 
@@ -137,7 +137,7 @@ class Client:
                     opening = open_worker_files(self._connection, dataset, paths, options)
                     return run_import(*self._run_coroutine(opening))
                 with self._open_local_files(paths, options) as sources:
-                    return run_import(sources, lambda partitions, _: partitions)
+                    return run_import(sources)
         raise SpecificationChangedError(
             f"dataset {dataset!r} was created or deleted {MAX_SPECIFICATION_CHANGE_COUNT} times "
             "during the import"

@@ -4,12 +4,13 @@ import asyncio
 import secrets
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
 from typing import Any
 
 from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
+from dualgap.client.import_changes import ImportResult, Source, add_prefixes, plan_changes
+from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.concurrency import gather_results
 from dualgap.data.sampling import validate_sampling_rate
 from dualgap.data.specification import FeatureSpecification, require_same_specification
@@ -26,11 +27,10 @@ from dualgap.protocol.api import (
     OpenImport,
     SubmitJob,
 )
-from dualgap.protocol.duplicates import list_identities, number_copies, remove_duplicates
 from dualgap.protocol.import_planning import (
-    PartitionPlan,
     SourceDescription,
     compute_identities,
+    find_known_partitions,
     plan_partitions,
 )
 from dualgap.protocol.records import Dataset, Job, JobOptions, Partition
@@ -45,35 +45,6 @@ HINT_TIMEOUT = 1.0
 TEMPORARY_DATASET_PREFIX = "train-input"
 # Its second argument caches what it has written under the lease, for its call after a conflict.
 ChangePlanner = Callable[[ImportLease, dict[Any, Any]], Awaitable[Change[Reply] | None]]
-# Its second argument has the names of an import's sources with rows.
-PartitionFilter = Callable[[Sequence[Partition], set[str]], Sequence[Partition]]
-
-
-@dataclass(frozen=True)
-class Source:
-    """A file or matrix. write_partition may be called again after a lease has expired."""
-
-    description: SourceDescription
-    write_partition: Callable[[PartitionPlan], Awaitable[Partition]]
-
-
-@dataclass(frozen=True)
-class ImportResult:
-    """Of the partitions already in the dataset, skipped are among the sources and others not.
-
-    deleted are those of others that a replacement removed.
-    """
-
-    added: tuple[Partition, ...]
-    skipped: tuple[Partition, ...]
-    others: tuple[Partition, ...]
-    deleted: tuple[Partition, ...] = ()
-
-    def list_partitions(self) -> list[Partition]:
-        """Return the dataset's partitions at the import's commit, in no particular order."""
-        deleted = {part.identity for part in self.deleted}
-        kept = (part for part in self.others if part.identity not in deleted)
-        return [*kept, *self.skipped, *self.added]
 
 
 class SpecificationChangedError(UnavailableError):
@@ -86,12 +57,14 @@ async def import_sources(
     sources: Sequence[Source],
     negative_sampling_rate: float,
     expected_partitions: int | None,
-    list_replaceable: PartitionFilter | None = None,
+    replaces_others: bool = False,
     max_invalid_rows: int = 0,
     validate_specification: Callable[[FeatureSpecification | None], None] = lambda _: None,
+    volumes: WorkerVolumes | None = None,
 ) -> ImportResult:
-    """The commit also deletes the stored partitions that are replaceable and not among sources.
+    """With replaces_others, the commit also deletes the partitions that are not among sources.
 
+    volumes exempts those whose files may have been lost.
     validate_specification receives the specification of the dataset that the commit would change.
     """
     validate_name("dataset", dataset)
@@ -102,7 +75,9 @@ async def import_sources(
     descriptions = [source.description for source in sources]
     result = ImportResult((), (), ())
 
-    async def plan_import(lease: ImportLease, cache: dict[int, Partition]) -> AddPartitions | None:
+    async def plan_import(
+        lease: ImportLease, cache: dict[object, Partition]
+    ) -> AddPartitions | None:
         nonlocal result
         record = await find_dataset(connection, dataset)
         validate_specification(record.specification if record else None)
@@ -115,43 +90,35 @@ async def import_sources(
             lease.stamp,
             lease.leader_address,
         )
-        if indices := [index for index in plans if index not in cache]:
+        plans = add_prefixes(plans, sources, stored, volumes)
+        keys = {index: (index, plan.prefixes) for index, plan in plans.items()}
+        if indices := [index for index in plans if keys[index] not in cache]:
             writes = (sources[index].write_partition(plans[index]) for index in indices)
-            cache.update(zip(indices, await gather_results(writes), strict=True))
+            cache.update(zip(map(keys.get, indices), await gather_results(writes), strict=True))
             return None
-        source_identities = compute_identities(descriptions, negative_sampling_rate)
-        identities = set(source_identities)
-        known = [part for part in stored.partitions if part.identity in identities]
-        written = number_copies((cache[index] for index in plans), known)
+        written = [cache[key] for key in keys.values()]
         if (invalid_count := sum(part.invalid_row_count for part in written)) > max_invalid_rows:
             worst = max(written, key=lambda part: part.invalid_row_count)
             raise InvalidInputError(
                 f"{invalid_count} rows are invalid, more than --max-invalid-rows "
                 f"{max_invalid_rows}; {worst.name} has {worst.invalid_row_count}"
             )
-        added = remove_duplicates([*stored.partitions, *written])[len(stored.partitions) :]
-        identities.update(*map(list_identities, written))
-        skipped: list[Partition] = []
-        others: list[Partition] = []
-        for part in stored.partitions:
-            (others if identities.isdisjoint(list_identities(part)) else skipped).append(part)
-        request = AddPartitions(dataset, stored.specification, added, lease.stamp)
-        deleted: tuple[Partition, ...] = ()
-        if list_replaceable is not None:
-            if not any(part.summary.row_count for part in (*added, *skipped)):
-                raise InvalidInputError(
-                    f"the files have no rows, so they cannot replace dataset {dataset!r}"
-                )
-            names = dict(zip(source_identities, (item.name for item in descriptions), strict=True))
-            empty_names = {
-                names[part.identity] for part in (*known, *written) if not part.summary.row_count
-            }
-            deleted = tuple(list_replaceable(others, set(names.values()) - empty_names))
-            deleted_identities = {part.identity for part in deleted}
-            kept = (part for part in (*skipped, *others) if part.identity not in deleted_identities)
-            request = replace(request, kept_identities=tuple(part.identity for part in kept))
-        result = ImportResult(added, tuple(skipped), tuple(others), deleted)
-        return request  # Also one that adds nothing, which excludes a delayed deletion.
+        known = find_known_partitions(descriptions, stored.partitions, negative_sampling_rate)
+        if replaces_others and not any(
+            part.summary.row_count for part in (*written, *known.values())
+        ):
+            raise InvalidInputError(
+                f"the files have no rows, so they cannot replace dataset {dataset!r}"
+            )
+        result, origins = plan_changes(
+            stored, sources, known, dict(zip(plans, written, strict=True)), volumes, replaces_others
+        )
+        kept = tuple(part.identity for part in (*result.skipped, *result.list_kept_partitions()))
+        kept_identities = kept if replaces_others or result.deleted else None
+        # Also a request that adds nothing, which excludes a delayed deletion.
+        return AddPartitions(
+            dataset, stored.specification, result.added, lease.stamp, kept_identities, origins
+        )
 
     await commit_with_lease(connection, plan_import)
     return result

@@ -9,14 +9,14 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from dualgap.client.imports import Source
+from dualgap.client.import_changes import Source
 from dualgap.cluster.fork_server import fork_server
 from dualgap.concurrency import gather_results, start_shared_task
 from dualgap.data.locations import AnyLocation, format_location, parse_location
 from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
 from dualgap.ingest.importer import Segment, write_partition
-from dualgap.ingest.parser_pool import DescribeFiles, ListFiles, ParseFile, ParserPool
+from dualgap.ingest.parser_pool import DescribeFiles, ListFiles, ParseFile, ParseResult, ParserPool
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
@@ -36,12 +36,12 @@ class LocalFiles:
         self._options = options
         self._pool = ParserPool(count_cores(), fork_server.fork_parser)
         self._files: list[SourceFile] = []
-        self._invalid_row_counts: dict[int, int] = {}
+        self._results: dict[int, ParseResult] = {}
         self._bytes_per_core = 1.0
         self._file_semaphore = asyncio.Semaphore(OPEN_FILES_PER_PARSER * self._pool.process_count)
         self._prefetch_semaphore = asyncio.Semaphore(2 * self._pool.process_count)
         self._prefetch_loops: list[asyncio.Task[None]] = []
-        self._prefetches: dict[tuple[int, int], asyncio.Task[list[Segment]]] = {}
+        self._prefetches: dict[tuple[object, ...], asyncio.Task[list[Segment]]] = {}
 
     async def describe_files(self, paths: Sequence[AnyLocation]) -> None:
         pool = self._pool
@@ -64,27 +64,28 @@ class LocalFiles:
     def start_prefetch(self, expected_plans: Mapping[int, PartitionPlan]) -> None:
         """Parse the first files into memory until the first partition is written.
 
-        A file is parsed again if its actual plan has another rows_per_block.
+        A file is parsed again if its actual plan has another rows_per_block or other prefixes.
         """
 
-        def select_files() -> Iterator[tuple[int, int]]:
+        def select_files() -> Iterator[tuple[int, PartitionPlan]]:
             byte_count = 0
             for index, plan in expected_plans.items():
                 byte_count += self._files[index].byte_count
                 if byte_count <= MAX_PREFETCHED_FILE_BYTES:
-                    yield index, plan.rows_per_block
+                    yield index, plan
 
-        async def collect_segments(index: int, rows_per_block: int) -> list[Segment]:
-            return [segment async for segment in self._parse_file(index, rows_per_block)]
+        async def collect_segments(index: int, plan: PartitionPlan) -> list[Segment]:
+            return [segment async for segment in self._parse_file(index, plan)]
 
-        async def prefetch_files(keys: Iterator[tuple[int, int]]) -> None:
-            for key in keys:
-                self._prefetches[key] = task = start_shared_task(collect_segments(*key))
+        async def prefetch_files(plans: Iterator[tuple[int, PartitionPlan]]) -> None:
+            for index, plan in plans:
+                task = start_shared_task(collect_segments(index, plan))
+                self._prefetches[index, plan.rows_per_block, plan.prefixes] = task
                 await asyncio.wait([task])
 
-        shared_keys = select_files()
+        shared_plans = select_files()
         self._prefetch_loops = [
-            asyncio.create_task(prefetch_files(shared_keys))
+            asyncio.create_task(prefetch_files(shared_plans))
             for _ in range(self._pool.process_count)
         ]
 
@@ -103,14 +104,14 @@ class LocalFiles:
 
     async def _write_file(self, blobs: BlobClient, index: int, plan: PartitionPlan) -> Partition:
         partition = await self._write_segments(blobs, index, replace(plan, traffic_share=1.0))
-        return replace(partition, invalid_row_count=self._invalid_row_counts[index], volume_id=None)
+        return replace(self._results[index].complete_partition(partition), volume_id=None)
 
     async def _write_segments(
         self, blobs: BlobClient, index: int, plan: PartitionPlan
     ) -> Partition:
         for task in self._prefetch_loops:
             task.cancel()
-        if prefetch := self._prefetches.pop((index, plan.rows_per_block), None):
+        if prefetch := self._prefetches.pop((index, plan.rows_per_block, plan.prefixes), None):
             prefetched = await prefetch
 
             async def pop_segment() -> Segment | None:
@@ -119,13 +120,13 @@ class LocalFiles:
             # These writes have a semaphore of their own, so that they leave no parser idle.
             async with self._prefetch_semaphore:
                 return await write_partition(blobs, pop_segment, plan)
-        segments = self._parse_file(index, plan.rows_per_block)
+        segments = self._parse_file(index, plan)
         async with self._file_semaphore, aclosing(segments):
             return await write_partition(blobs, lambda: anext(segments, None), plan)
 
-    def _parse_file(self, index: int, rows_per_block: int) -> AsyncGenerator[Segment, None]:
+    def _parse_file(self, index: int, plan: PartitionPlan) -> AsyncGenerator[Segment, None]:
         """A file with more than one core's share of the bytes is parsed by several threads."""
         file = self._files[index]
         thread_count = max(1, math.ceil(file.byte_count / self._bytes_per_core))
-        request = ParseFile(file, self._options, rows_per_block, thread_count)
-        return self._pool.parse_file(request, partial(self._invalid_row_counts.__setitem__, index))
+        request = ParseFile(file, self._options, plan, thread_count)
+        return self._pool.parse_file(request, partial(self._results.__setitem__, index))

@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from dualgap.client.imports import Source
+from dualgap.client.import_changes import Source
 from dualgap.data.parallel import count_cores
 from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows

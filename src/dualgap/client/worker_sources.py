@@ -2,23 +2,26 @@
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
-from dualgap.client.imports import PartitionFilter, Source, find_dataset
-from dualgap.client.worker_volumes import WorkerVolumes, list_stored_names
+from dualgap.client.import_changes import Source
+from dualgap.client.imports import find_dataset
+from dualgap.client.worker_volumes import WorkerVolumes, assign_origins
 from dualgap.concurrency import gather_results
 from dualgap.data.locations import AnyLocation, format_location, sort_naturally
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.ingest.source_columns import unify_descriptions
+from dualgap.node.retries import retry_unavailable
 from dualgap.node.worker_calls import create_operation_id, run_operation
 from dualgap.protocol.api import NodeStatus
-from dualgap.protocol.import_planning import PartitionPlan, SourceFile
+from dualgap.protocol.file_origins import FileOrigin, list_origin_workers
+from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
 from dualgap.protocol.worker_operations import (
     DescribeWorkerFile,
@@ -27,27 +30,24 @@ from dualgap.protocol.worker_operations import (
     ListWorkerFiles,
 )
 
-# A file that more workers have is on a shared file system, and depends on none of them.
-MAX_RECORDED_WORKERS = 8
 # Per worker, which parses as many of them at once as its cores allow.
 MAX_OPEN_FILES = 16
+ABSENT_WORKER_REMEDY = "drain the worker to import without its files"
 
 
 async def open_worker_files(
     connection: Connection, dataset: str, paths: Sequence[AnyLocation], options: ReadOptions
-) -> tuple[list[Source], PartitionFilter]:
-    """Return the files under paths on all workers, ordered by name, and a filter for the
-    partitions of dataset that they may replace.
+) -> tuple[list[Source], WorkerVolumes]:
+    """Return the files under paths on all workers, ordered by name, and what the workers report
+    about the files that dataset was imported from.
 
     Files with equal name and content on several workers are copies, and count once.
     """
     dataset_record = await find_dataset(connection, dataset)
-    stored = dataset_record.partitions if dataset_record else ()
-    known = [node for node in (await connection.get_status()).nodes if node.role == "worker"]
-    listed = [node for node in known if node.is_live or not node.is_draining]
-    listings = {node.node_id: FileListing() for node in known}
-    listings |= await _list_files(connection, listed, tuple(map(format_location, paths)), stored)
-    volumes = WorkerVolumes(stored, listings)
+    listed = await retry_unavailable(partial(_list_workers, connection), connection.retry_timeout)
+    assigned = assign_origins(dataset_record, [worker.node_id for worker in listed])
+    listings = await _list_files(connection, listed, tuple(map(format_location, paths)), assigned)
+    volumes = WorkerVolumes(dataset_record, assigned, listings)
     locations = defaultdict(list)
     for worker in listed:
         for file in listings[worker.node_id].files:
@@ -65,50 +65,56 @@ async def open_worker_files(
                 connection.network, workers, request, connection.retry_timeout
             )
 
-    async def write_partition(file: SourceFile, plan: PartitionPlan) -> Partition:
-        request = ImportWorkerFile(create_operation_id(), file, unified_options, plan)
-        partition: Partition = await send_request(request)
-        node_ids = tuple(sorted(worker.node_id for worker in locations[file]))
-        return replace(
-            partition,
-            workers=node_ids if len(node_ids) <= MAX_RECORDED_WORKERS else (),
-            fingerprint=file.fingerprint,
-            volume_id=volumes.assign_volume_id(file, node_ids[0]),
-        )
+    def create_source(files: list[SourceFile], description: SourceDescription) -> Source:
+        origins = tuple(volumes.get_origin(file.fingerprint) for file in files)
 
-    def list_replaceable(partitions: Sequence[Partition], names: set[str]) -> Sequence[Partition]:
-        """The listings say nothing about a partition that was imported after they began."""
-        older = set(stored)
-        return volumes.list_replaceable([part for part in partitions if part in older], names)
+        async def write_partition(plan: PartitionPlan) -> Partition:
+            request = ImportWorkerFile(create_operation_id(), files[0], unified_options, plan)
+            partition: Partition = await send_request(request)
+            workers = list_origin_workers(origins)
+            return replace(partition, workers=workers, fingerprint=files[0].fingerprint)
+
+        return Source(description, write_partition, origins)
 
     requests = (DescribeWorkerFile(create_operation_id(), file, options) for file in locations)
     described = dict(zip(locations, await gather_results(map(send_request, requests)), strict=True))
-    unique = {(file.name, described[file].content_digest): file for file in locations}
-    files = sort_naturally((unique[key] for key in sorted(unique)), lambda file: file.name)
-    descriptions, unified_options = unify_descriptions([described[file] for file in files], options)
-    writers = (partial(write_partition, file) for file in files)
-    return list(map(Source, descriptions, writers)), list_replaceable
+    copies = defaultdict(list)
+    for file in locations:
+        copies[file.name, described[file].content_digest].append(file)
+    groups = sort_naturally((copies[key] for key in sorted(copies)), lambda files: files[0].name)
+    descriptions, unified_options = unify_descriptions(
+        [described[files[0]] for files in groups], options
+    )
+    return list(map(create_source, groups, descriptions)), volumes
+
+
+async def _list_workers(connection: Connection) -> list[NodeStatus]:
+    """Return the workers that must answer, because each could hold files that no other has."""
+    nodes = (node for node in (await connection.get_status()).nodes if node.role == "worker")
+    workers = [node for node in nodes if node.is_live or not node.is_draining]
+    if not workers:
+        raise UnavailableError("the cluster has no worker")
+    for worker in workers:
+        if not worker.address:
+            raise UnavailableError(f"{worker.node_id} is absent; {ABSENT_WORKER_REMEDY}")
+    return workers
 
 
 async def _list_files(
     connection: Connection,
     workers: list[NodeStatus],
     paths: tuple[str, ...],
-    stored: Sequence[Partition],
+    origins: Mapping[str, tuple[FileOrigin, ...]],
 ) -> dict[str, FileListing]:
-    """Every worker must answer, because a missing one could hold files that no other has."""
-    if not workers:
-        raise UnavailableError("the cluster has no worker")
-
     async def list_worker_files(worker: NodeStatus) -> FileListing:
-        names = list_stored_names(stored, worker.node_id)
-        request = ListWorkerFiles(create_operation_id(), paths, names)
+        node_id = worker.node_id
+        request = ListWorkerFiles(create_operation_id(), paths, node_id, origins[node_id])
         return await run_operation(connection.network, [worker], request, connection.retry_timeout)
 
     try:
         listings = await gather_results(map(list_worker_files, workers))
     except UnavailableError as error:
-        raise UnavailableError(f"{error}; drain the worker to import without its files") from error
+        raise UnavailableError(f"{error}; {ABSENT_WORKER_REMEDY}") from error
     for path in paths:
         if all(path in listing.missing_paths for listing in listings):
             raise InvalidInputError(f"no worker has files at {path!r} in its --import-directory")

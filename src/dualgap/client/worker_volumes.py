@@ -1,76 +1,190 @@
 """Distinguishes a file that its owner has removed from one that was lost with a worker's disk.
 
-A volume is a file system under an import directory. It is recognized by the files that remain on it
-from earlier imports, so a replaced, unmounted or emptied disk is a new volume
-(journal/stored-rows.md).
+A partition may be the only copy of its rows, so a replacement needs proof: one of its files still
+exists, or each was removed from a volume that has lost nothing since
+(journal/bug-replacement-deletes-lost-files.md).
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
-from dualgap.protocol.import_planning import SourceFile
-from dualgap.protocol.records import Partition
+from msgspec.structs import replace
+
+from dualgap.data.locations import sort_naturally
+from dualgap.protocol.file_origins import MAX_RECORDED_WORKERS, FileOrigin, PartitionOrigins
+from dualgap.protocol.records import Dataset, Partition
 from dualgap.protocol.worker_operations import FileListing
+from dualgap.storage.digests import Digest
 
 
-def list_stored_names(partitions: Sequence[Partition], node_id: str) -> tuple[str, ...]:
-    """Return the names of the partitions that may have come from the worker node_id."""
-    return tuple(
-        part.name
-        for part in partitions
-        if part.volume_id is not None and (not part.workers or node_id in part.workers)
-    )
+def assign_origins(
+    dataset: Dataset | None, node_ids: Collection[str]
+) -> dict[str, tuple[FileOrigin, ...]]:
+    """Return the files that each worker checks. Any may have the disk of one that is gone."""
+    assigned: dict[str, list[FileOrigin]] = {node_id: [] for node_id in node_ids}
+    for origins in _list_stored_origins(dataset).values() if dataset else ():
+        for origin in origins:
+            for node_id in [item for item in origin.workers if item in assigned] or node_ids:
+                assigned[node_id].append(origin)
+    return {node_id: tuple(origins) for node_id, origins in assigned.items()}
 
 
 class WorkerVolumes:
-    """listings has an entry for every worker of the cluster; that of an absent one is empty."""
+    """listings are the workers' replies about the files that assign_origins has given them."""
 
-    def __init__(self, stored: Sequence[Partition], listings: Mapping[str, FileListing]) -> None:
-        self._listings = listings
-        self._present_ids = defaultdict[str, set[str]](set)
-        self._ids_by_device: dict[tuple[str, int], str] = {}
-        self._names_by_id = defaultdict[str | None, set[str]](set)
-        by_name = defaultdict(list)
-        for partition in stored:
-            by_name[partition.name].append(partition)
-            if partition.summary.row_count:
-                self._names_by_id[partition.volume_id].add(partition.name)
+    def __init__(
+        self,
+        dataset: Dataset | None,
+        assigned: Mapping[str, Sequence[FileOrigin]],
+        listings: Mapping[str, FileListing],
+    ) -> None:
+        self.node_ids = set(listings)
+        self._listed_partitions = set(dataset.partitions if dataset else ())
+        self._current: dict[Digest, FileOrigin] = {}
+        for node_id, listing in sorted(listings.items()):
+            # A worker of release 0.2.0 reports no origins.
+            files = (FileOrigin(file.name, file.fingerprint) for file in listing.files)
+            for origin in listing.origins or files:
+                first = self._current.get(origin.fingerprint, origin)
+                if len(first.workers) <= MAX_RECORDED_WORKERS and node_id not in first.workers:
+                    workers = (*first.workers, node_id)
+                    self._current[origin.fingerprint] = replace(first, workers=workers)
+        self._incarnations = {
+            item.origins[0].incarnation for item in listings.values() if item.origins
+        }
+        self._checked = {origin for origins in assigned.values() for origin in origins}
+        self._intact_stores = {
+            origin.mount_point for origin in self._checked if origin.fingerprint in self._current
+        }
+        self._removed, self._lost, unproven = set[FileOrigin](), set[FileOrigin](), set()
         for node_id, listing in listings.items():
-            for file in listing.stored_files:
-                for part in by_name[file.name]:
-                    # Release 0.1.0 stored no fingerprint.
-                    if part.volume_id is not None and part.fingerprint in ("", file.fingerprint):
-                        self._present_ids[node_id].add(part.volume_id)
-                        self._ids_by_device[node_id, listing.devices[file.name]] = part.volume_id
+            removed_files = set(listing.removed_files)
+            newest = {origin.mount_point: origin for origin in _sort_by_age(listing.origins)}
+            rewritten = {
+                (origin.name, origin.modification_time)
+                for origin in assigned[node_id]
+                if origin.fingerprint not in self._current
+            }
+            for origin in assigned[node_id]:
+                if origin.fingerprint not in removed_files:
+                    if node_id in origin.workers:
+                        unproven.add(origin)
+                elif self._may_be_lost(origin, newest.get(origin.mount_point), rewritten):
+                    self._lost.add(origin)
+                else:
+                    self._removed.add(origin)
+        self._removed -= unproven | self._lost
 
-    def assign_volume_id(self, file: SourceFile, node_id: str) -> str:
-        """A new volume is named after its first file."""
-        device = self._listings[node_id].devices[file.name]
-        return self._ids_by_device.setdefault((node_id, device), file.fingerprint)
+    def get_origin(self, fingerprint: Digest) -> FileOrigin:
+        return self._current[fingerprint]
+
+    def update_origins(self, dataset: Dataset, seen: PartitionOrigins) -> PartitionOrigins:
+        """seen has the files of this import, by the identity of their partition in dataset."""
+        updated = {}
+        for identity, stored in _match_identical_files(dataset, seen).items():
+            files = seen.get(identity, ())
+            workers = _collect_workers(files)
+            has_moved = not workers <= _collect_workers(stored)
+            origins = {origin.fingerprint: origin for origin in files}
+            for origin in stored:
+                has_successor = bool(files) and (
+                    has_moved or origin in self._removed or not workers.isdisjoint(origin.workers)
+                )
+                if origin.fingerprint in self._current:
+                    origins[origin.fingerprint] = self._current[origin.fingerprint]
+                # An origin that was not checked is from a concurrent import, and may be newer.
+                elif not has_successor or origin not in self._checked:
+                    is_lost = origin.is_lost or origin in self._lost
+                    origins[origin.fingerprint] = replace(origin, is_lost=is_lost)
+            if origins:
+                updated[identity] = tuple(origins.values())
+        return updated
 
     def list_replaceable(
-        self, partitions: Sequence[Partition], nonempty_names: set[str]
+        self,
+        partitions: Iterable[Partition],
+        origins: PartitionOrigins,
+        empty_files: Iterable[FileOrigin],
     ) -> list[Partition]:
-        """Omit the partitions whose files may have been lost, or whose workers are absent.
+        """origins are the result of update_origins. empty_files are the import's without rows."""
+        truncated = {(node_id, file.name) for file in empty_files for node_id in file.workers}
 
-        nonempty_names are the files of the replacing import that have rows.
-        """
-        successors = {
-            node_id: nonempty_names.intersection(listing.devices)
-            for node_id, listing in self._listings.items()
-        }
+        def is_removed(origin: FileOrigin) -> bool:
+            node_ids = self.node_ids.intersection(origin.workers) or self.node_ids
+            return origin in self._removed and truncated.isdisjoint(
+                (node_id, origin.name) for node_id in node_ids
+            )
 
-        def rules_out_loss(node_id: str, volume_id: str) -> bool:
-            names = self._names_by_id[volume_id]  # Empty if a concurrent import added the volume.
-            is_overwritten = bool(names) and names <= successors[node_id]
-            return is_overwritten or volume_id in self._present_ids[node_id]
-
-        def is_replaceable(part: Partition) -> bool:
-            if part.volume_id is None:
+        def is_replaceable(partition: Partition) -> bool:
+            if partition not in self._listed_partitions:  # It is from a concurrent import.
+                return False
+            if not partition.summary.row_count:
                 return True
-            if part.workers is None:  # Release 0.1.0 did not record which worker had the file.
-                return all(rules_out_loss(node_id, part.volume_id) for node_id in self._listings)
-            node_ids = self._listings.keys() & (part.workers or self._listings)
-            return any(rules_out_loss(node_id, part.volume_id) for node_id in node_ids)
+            if not (files := origins.get(partition.identity)):
+                return partition.volume_id is None  # A client read its rows.
+            exists = any(origin.fingerprint in self._current for origin in files)
+            return exists or all(map(is_removed, files))
 
         return list(filter(is_replaceable, partitions))
+
+    def _may_be_lost(
+        self, origin: FileOrigin, newest: FileOrigin | None, rewritten: set[tuple[str, int]]
+    ) -> bool:
+        """Whether to doubt a reported removal. newest is the newest file left on the volume.
+
+        An object store has no marker, and is recognized by an unmodified object. A marker outlasts
+        a repair, or a restore that omits hidden files. Those leave only older files, and either
+        rewrite them or restart the worker.
+        """
+        if origin.is_lost or (origin.is_remote and origin.mount_point not in self._intact_stores):
+            return True
+        if origin.is_remote or newest is None:
+            return False
+        has_restarted = origin.incarnation not in self._incarnations
+        is_restored = (newest.name, newest.modification_time) in rewritten
+        return (has_restarted or is_restored) and _sort_by_age([origin, newest])[-1] is origin
+
+
+def _list_stored_origins(dataset: Dataset) -> PartitionOrigins:
+    """Release 0.2.0 stored one fingerprint in the partition, and release 0.1.0 nothing."""
+    origins: PartitionOrigins = {}
+    for part in dataset.partitions:
+        origin = FileOrigin(part.name, part.fingerprint, part.workers or ())
+        default = (origin,) if part.fingerprint else ()
+        origins[part.identity] = dataset.origins.get(part.identity, default)
+    return origins
+
+
+def _match_identical_files(dataset: Dataset, seen: PartitionOrigins) -> PartitionOrigins:
+    """Return the stored origins, each with the partition that its file has in this import.
+
+    Files with equal rows take their partitions in order, so they shift when the first is missing.
+    """
+    origins = _list_stored_origins(dataset)
+    groups = defaultdict(list)
+    for part in dataset.partitions:
+        if part.summary.row_count:
+            groups[(part.rows_identity or part.identity).partition("-")[0]].append(part.identity)
+
+    def list_locations(files: Iterable[FileOrigin]) -> set[tuple[str, str]]:
+        return {(node_id, file.name) for file in files for node_id in file.workers}
+
+    for identities in groups.values():
+        owners = {key: item for item in identities for key in list_locations(origins[item])}
+        unmatched, matched = {identity: origins[identity] for identity in identities}, {}
+        for identity in identities:
+            for key in sorted(list_locations(seen.get(identity, ()))):
+                if identity not in matched and owners.get(key) in unmatched:
+                    matched[identity] = unmatched.pop(owners[key])
+        remaining = (identity for identity in identities if identity not in matched)
+        origins |= matched | dict(zip(remaining, unmatched.values(), strict=True))
+    return origins
+
+
+def _collect_workers(origins: Iterable[FileOrigin]) -> set[str]:
+    return {node_id for origin in origins for node_id in origin.workers}
+
+
+def _sort_by_age(origins: Iterable[FileOrigin]) -> list[FileOrigin]:
+    by_name = sort_naturally(origins, lambda origin: origin.name)
+    return sorted(by_name, key=lambda origin: origin.modification_time)

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time
+from dualgap.coordinator.file_workers import FileWorkers
 from dualgap.coordinator.garbage_collector import GarbageCollector
 from dualgap.coordinator.job_queue import JobQueue
 from dualgap.coordinator.operations import Operations
@@ -51,6 +52,7 @@ class Leader:
         self._collector = GarbageCollector(term)
         self._preloader = Preloader(term, term.worker_history)
         self._operations = Operations(term)
+        self._file_workers = FileWorkers(term)
         self._server_set = term.blobs.server_set
         self._server_set_id = term.create_id()
         self._update_server_set()
@@ -105,6 +107,8 @@ class Leader:
                 return api.ImportLease(stamp, self._server_set, self._term.context.address)
             case api.CloseImport():
                 return writer.release_import_lease(request.lease_id)
+            case api.AddPartitions():
+                await self._file_workers.commit_workers()
         assert isinstance(request, api.Change)
         operations = self._operations
         handler = functools.partial(_CHANGE_HANDLERS[type(request)], operations)
@@ -147,8 +151,10 @@ class Leader:
                     report is not None and not report.under_replicated_count
                 )
                 await self._term.registry.expire_nodes(
-                    report is not None and not report.missing_count
+                    report is not None and not report.missing_count,
+                    self._file_workers.has_imported_rows,
                 )
+                await self._file_workers.commit_workers()
 
     def _find_resignation_reason(self) -> str | None:
         membership = self._membership

@@ -1,6 +1,7 @@
 """Remembers registered nodes that a leader has not heard from, and forgets long absent ones."""
 
 import logging
+from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
 
@@ -32,15 +33,30 @@ class NodeRegistry:
     def list_known_nodes(self) -> dict[str, Member]:
         return self._registered | self._membership.members
 
-    async def expire_nodes(self, are_blobs_reachable: bool) -> None:
-        """An absent server is kept unless are_blobs_reachable, as it may have the only copy."""
+    def add_absent_workers(self, node_ids: Iterable[str]) -> None:
+        """List workers with an import directory, without an address if the metadata has none."""
+        for node_id in node_ids:
+            node = NodeIdentity(node_id, "worker", "", "", "", has_import_directory=True)
+            self._registered.setdefault(node_id, Member(node, 0.0))
+
+    async def expire_nodes(
+        self, are_blobs_reachable: bool, has_imported_rows: Callable[[str], Awaitable[bool]]
+    ) -> None:
+        """An absent server is kept unless are_blobs_reachable, as it may have the only copy.
+
+        So is an undrained worker that has_imported_rows, as an import would omit its files.
+        """
         await self._register_workers()
         membership = self._membership
         for node_id, member in self.list_known_nodes().items():
             role, is_drained = member.identity.role, node_id in membership.drained_nodes
-            expiry_seconds = DRAINED_EXPIRY_SECONDS if is_drained else ABSENT_EXPIRY_SECONDS
-            is_expired = membership.time - member.last_heartbeat_time > expiry_seconds
-            if is_expired and (role != "server" or are_blobs_reachable):
+            may_have_files = role == "worker" and not is_drained
+            if not self._is_expired(node_id) or (
+                may_have_files and await has_imported_rows(node_id)
+            ):
+                continue
+            # A heartbeat may have arrived while the datasets were read.
+            if self._is_expired(node_id) and (role != "server" or are_blobs_reachable):
                 membership.members.pop(node_id, None)
                 self._registered[node_id] = member  # Remains until the deletion has succeeded.
                 await self._metadata.delete_value(get_registration_key(role, node_id))
@@ -54,6 +70,13 @@ class NodeRegistry:
             node_ids = {server.identity.node_id for server in servers}
             drained_ids = node_ids.intersection(self._membership.drained_nodes)
             await release_drained_disks(self._metadata, drained_ids, are_blobs_moved)
+
+    def _is_expired(self, node_id: str) -> bool:
+        membership = self._membership
+        member = membership.members.get(node_id) or self._registered[node_id]
+        is_drained = node_id in membership.drained_nodes
+        expiry_seconds = DRAINED_EXPIRY_SECONDS if is_drained else ABSENT_EXPIRY_SECONDS
+        return membership.time - member.last_heartbeat_time > expiry_seconds
 
     async def _register_workers(self) -> None:
         """Let later leaders list the absent ones. Workers would all call the store at once."""

@@ -113,9 +113,10 @@ class Operations:
             if len(kept) < len(identities):
                 raise NotFoundError(f"partitions of {owner} were deleted during the import")
         partitions = remove_duplicates(kept + request.partitions)
-        if partitions != dataset.partitions:
-            dataset = replace(dataset, partitions=partitions)
-            await self._store_dataset(request, dataset, request.stamp)
+        origins = dataset.origins if request.origins is None else request.origins
+        updated = replace(dataset, partitions=partitions).replace_origins(origins)
+        if updated != dataset:
+            await self._store_dataset(request, updated, request.stamp)
         else:
             await self._commit_request(request, lambda root: root)
 
@@ -142,7 +143,7 @@ class Operations:
             dataset, partitions=partitions, used_selectors=selectors | request.used_selectors
         )
         with self._writer.hold_stamp() as stamp:
-            await self._store_dataset(request, dataset, stamp)
+            await self._store_dataset(request, dataset.replace_origins(dataset.origins), stamp)
 
     async def submit_job(self, request: api.SubmitJob) -> Job:
         options, root = request.options, self._writer.root

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from dualgap.data.locations import AnyLocation, Location, parse_location, sort_naturally
-from dualgap.errors import InvalidInputError, InvalidRowError
+from dualgap.errors import InvalidInputError, InvalidRowError, PermissionDeniedError
 
 PathCheck = Callable[[Location], None]
 
@@ -109,7 +109,7 @@ def translate_errors(path: Location) -> Iterator[None]:
     """Raise InvalidInputError with path for every error of reading or decoding it."""
     try:
         yield
-    except InvalidRowError:
+    except (InvalidRowError, PermissionDeniedError):
         raise
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from error

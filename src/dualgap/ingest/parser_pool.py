@@ -9,13 +9,16 @@ import socket
 import struct
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
+from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import DualgapError
 from dualgap.ingest.importer import Segment
-from dualgap.protocol.import_planning import SourceDescription, SourceFile
+from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
+from dualgap.protocol.records import Partition
 from dualgap.transport.calls import Reply, Request
 from dualgap.transport.frames import REQUEST, allocate_buffer
 from dualgap.transport.messages import decode_response
@@ -34,12 +37,24 @@ class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, 
     thread_count: int
 
 
-class ParseFile(Request[Segment | int], frozen=True, tag=True):
-    """The replies are the segments, and then the number of invalid rows."""
+class ParseResult(NamedTuple):
+    """The fields of a partition that only the parser knows."""
+
+    invalid_row_count: int
+    unterminated_byte_count: int
+    predecessors: tuple[str, ...]
+    portable_identity: str
+
+    def complete_partition(self, partition: Partition) -> Partition:
+        return replace(partition, **self._asdict())
+
+
+class ParseFile(Request[Segment | ParseResult], frozen=True, tag=True):
+    """The replies are the segments, and then the result."""
 
     file: SourceFile
     options: ReadOptions
-    rows_per_block: int
+    plan: PartitionPlan
     thread_count: int
 
 
@@ -56,14 +71,14 @@ class ParserPool:
         return [reply async for reply in self._stream_replies(request)]
 
     async def parse_file(
-        self, request: ParseFile, report_invalid_count: Callable[[int], None]
+        self, request: ParseFile, report_result: Callable[[ParseResult], None]
     ) -> AsyncGenerator[Segment, None]:
         async with aclosing(self._stream_replies(request)) as replies:
             async for reply in replies:
                 if isinstance(reply, Segment):
                     yield reply
                 else:
-                    report_invalid_count(reply)
+                    report_result(reply)
 
     def close(self) -> None:
         """End the idle parsers. The pool remains usable."""
@@ -71,7 +86,11 @@ class ParserPool:
             self._idle_parsers.pop().close()
 
     async def _stream_replies(self, request: Request[Reply]) -> AsyncGenerator[Reply, None]:
-        body = msgspec.msgpack.encode((os.getcwdb(), request))
+        try:
+            directory = os.getcwdb()
+        except FileNotFoundError:  # It was deleted, and absolute paths do not need it.
+            directory = os.fsencode(f"/proc/{os.getpid()}/cwd")
+        body = msgspec.msgpack.encode((directory, request))
         async with self._semaphore:
             parser = self._idle_parsers.pop() if self._idle_parsers else self._fork_parser()
             try:

@@ -58,13 +58,8 @@ def _compute_replies(request: ListFiles | DescribeFiles | ParseFile) -> Iterator
             for path in map(parse_location, map(os.fsdecode, paths)):
                 file = inspect_file(path, format_location(path))
                 yield file, describe_file(path, str(path), options, thread_count)
-        case ParseFile(file, options, rows_per_block, thread_count):
-            invalid_counts: list[int] = []
-            path = parse_location(file.name)
-            yield from encode_file(
-                path, file, options, rows_per_block, thread_count, invalid_counts.append
-            )
-            yield sum(invalid_counts)
+        case ParseFile(file, options, plan, thread_count):
+            yield from encode_file(parse_location(file.name), file, options, plan, thread_count)
 
 
 def load_kernels() -> None:

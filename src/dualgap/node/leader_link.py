@@ -84,6 +84,7 @@ class LeaderLink:
             context.zone,
             context.incarnation,
             context.memory_byte_count,
+            has_import_directory=role == "worker" and context.import_directory is not None,
         )
         self.blobs = BlobClient(context.network)
         self.binding = ClusterBinding(context, disks)

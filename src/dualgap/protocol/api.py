@@ -6,6 +6,7 @@ import msgspec
 
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary
+from dualgap.protocol.file_origins import PartitionOrigins
 from dualgap.protocol.records import (
     BlockReference,
     Dataset,
@@ -146,7 +147,8 @@ class AddPartitions(Change[None], frozen=True):
     """Atomically add the partitions whose identity is new. Their blobs were put with stamp.
 
     With kept_identities, the dataset's other partitions are deleted in the same commit. If one of
-    those to keep is no longer there, the request fails with NotFoundError.
+    those to keep is no longer there, the request fails with NotFoundError. origins replace those of
+    the dataset.
     """
 
     dataset: str
@@ -154,6 +156,7 @@ class AddPartitions(Change[None], frozen=True):
     partitions: tuple[Partition, ...]
     stamp: int
     kept_identities: tuple[str, ...] | None = None
+    origins: PartitionOrigins | None = None
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("dataset", self.dataset)]

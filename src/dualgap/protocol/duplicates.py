@@ -11,19 +11,21 @@ from dualgap.protocol.records import Partition
 
 def list_identities(partition: Partition) -> list[str]:
     """Two partitions are duplicates if they share one of these."""
-    return [identity for identity in (partition.identity, partition.rows_identity) if identity]
+    identities = partition.identity, partition.rows_identity, partition.portable_identity
+    return list(filter(None, identities))
 
 
 def number_copies(written: Iterable[Partition], skipped: Iterable[Partition]) -> list[Partition]:
-    """Append an occurrence number to each rows_identity: the files of one import are distinct."""
-    used = {partition.rows_identity for partition in skipped}
+    """Append an occurrence number to each row digest: the files of one import are distinct."""
+    used = {identity for partition in skipped for identity in list_identities(partition)}
     numbered = []
     for partition in written:
-        if digest := partition.rows_identity:
-            candidates = map(f"{digest}-{{}}".format, itertools.count())
-            identity = next(candidate for candidate in candidates if candidate not in used)
-            used.add(identity)
-            partition = replace(partition, rows_identity=identity)
+        for field in ("rows_identity", "portable_identity"):
+            if digest := getattr(partition, field):
+                candidates = map(f"{digest}-{{}}".format, itertools.count())
+                identity = next(candidate for candidate in candidates if candidate not in used)
+                used.add(identity)
+                partition = replace(partition, **{field: identity})
         numbered.append(partition)
     return numbered
 

@@ -18,6 +18,7 @@ class NodeIdentity(msgspec.Struct, frozen=True):
     zone: str
     incarnation: str
     memory_byte_count: int | None = None
+    has_import_directory: bool = False
 
 
 class GetIdentity(Request[NodeIdentity], frozen=True):

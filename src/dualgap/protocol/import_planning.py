@@ -32,19 +32,36 @@ class SourceFile(msgspec.Struct, frozen=True):
 
 
 class SourceDescription(msgspec.Struct, frozen=True):
-    """What is known of a file or matrix before parsing. feature_count is 0 unless declared."""
+    """What is known of a file or matrix before parsing. feature_count is 0 unless declared.
+
+    revision is the ETag or version that an object had before it was hashed.
+    """
 
     name: str
     content_digest: Digest
     specification: FeatureSpecification
     estimated_row_count: int
     feature_count: int
+    revision: str | None = None
+
+
+class RowPrefix(msgspec.Struct, frozen=True, array_like=True):
+    """The hash of the first row_count rows of the stored partition with this identity.
+
+    byte_count is the size of its file if that ended within a line, and otherwise 0.
+    """
+
+    identity: str
+    row_count: int
+    digest: str
+    byte_count: int
 
 
 class PartitionPlan(msgspec.Struct, frozen=True):
     """How to store one source. Its blobs are put with stamp, and announced to leader_address.
 
     traffic_share is a lower bound on the share of the import's rows that its writer sends.
+    prefixes are those of the partitions that the source may have been before it grew.
     """
 
     source: SourceDescription
@@ -54,6 +71,7 @@ class PartitionPlan(msgspec.Struct, frozen=True):
     stamp: int
     leader_address: str = ""
     traffic_share: float = 0.0
+    prefixes: tuple[RowPrefix, ...] = ()
 
 
 def compute_identities(
@@ -74,6 +92,19 @@ def compute_identities(
     return identities
 
 
+def find_known_partitions(
+    sources: Sequence[SourceDescription], stored: Sequence[Partition], negative_sampling_rate: float
+) -> dict[int, Partition]:
+    """Return the stored partitions that have the content of a source, by source index."""
+    stored_by_content = {partition.identity.rpartition("-")[0]: partition for partition in stored}
+    known = {}
+    for index, identity in enumerate(compute_identities(sources, negative_sampling_rate)):
+        if partition := stored_by_content.get(identity.rpartition("-")[0]):
+            require_same_sampling_rate(sources[index].name, negative_sampling_rate, partition)
+            known[index] = partition
+    return known
+
+
 def plan_partitions(
     sources: Sequence[SourceDescription],
     stored: Sequence[Partition],
@@ -83,14 +114,9 @@ def plan_partitions(
     leader_address: str = "",
 ) -> dict[int, PartitionPlan]:
     """Return a plan for each source that is not among the stored partitions, by source index."""
-    stored_by_content = {partition.identity.rpartition("-")[0]: partition for partition in stored}
-    new_identities = {}
-    for index, identity in enumerate(compute_identities(sources, negative_sampling_rate)):
-        known = stored_by_content.get(identity.rpartition("-")[0])
-        if known is None:
-            new_identities[index] = identity
-        else:
-            require_same_sampling_rate(sources[index].name, negative_sampling_rate, known)
+    known = find_known_partitions(sources, stored, negative_sampling_rate)
+    identities = enumerate(compute_identities(sources, negative_sampling_rate))
+    new_identities = {index: identity for index, identity in identities if index not in known}
     if not new_identities:
         return {}
     row_counts = [partition.summary.row_count for partition in stored]

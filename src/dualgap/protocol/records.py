@@ -3,11 +3,13 @@
 from typing import ClassVar, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from dualgap.data.objective import Loss
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary
 from dualgap.protocol.default_gap import NOMINAL_GAP
+from dualgap.protocol.file_origins import PartitionOrigins, list_origin_workers
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.blob_messages import ProtectedStamps
 from dualgap.storage.digests import Digest
@@ -35,8 +37,10 @@ class Partition(msgspec.Struct, frozen=True):
     feature_count is the declared column count, at least summary.feature_count. rows_identity hashes
     the parsed rows, so it is equal for a recompressed copy. It is empty if there are no rows.
     workers had the file on their disks. It is empty if many had it, and None if it is not known to
-    have come from a worker. fingerprint identifies that file and volume_id its file system
-    (client/worker_volumes.py). volume_id is None if a client read the rows.
+    have come from a worker. fingerprint identifies the file that a worker read. volume_id is None
+    if a client read the rows. unterminated_byte_count is the size of a file that ended within a
+    line. predecessors are the identities that the file had before it grew. portable_identity
+    supplements a rows_identity that depends on the CPU.
     """
 
     identity: str
@@ -50,6 +54,9 @@ class Partition(msgspec.Struct, frozen=True):
     invalid_row_count: int = 0
     fingerprint: str = ""
     volume_id: str | None = ""
+    unterminated_byte_count: int = 0
+    predecessors: tuple[str, ...] = ()
+    portable_identity: str = ""
 
 
 class Dataset(msgspec.Struct, frozen=True):
@@ -57,12 +64,29 @@ class Dataset(msgspec.Struct, frozen=True):
 
     used_selectors has the arguments of earlier deletions with --partition. Each maps to the
     identities that had it as their file name and were not selected, so that a retry skips them.
+    origins has the workers' files in which imports last saw each partition.
     """
 
     record_version: ClassVar[int] = 2
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
     used_selectors: dict[str, tuple[str, ...]] = {}
+    origins: PartitionOrigins = {}
+
+    def replace_origins(self, origins: PartitionOrigins) -> "Dataset":
+        """Omit the origins of deleted partitions, and update the workers of the others."""
+        origins = {
+            part.identity: origins[part.identity]
+            for part in self.partitions
+            if part.identity in origins
+        }
+        partitions = tuple(
+            replace(part, workers=list_origin_workers(origins[part.identity]))
+            if part.identity in origins
+            else part
+            for part in self.partitions
+        )
+        return replace(self, partitions=partitions, origins=origins)
 
 
 class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -231,7 +255,7 @@ class Root(msgspec.Struct, frozen=True):
 
     name_response_counts maps the hash of a name to the response count after its last change. For
     other names that count is at most forgotten_name_bound, or with None the current count.
-    deleted_names has the hashes of recently deleted names.
+    deleted_names has the hashes of recently deleted names. file_workers have an import directory.
     """
 
     record_version: ClassVar[int] = 2
@@ -249,6 +273,7 @@ class Root(msgspec.Struct, frozen=True):
     name_response_counts: dict[int, int] = {}
     forgotten_name_bound: int | None = None
     deleted_names: tuple[int, ...] = ()
+    file_workers: tuple[str, ...] = ()
     leased_stamps: tuple[int, ...] = ()
 
     @property

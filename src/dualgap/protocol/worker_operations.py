@@ -10,6 +10,7 @@ from dualgap.data.metrics import MetricSums
 from dualgap.data.model_file import ModelMetadata
 from dualgap.data.specification import ReadOptions
 from dualgap.protocol.api import NodeStatus
+from dualgap.protocol.file_origins import FileOrigin
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.manifest import Block
 from dualgap.protocol.records import Partition, Version
@@ -23,22 +24,29 @@ POLL_SECONDS = 2.0
 class FileListing(msgspec.Struct, frozen=True):
     """File names are relative to the import directory.
 
-    stored_files are those of the request's stored_names that exist, in the same order. devices has
-    the number of the file system of every name in files and stored_files.
+    origins describes files, and the request's stored_origins that are unmodified. Of the others,
+    removed_files were removed or overwritten on a file system whose marker has recorded them, or in
+    an object store. A file that is unreadable or has no bytes left is in neither.
+    A client of release 0.2.0 needs an entry in devices for each of files.
     """
 
     files: tuple[SourceFile, ...] = ()
     missing_paths: tuple[str, ...] = ()
-    stored_files: tuple[SourceFile, ...] = ()
+    origins: tuple[FileOrigin, ...] = ()
+    removed_files: tuple[Digest, ...] = ()
     devices: dict[str, int] = {}
 
 
 class ListWorkerFiles(Request[FileListing | None], frozen=True):
-    """Each path is a file or directory, relative to the import directory or absolute within it."""
+    """Each path is a file or directory, relative to the import directory or absolute within it.
+
+    Only the worker node_id answers, because another can have taken its address.
+    """
 
     operation_id: str
     paths: tuple[str, ...]
-    stored_names: tuple[str, ...] = ()
+    node_id: str | None = None
+    stored_origins: tuple[FileOrigin, ...] = ()
 
 
 class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):

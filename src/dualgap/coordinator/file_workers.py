@@ -1,0 +1,44 @@
+"""Keeps the workers that an import must ask for files in the root, which outlasts the metadata."""
+
+from msgspec.structs import replace
+
+from dualgap.coordinator.term import Term
+from dualgap.errors import DualgapError
+from dualgap.protocol.records import Root
+from dualgap.storage.digests import Digest
+
+
+class FileWorkers:
+    def __init__(self, term: Term) -> None:
+        self._term = term
+        self._workers_by_dataset: dict[Digest, set[str]] = {}
+        term.registry.add_absent_workers(term.writer.root.file_workers)
+
+    async def commit_workers(self) -> None:
+        """Make root.file_workers the known workers that have an import directory."""
+
+        def set_workers(root: Root) -> Root:
+            members = self._term.registry.list_known_nodes()
+            node_ids = sorted(key for key in members if members[key].identity.has_import_directory)
+            is_unchanged = tuple(node_ids) == root.file_workers
+            return root if is_unchanged else replace(root, file_workers=tuple(node_ids))
+
+        writer = self._term.writer
+        if set_workers(writer.root) is not writer.root:
+            await writer.commit_change(set_workers)
+
+    async def has_imported_rows(self, node_id: str) -> bool:
+        """Whether a dataset has rows from the worker. One that cannot be read may have some."""
+        root, cached = self._term.writer.root, self._workers_by_dataset
+        for name, digest in root.datasets.items():
+            if digest not in cached:
+                try:
+                    dataset = await self._term.reader.read_dataset(root, name)
+                except DualgapError:
+                    return node_id in root.file_workers
+                cached[digest] = set[str]().union(
+                    *(part.workers or () for part in dataset.partitions),
+                    *(item.workers for origins in dataset.origins.values() for item in origins),
+                )
+        self._workers_by_dataset = {digest: cached[digest] for digest in root.datasets.values()}
+        return any(node_id in workers for workers in self._workers_by_dataset.values())

@@ -1,0 +1,42 @@
+"""Where the workers' files of a partition were last seen."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from dualgap.storage.digests import Digest
+
+# A file that more workers have is on a shared file system. Its origin names one more than this.
+MAX_RECORDED_WORKERS = 8
+
+
+class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One file on one disk. name is relative to the import directory, and has no links.
+
+    workers saw the file, and incarnation is that of the first. mount_point is the directory with
+    the marker of the file system (worker/volume_markers.py), or the URI of the import directory if
+    is_remote. directory_id identifies the first directory of name. modification_time is in
+    nanoseconds. is_lost means that an import found the file missing from a damaged volume.
+    """
+
+    name: str
+    fingerprint: Digest
+    workers: tuple[str, ...] = ()
+    incarnation: str = ""
+    modification_time: int = 0
+    mount_point: str = "."
+    directory_id: str = ""
+    is_remote: bool = False
+    is_lost: bool = False
+
+
+# By partition identity.
+PartitionOrigins = dict[str, tuple[FileOrigin, ...]]
+
+
+def list_origin_workers(origins: Iterable[FileOrigin]) -> tuple[str, ...]:
+    """Return the value of Partition.workers."""
+    groups = [origin.workers for origin in origins]
+    if any(len(group) > MAX_RECORDED_WORKERS for group in groups):
+        return ()
+    return tuple(sorted({node_id for group in groups for node_id in group}))

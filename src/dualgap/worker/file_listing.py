@@ -1,0 +1,163 @@
+"""Lists the files of an import directory, and checks those of earlier imports."""
+
+import functools
+import os
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path, PurePosixPath
+from typing import Any
+
+import psutil
+from msgspec.structs import replace
+
+from dualgap.data.listing import find_files, select_distinct_files, translate_errors
+from dualgap.data.locations import Location, RemotePath, parse_location
+from dualgap.errors import InvalidInputError, PermissionDeniedError
+from dualgap.ingest.source_files import inspect_file
+from dualgap.protocol.file_origins import FileOrigin
+from dualgap.protocol.import_planning import SourceFile
+from dualgap.protocol.worker_operations import FileListing, ListWorkerFiles
+from dualgap.storage.digests import Digest
+from dualgap.worker.volume_markers import identify_inode, record_files, select_recorded_files
+
+
+def locate_path(root: Any, name: str) -> Location:
+    """Refuse a name that leads out of root, through ".." or a symbolic link."""
+    path = parse_location(name)
+    if isinstance(path, RemotePath):
+        if not (isinstance(root, RemotePath) and path.origin == root.origin):
+            raise PermissionDeniedError(f"'{path}' is outside the import directory {root}")
+        path = root / str(path.path)  # With the worker's options, never the caller's.
+    else:
+        path = root / str(path)
+    try:
+        is_inside = path.resolve().is_relative_to(root.resolve())
+    except (OSError, RuntimeError, ValueError) as error:
+        raise InvalidInputError(f"cannot resolve path {name!r}: {error}") from error
+    if not is_inside:
+        raise PermissionDeniedError(f"{name!r} is outside the import directory")
+    return path
+
+
+def create_listing(directory: Location, request: ListWorkerFiles, incarnation: str) -> FileListing:
+    root: Any = directory.resolve()
+    inspector = _FileInspector(root)
+    found: list[Location] = []
+    missing_paths, requested_directories = [], set()
+
+    def require_inside(path: Any) -> None:
+        if isinstance(path, Path) and path.is_symlink():
+            locate_path(root, str(path.relative_to(root)))
+
+    for name in request.paths:
+        path: Any = locate_path(root, name).resolve()
+        with translate_errors(path):
+            children = find_files(path, require_inside) if path.exists() else []
+        found += children
+        if not children:
+            missing_paths.append(name)
+        requested_directories.add(path.relative_to(root).parts[:1])
+    paths: list[Any] = select_distinct_files(found)
+    files = tuple(
+        replace(inspector.inspect_path(path.resolve()), name=str(path.relative_to(root)))
+        for path in paths
+    )
+    origins = [inspector.create_origin(path.resolve()) for path in paths]
+    absent, listed = [], {file.fingerprint for file in files}
+    for origin in (item for item in request.stored_origins if item.fingerprint not in listed):
+        with suppress(InvalidInputError, PermissionDeniedError):  # An error proves nothing.
+            path = locate_path(root, origin.name).resolve()
+            file = inspector.find_file(path)
+            if file and file.fingerprint == origin.fingerprint:
+                origins.append(inspector.create_origin(path))
+            elif not file or file.byte_count:
+                # A directory that has left the window may be removed with its files.
+                is_requested = PurePosixPath(origin.name).parts[:1] in requested_directories
+                if inspector.find_mount_point(path.parents[0]) == origin.mount_point and not (
+                    is_requested
+                    and inspector.identify_directory(origin.name) != origin.directory_id
+                ):
+                    absent.append(origin)
+    current = {origin.fingerprint: replace(origin, incarnation=incarnation) for origin in origins}
+    if isinstance(root, Path):
+        absent = _update_markers(root, current.values(), absent)
+    return FileListing(
+        files,
+        tuple(missing_paths),
+        tuple(current.values()),
+        tuple(origin.fingerprint for origin in absent),
+        {file.name: 0 for file in files},
+    )
+
+
+def _update_markers(
+    root: Path, current: Iterable[FileOrigin], absent: list[FileOrigin]
+) -> list[FileOrigin]:
+    """Record the current files, and return the absent ones that were recorded."""
+
+    def group_paths(origins: Iterable[FileOrigin]) -> dict[Path, dict[Digest, Path]]:
+        groups = defaultdict[Path, dict[Digest, Path]](dict)
+        for origin in origins:
+            groups[root / origin.mount_point][origin.fingerprint] = root / origin.name
+        return groups
+
+    recorded = set[Digest]()
+    for directory, paths in group_paths(absent).items():
+        recorded |= select_recorded_files(directory, set(paths))
+    for directory, paths in group_paths(current).items():
+        record_files(directory, paths)
+    return [origin for origin in absent if origin.fingerprint in recorded]
+
+
+class _FileInspector:
+    """Its methods take paths without links under root, and read each file once."""
+
+    def __init__(self, root: Any) -> None:
+        self._root = root
+        self._mount_points = {Path(item.mountpoint) for item in psutil.disk_partitions(all=True)}
+        self.inspect_path = functools.cache(self._inspect_path)
+        self.find_mount_point = functools.cache(self._find_mount_point)
+        self._identify_inode = functools.cache(identify_inode)
+
+    def find_file(self, path: Location) -> SourceFile | None:
+        with translate_errors(path):
+            try:
+                path.stat()
+            except (FileNotFoundError, NotADirectoryError):
+                return None
+            return self.inspect_path(path) if path.is_file() else None
+
+    def create_origin(self, path: Location) -> FileOrigin:
+        file = self.inspect_path(path)
+        with translate_errors(path):
+            return FileOrigin(
+                file.name,
+                file.fingerprint,
+                modification_time=path.stat().st_mtime_ns if isinstance(path, Path) else 0,
+                mount_point=self.find_mount_point(path.parents[0]),
+                directory_id=self.identify_directory(file.name),
+                is_remote=isinstance(path, RemotePath),
+            )
+
+    def identify_directory(self, name: str) -> str:
+        """Identify the first directory of name. An object store has no directories."""
+        directory, separator, _ = name.partition("/")
+        if separator and isinstance(self._root, Path):
+            with suppress(OSError):
+                return self._identify_inode(self._root / directory)
+            return "missing"
+        return ""
+
+    def _inspect_path(self, path: Any) -> SourceFile:
+        return inspect_file(path, str(path.relative_to(self._root)))
+
+    def _find_mount_point(self, directory: Location) -> str:
+        """The mount table has bind mounts, and os.path.ismount finds Btrfs subvolumes."""
+        if isinstance(directory, RemotePath):
+            return str(self._root)
+        if self._root not in directory.parents:
+            return "."
+        if directory in self._mount_points or os.path.ismount(directory):
+            return str(directory.relative_to(self._root))
+        return self.find_mount_point(directory.parent)

@@ -1,0 +1,90 @@
+"""The rows that a file had before it grew count once."""
+
+import gzip
+
+import pytest
+
+from dualgap.data.readers import read_rows
+from dualgap.data.row_digest import RowHasher
+from dualgap.data.rows import slice_rows
+from dualgap.data.specification import ReadOptions
+from dualgap.errors import ConflictError
+from dualgap.ingest.row_prefixes import hash_prefixes
+from tests.client.worker_disks import format_rows, write_rows
+
+LINES = format_rows(1000).splitlines(keepends=True)
+
+
+def write_lines(path, row_count):
+    path.write_bytes(b"".join(LINES[:row_count]))
+    return path
+
+
+@pytest.fixture
+def import_files(shared_client, tmp_path, unique_name):
+    def run_import(path=tmp_path, **options):
+        shared_client.import_files(unique_name, path, **options)
+        partitions = shared_client.get_dataset(unique_name).partitions
+        return [part.summary.row_count for part in partitions]
+
+    return run_import
+
+
+def test_grown_file_supersedes_its_partition(import_files, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for row_count, path in ((600, tmp_path), (601, "log"), (1000, tmp_path)):
+        write_lines(tmp_path / "log", row_count)
+        assert import_files(path) == [row_count]
+    write_lines(tmp_path / "log", 600)
+    assert import_files() == [1000]
+    assert import_files(replace=True) == [600]
+
+
+@pytest.mark.parametrize("missing_byte_count", [1, 3])
+@pytest.mark.parametrize("row_count", [600, 1000])
+def test_file_that_ended_within_a_line(import_files, tmp_path, missing_byte_count, row_count):
+    (tmp_path / "log").write_bytes(b"".join(LINES[:600])[:-missing_byte_count])
+    assert import_files() == [600]
+    write_lines(tmp_path / "log", row_count)
+    assert import_files() == import_files() == [row_count]
+
+
+def test_file_that_grew_before_its_rotation(import_files, tmp_path):
+    write_lines(tmp_path / "log", 600)
+    import_files()
+    (tmp_path / "log.1.gz").write_bytes(gzip.compress(b"".join(LINES)))
+    write_rows(tmp_path / "log", 700)
+    assert import_files() == [700, 1000]
+
+
+def test_reused_name_adds_a_partition(import_files, tmp_path):
+    for last_line in (b"1 1:1", b"1 2:1 3:1"):
+        (tmp_path / "log").write_bytes(b"".join(LINES[:5]) + last_line)
+        import_files()
+    write_rows(tmp_path / "log", 7)
+    assert import_files() == [6, 6, 7]
+
+
+def test_grown_file_keeps_its_sampling_rate(import_files, tmp_path):
+    import_files(write_lines(tmp_path / "log", 600), negative_sampling_rate=0.5)
+    with pytest.raises(ConflictError, match="negative_sampling_rate"):
+        import_files(write_lines(tmp_path / "log", 1000))
+
+
+@pytest.mark.parametrize("replace", [False, True])
+def test_copy_on_another_worker_may_lag(disks, replace):
+    for row_counts in ((600, 600), (1000, 600), (1000, 600), (1000, 1000)):
+        for node_id, row_count in zip("ab", row_counts, strict=True):
+            write_lines(disks / node_id / "logs/log", row_count)
+        assert disks.import_files(replace=replace) == [max(row_counts)]
+
+
+def test_prefix_digests_do_not_depend_on_batches(tmp_path):
+    (rows,) = read_rows(write_rows(tmp_path / "log", 12), ReadOptions())
+    batches, digests = [slice_rows(rows, start, start + 4) for start in (0, 4, 8)], {}
+    assert len(list(hash_prefixes(batches, {1, 4, 5, 6, 12, 13}, digests))) == 3
+    assert list(digests) == [1, 4, 5, 6]
+    for row_count, digest in digests.items():
+        hasher = RowHasher()
+        hasher.add_rows(slice_rows(rows, 0, row_count))
+        assert digest == hasher.get_digest()

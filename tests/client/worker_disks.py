@@ -1,0 +1,93 @@
+"""A cluster whose workers have their own import directories."""
+
+import shutil
+import subprocess
+from contextlib import contextmanager
+from itertools import chain
+
+from dualgap import Client, LocalCluster
+from dualgap.cluster.ports import PortReservations
+from dualgap.cluster.settings import format_sqlite_endpoint
+from tests.helpers import DUALGAP_COMMAND, wait_until
+
+NODE_IDS = "a", "b", "c"
+
+
+def format_rows(row_count):
+    """The rows differ from those of every other row_count, which therefore identifies them."""
+    return "".join(f"{index % 2} {index}:{row_count}\n" for index in range(row_count)).encode()
+
+
+def write_rows(path, row_count):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(format_rows(row_count))
+    return path
+
+
+class WorkerDisks:
+    def __init__(self, cluster, client, directory):
+        self.cluster, self.client, self.directory = cluster, client, directory
+        self.dataset = ""
+        self.addresses, self.processes = {}, {}
+        self._reservations = PortReservations()
+
+    def __truediv__(self, name):
+        return self.directory / name
+
+    def reset_disks(self, dataset):
+        self.dataset = dataset
+        for node_id in NODE_IDS:
+            self.replace_disk(node_id)
+
+    def replace_disk(self, node_id):
+        shutil.rmtree(self / node_id, ignore_errors=True)
+        (self / node_id / "logs").mkdir(parents=True)
+
+    def start_worker(self, node_id, disk=None, address=None):
+        address = address or f"127.0.0.1:{self._reservations.reserve_unused_port()}"
+        options = {
+            "--node-id": node_id,
+            "--data-directory": self / f"data-{node_id}",
+            "--import-directory": self / (disk or node_id),
+            "--listen": address,
+            "--metadata-endpoints": format_sqlite_endpoint(self.cluster.directory),
+        }
+        command = [*DUALGAP_COMMAND, "worker", *chain(*options.items())]
+        self.addresses[node_id], self.processes[node_id] = address, subprocess.Popen(command)
+        wait_until(lambda: (node_id, address) in self._list_live_nodes())
+
+    def stop_worker(self, node_id):
+        self.processes[node_id].kill()
+        self.processes.pop(node_id).wait()
+        wait_until(lambda: (node_id, self.addresses[node_id]) not in self._list_live_nodes())
+
+    def import_files(self, paths="logs", replace=True):
+        """Return the sorted row counts of the dataset's partitions."""
+        self.client.import_files(self.dataset, paths, on_workers=True, replace=replace)
+        return self.list_row_counts()
+
+    def list_row_counts(self):
+        partitions = self.client.get_dataset(self.dataset).partitions
+        return sorted(part.summary.row_count for part in partitions if part.summary.row_count)
+
+    def _list_live_nodes(self):
+        nodes = self.client.get_status().nodes
+        return [(node.node_id, node.address) for node in nodes if node.is_live]
+
+
+@contextmanager
+def start_worker_disks(directory):
+    with (
+        LocalCluster.start(directory / "cluster", 1) as cluster,
+        Client(cluster.urls, retry_timeout=60) as client,
+    ):
+        disks = WorkerDisks(cluster, client, directory)
+        disks.reset_disks("logs")
+        try:
+            for node_id in NODE_IDS:
+                disks.start_worker(node_id)
+            yield disks
+        finally:
+            for process in disks.processes.values():
+                process.kill()
+                process.wait()

@@ -1,0 +1,46 @@
+"""The workers that an import must ask for files stay listed while absent, in the simulator."""
+
+import asyncio
+
+from dualgap.node.leader_link import get_registration_key
+from dualgap.protocol import api
+from dualgap.protocol.file_origins import FileOrigin
+from tests.node.test_node_registry import list_absent_nodes, restart_leader
+from tests.node.test_node_registry import simulation as simulation
+from tests.simulation.runner import wait_until
+
+
+def test_worker_stays_listed_without_its_registration(simulation):
+    cluster = simulation.cluster
+
+    async def lose_registration():
+        await asyncio.sleep(5.0)
+        cluster.machines["worker-1"].begin_outage(loses_power=False)
+        cluster.metadata.put_value(get_registration_key("worker", "worker-1"), None)
+        restart_leader(cluster)
+        await asyncio.sleep(10.0)
+        assert await list_absent_nodes(simulation) == ["worker-1"]
+
+    simulation.run_scenario(lose_registration)
+
+
+def test_worker_with_imported_rows_expires_only_if_drained(simulation):
+    client = simulation.client
+
+    async def stop_workers():
+        await wait_until(lambda: simulation.history.states[-1].datasets)
+        name, dataset = next(iter((await client.send_request(api.ListDatasets())).items()))
+        origins = {dataset.partitions[0].identity: (FileOrigin("log", "0" * 32, ("worker-1",)),)}
+        lease = await client.send_request(api.OpenImport("lease"))
+        await client.send_change(
+            api.AddPartitions(name, dataset.specification, (), lease.stamp, origins=origins)
+        )
+        for node_id in ("worker-1", "worker-2"):
+            simulation.cluster.machines[node_id].begin_outage(loses_power=False)
+        await asyncio.sleep(60.0)
+        assert await list_absent_nodes(simulation) == ["worker-1"]
+        await client.send_change(api.DrainNode("worker-1"))
+        await asyncio.sleep(5.0)
+        assert await list_absent_nodes(simulation) == []
+
+    simulation.run_scenario(stop_workers)
