@@ -20,6 +20,7 @@ from dualgap.node.dataset_evaluation import validate_dataset
 from dualgap.protocol import api, transitions
 from dualgap.protocol.candidates import get_candidate_options, list_candidates
 from dualgap.protocol.duplicates import remove_duplicates
+from dualgap.protocol.planning import compute_weight_sum
 from dualgap.protocol.records import (
     Candidate,
     Dataset,
@@ -166,10 +167,7 @@ class Operations:
             specification = datasets[options.datasets[0]].specification
             holdout = await self._reader.read_dataset(root, name)
             validate_dataset(name, holdout, specification, options.loss)
-            partitions = (part for dataset in datasets.values() for part in dataset.partitions)
-            candidates = list_candidates(
-                options, sum(part.summary.weight_sum for part in partitions)
-            )
+            candidates = list_candidates(options, compute_weight_sum(options, datasets))
             first_options = get_candidate_options(options, candidates[0])
             held_datasets = {key: root.datasets[key] for key in (*datasets, name)}
         with self._writer.hold_stamp() as stamp:
