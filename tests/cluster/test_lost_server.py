@@ -9,7 +9,7 @@ from tests.client.problems import create_problem
 from tests.helpers import wait_until
 
 
-def test_cluster_resumes_when_the_absent_witness_is_declared_lost():
+def test_cluster_resumes_when_the_absent_witness_is_declared_lost(capsys):
     with LocalCluster.start(None, 1, server_count=3, metadata="etcd") as cluster:
         command = ["node", "declare-lost", "server-1", "--cluster", ",".join(cluster.urls)]
         with Client(cluster.urls, retry_timeout=60) as client:
@@ -29,5 +29,6 @@ def test_cluster_resumes_when_the_absent_witness_is_declared_lost():
 
         wait_until(lambda: "dualgap node declare-lost server-1" in get_status_error())
         assert main(command) == 0
+        assert "only server-1 stored are lost" in capsys.readouterr().err
         with Client(cluster.urls, retry_timeout=60) as client:
             assert client.train_model("model", "rows").certified

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from dualgap.consensus.mark_file import MarkFile, WitnessState
 from dualgap.consensus.root_record import (
     INITIAL_POINTER,
     INITIAL_RECORD,
@@ -12,7 +13,6 @@ from dualgap.consensus.root_record import (
     Witness,
 )
 from dualgap.consensus.root_register import ROOT_KEY, read_root_record
-from dualgap.consensus.witness import MarkFile
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.storage.records import encode_record
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
@@ -362,13 +362,13 @@ async def test_recovery_adopts_a_rolled_back_change_of_witnesses_that_has_a_majo
 def test_torn_mark_write_keeps_the_previous_mark():
     disk = MemoryDisk()
     first = INITIAL_RECORD.derive_record(RootPointer(1, "first"), ())
-    MarkFile(disk).save_mark(first)
+    MarkFile(disk).save_state(WitnessState(first))
     for _ in range(2):
         file = MarkFile(disk)
-        assert file.load_mark() == first
-        file.save_mark(first.derive_record(RootPointer(2, "second"), ()))
+        assert file.load_state().mark == first
+        file.save_state(WitnessState(first.derive_record(RootPointer(2, "second"), ())))
         disk.corrupt_bytes(b"second")
-    assert MarkFile(disk).load_mark() == first
+    assert MarkFile(disk).load_state().mark == first
 
 
 class RegisterHistory:

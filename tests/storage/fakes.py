@@ -140,7 +140,14 @@ class MemoryCluster:
         disk = self.disks[address] = disk or self.disks[address].copy_durable_state()
         router = self.routers[address] = Router()
         tasks = self.tasks[address] = TaskSet()
-        marks = WitnessService(node_id, disk, router, self.metadata, blobs := self.create_client())
+        marks = WitnessService(
+            node_id,
+            str(len(self.clients)),
+            disk,
+            router,
+            self.metadata,
+            blobs := self.create_client(),
+        )
         tasks.start_task(BlobService(node_id, disk, router, blobs, lambda stamp: None).run())
         tasks.start_task(marks.run())
         self.servers[address] = ServerInfo(node_id, address, "")

@@ -3,7 +3,6 @@
 from collections.abc import Iterable
 
 import msgspec
-from msgspec.structs import replace
 
 from dualgap.storage.digests import Digest
 from dualgap.transport.calls import Request
@@ -15,6 +14,17 @@ class RootPointer(msgspec.Struct, frozen=True):
 
 
 INITIAL_POINTER = RootPointer(0, None)
+# A counter and the unique id of a process, as in Paxos.
+Ballot = tuple[int, str]
+NO_BALLOT: Ballot = (0, "")
+# By witness id, the number of its last catch-up, and the process that performed it.
+Generations = dict[str, Ballot]
+
+
+def merge_generations(first: Generations, second: Generations) -> Generations:
+    """Return the higher generation of each witness. Neither argument changes."""
+    higher = {key: value for key, value in second.items() if value > first.get(key, NO_BALLOT)}
+    return first | higher if higher else first
 
 
 class Witness(msgspec.Struct, frozen=True, array_like=True):
@@ -39,14 +49,14 @@ def count_optional_peers(witnesses: tuple[Witness, ...]) -> int:
 class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """revision increases by 1 with each change of the pointer or of the witnesses.
 
-    A record is *marked* once a majority of witnesses, and of outgoing_witnesses if any, has
-    stored it. A witness stores at most one record per revision, and a record is only derived from
-    a marked one. Marked records therefore form one chain, even if the store is rolled back, and
-    previous_pointer, the pointer of the preceding revision, is committed. The one exception is
-    repeat_record, whose result has previous_pointer == pointer.
+    Each revision is one instance of Paxos, whose acceptors are the witnesses. A record is *marked*
+    once a majority of witnesses, and of outgoing_witnesses if any, has voted for it. The marked
+    records of one revision differ only in ballot, and a record is only derived from a marked one.
+    Marked records therefore form one chain, even if the store is rolled back, and previous_pointer,
+    the pointer of the preceding revision, is committed unless it equals pointer.
 
-    cluster_id is set by the first commit. A swap compares encodings, so an empty one must remain
-    omitted, as in the records of release 0.1.0.
+    cluster_id is set by the first commit. A cluster's first record has no ballot. A swap compares
+    encodings, so both defaults must remain omitted, as in the records of earlier releases.
     """
 
     revision: int
@@ -55,6 +65,12 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     witnesses: tuple[Witness, ...] = msgspec.field(name="holders")
     outgoing_witnesses: tuple[Witness, ...] = msgspec.field(name="outgoing_holders")
     cluster_id: str = ""
+    ballot: Ballot = NO_BALLOT
+
+    @property
+    def rank(self) -> tuple[int, Ballot]:
+        """A record supersedes those of lower rank. Only records without a ballot can tie."""
+        return self.revision, self.ballot
 
     @property
     def all_witnesses(self) -> tuple[Witness, ...]:
@@ -69,42 +85,59 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     def derive_record(self, pointer: RootPointer, witnesses: tuple[Witness, ...]) -> "RootRecord":
         outgoing_witnesses = () if witnesses == self.witnesses else self.witnesses
         return RootRecord(
-            self.revision + 1, pointer, self.pointer, witnesses, outgoing_witnesses, self.cluster_id
+            self.revision + 1,
+            pointer,
+            self.pointer,
+            witnesses,
+            outgoing_witnesses,
+            self.cluster_id,
+            self.ballot,
         )
-
-    def repeat_record(self) -> "RootRecord":
-        """Propose the same state in the next revision, because none of this one can be marked."""
-        return replace(self, revision=self.revision + 1, previous_pointer=self.pointer)
 
 
 INITIAL_RECORD = RootRecord(0, INITIAL_POINTER, INITIAL_POINTER, (), ())
 
 
 def select_newest(records: Iterable[RootRecord]) -> RootRecord:
-    """Return the first record that has the highest revision."""
-    return max(records, key=lambda record: record.revision)
+    """Return the first record that has the highest rank."""
+    return max(records, key=lambda record: record.rank)
 
 
 class MarkReply(msgspec.Struct, frozen=True):
     """peek_count is the number of PeekMark requests that the server has answered.
 
-    lost_node_ids are the witnesses that were declared lost since the server last voted.
+    lost_node_ids are the witnesses that were declared lost since the server last voted. generation
+    is that of this process's last catch-up: its reply is void if another one names a higher one.
+    is_vote is false if mark was copied in a catch-up, although its ballot is below promised_ballot.
     """
 
     node_id: str
     mark: RootRecord
     peek_count: int
     lost_node_ids: tuple[str, ...]
+    promised_ballot: Ballot = NO_BALLOT
+    is_vote: bool = True
+    generation: Ballot = NO_BALLOT
+    generations: Generations = {}
 
 
 class RaiseMark(Request[MarkReply], frozen=True):
-    """Store record durably if its revision exceeds the mark's, and return the resulting mark."""
+    """Store record durably if it supersedes the mark and breaks no promise, and return the mark.
+
+    Afterwards, vote for no record with a ballot below promised_ballot. witness_id is the witness
+    that the caller takes the server for, by default the server's own node id.
+    """
 
     record: RootRecord
+    promised_ballot: Ballot = NO_BALLOT
+    witness_id: str = ""
+    generations: Generations = msgspec.field(default_factory=dict)
 
 
 class PeekMark(Request[MarkReply], frozen=True):
-    """Return the stored mark, even if the server has not caught up since it started."""
+    """Store generations, and return the mark, even if the server has not caught up."""
+
+    generations: Generations = msgspec.field(default_factory=dict)
 
 
 class SkipHolder(Request[None], frozen=True):

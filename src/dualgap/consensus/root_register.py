@@ -51,8 +51,8 @@ async def _retry_operation(operation: Callable[[], Awaitable[Result]]) -> tuple[
     while True:
         try:
             return await operation(), is_retry
-        except UnavailableError:
-            if get_loop_time() >= deadline:
+        except UnavailableError as error:
+            if get_loop_time() >= deadline or isinstance(error, SplitVoteError):
                 raise
         is_retry = True
         await asyncio.sleep(RETRY_INTERVAL)
@@ -63,7 +63,8 @@ class RootRegister:
 
     With replica_count = 1 there are no witnesses, and every stored record counts as marked. All
     servers then keep the last commit, and refuse to start with a store that lacks it.
-    The first commit of a cluster gives it new_cluster_id.
+    The first commit of a cluster gives it new_cluster_id, which no other register may have,
+    because it also distinguishes this one's ballots.
     """
 
     def __init__(self, metadata: MetadataStore, blobs: BlobClient, new_cluster_id: str) -> None:
@@ -77,6 +78,8 @@ class RootRegister:
         self._write_lock = asyncio.Lock()
         self._marked_record: RootRecord | None = None  # None while the stored one is unknown.
         self._newest_marked = INITIAL_RECORD
+        # Once this record is marked, its votes are also promises for one proposal of a successor.
+        self._last_proposal: RootRecord | None = None
 
     @property
     def cluster_id(self) -> str:
@@ -106,7 +109,7 @@ class RootRegister:
         """
         async with self._write_lock:
             base = self._marked_record
-            if base is None or base.pointer != expected:
+            if base is None or base.pointer != expected or self._needs_ballot(base):
                 base = await self._recover_record()
             while base.pointer == expected:
                 record = base.derive_record(new, base.witnesses)
@@ -126,7 +129,7 @@ class RootRegister:
 
     async def require_all_witnesses(self) -> None:
         """Raise UnavailableError unless every witness votes. A restarted one then catches up."""
-        await self._marks.require_all_votes(self._newest_marked)
+        await self._marks.require_all_votes(await read_root_record(self._metadata))
 
     async def declare_witness_lost(self, node_id: str) -> None:
         """Apply an operator's decision that a witness will not return with its disk."""
@@ -142,6 +145,14 @@ class RootRegister:
                 latest = self._marked_record
                 # Recovery is unnecessary if a concurrent commit explains the difference.
                 base = await self._recover_record() if latest is None or latest is base else latest
+        if self._marks.highest_ballot > base.ballot:
+            # A failed candidate's promise would keep restarted witnesses from voting for base.
+            async with self._write_lock:
+                if self._marked_record is base:
+                    await self._commit_record(
+                        base, base.derive_record(base.pointer, base.witnesses)
+                    )
+            return
         now = get_loop_time()
         witnesses = self._selector.select_witnesses(
             base.witnesses, self._blobs.server_set.servers, now
@@ -149,7 +160,7 @@ class RootRegister:
         if witnesses == base.witnesses and not base.outgoing_witnesses:
             # In an idle cluster, a restarted witness must catch up while its peers still answer.
             with contextlib.suppress(UnavailableError):
-                await self.require_all_witnesses()
+                await self._marks.require_all_votes(base)
             return
         # A new witness must read its peers before it votes.
         marks = await self._marks.peek_marks(witness.address for witness in witnesses)
@@ -206,9 +217,21 @@ class RootRegister:
             await self._metadata.swap_value(ROOT_KEY, value, encode_record(record))
         )
 
+    def _needs_ballot(self, base: RootRecord) -> bool:
+        is_promised = base == self._last_proposal and self._marks.highest_ballot == base.ballot
+        return self._has_marks and not is_promised
+
     async def _commit_record(self, base: RootRecord, record: RootRecord) -> bool:
         """Store and mark record. Return False if it certainly was not stored."""
-        self._marked_record = None
+        self._marked_record, ballot = None, base.ballot
+        if self._needs_ballot(base):
+            (ballot, newest), _ = await _retry_operation(
+                lambda: self._marks.prepare_ballot(base, self._new_cluster_id)
+            )
+            if newest.revision > base.revision:
+                await self._swap_record(base, newest)
+                return False
+        record = self._last_proposal = replace(record, ballot=ballot)
         stored, is_retry = await _retry_operation(lambda: self._swap_record(base, record))
         if stored != record and not is_retry:
             return False
@@ -231,7 +254,9 @@ class RootRegister:
             try:
                 successor = await self._raise_marks(record)
             except SplitVoteError:
-                successor = record.repeat_record()
+                ballot, successor = await self._marks.prepare_ballot(record, self._new_cluster_id)
+                if successor.revision == record.revision:
+                    successor = self._last_proposal = replace(successor, ballot=ballot)
             except UnavailableError:
                 # The store may have been rolled back to before its current witnesses were chosen.
                 successor = await self._search_servers(record)

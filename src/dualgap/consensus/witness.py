@@ -1,55 +1,38 @@
 """A server's copy of the high-water mark, which exposes a rollback of the metadata store."""
 
 import asyncio
+import contextlib
 import logging
 
 from dualgap.concurrency import run_disk_operation
+from dualgap.consensus.mark_file import MarkFile, WitnessState
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_record import (
     INITIAL_RECORD,
+    NO_BALLOT,
+    Ballot,
+    Generations,
     MarkReply,
     PeekMark,
     RaiseMark,
     RootRecord,
     SkipHolder,
     count_optional_peers,
+    merge_generations,
     select_newest,
 )
 from dualgap.consensus.root_register import read_root_record
-from dualgap.consensus.witness_client import WitnessClient, describe_absent_witness
+from dualgap.consensus.witness_client import PEEK_TIMEOUT, WitnessClient, describe_absent_witness
 from dualgap.errors import ConflictError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.disk import Disk
-from dualgap.storage.record_files import read_record_file, write_record_file
 from dualgap.tasks import Batcher
 from dualgap.transport.calls import Router
 
 logger = logging.getLogger(__name__)
 
-SLOT_NAMES = ("mark-0", "mark-1")
 CATCH_UP_RETRY_INTERVAL = 0.1
 CATCH_UP_WAIT_TIMEOUT = 1.0
-
-
-class MarkFile:
-    """Overwrites two files alternately: a torn write keeps the previous mark, and a write needs
-    one fdatasync and no free space. Methods block."""
-
-    def __init__(self, disk: Disk) -> None:
-        self._disk = disk
-        self._next_slot_index = 0
-
-    def load_mark(self) -> RootRecord:
-        mark = INITIAL_RECORD
-        for index, name in enumerate(SLOT_NAMES):
-            record = read_record_file(self._disk, name, RootRecord)
-            if record is not None and record.revision > mark.revision:
-                mark, self._next_slot_index = record, 1 - index
-        return mark
-
-    def save_mark(self, mark: RootRecord) -> None:
-        write_record_file(self._disk, SLOT_NAMES[self._next_slot_index], mark)
-        self._next_slot_index = 1 - self._next_slot_index
 
 
 class WitnessService:
@@ -58,16 +41,29 @@ class WitnessService:
     A server cannot tell whether its disk is current, so after every start it reads the marks of
     its peers before it answers RaiseMark. Silent peers beyond count_optional_peers may have the
     only copies of the newest mark, so no timeout ends that wait: only an operator's decision does.
+
+    A catch-up gives the peers a new generation of this witness. That voids the votes of any other
+    process that acts as this witness, until it has caught up in its turn.
     """
 
     def __init__(
-        self, node_id: str, disk: Disk, router: Router, metadata: MetadataStore, blobs: BlobClient
+        self,
+        node_id: str,
+        incarnation: str,
+        disk: Disk,
+        router: Router,
+        metadata: MetadataStore,
+        blobs: BlobClient,
     ) -> None:
         self._node_id = node_id
         self._file = MarkFile(disk)
         self._metadata = metadata
         self._client = WitnessClient(blobs)
-        self._mark = INITIAL_RECORD
+        self._state = WitnessState()
+        self._is_vote = True
+        self._witness_ids = {node_id}
+        self._generations: Generations = {}
+        self._generation, self._next_generation = NO_BALLOT, (1, incarnation)
         self._newest_requested = INITIAL_RECORD
         self._peek_count = 0
         self._lost_node_ids: tuple[str, ...] = ()
@@ -75,30 +71,28 @@ class WitnessService:
         self._loaded = asyncio.Event()
         self._requested = asyncio.Event()
         self._caught_up = asyncio.Event()
-        self._writes = Batcher(self._store_newest)
+        self._writes = Batcher(self._store_changes)
         router.add_handler(RaiseMark, self._raise_mark)
         router.add_handler(PeekMark, self._peek_mark)
         router.add_handler(SkipHolder, self._skip_witness)
 
     async def run(self) -> None:
-        self._mark = await run_disk_operation(self._file.load_mark)
+        self._state = await run_disk_operation(self._file.load_state)
+        self._generations = self._state.generations
         self._loaded.set()
-        await self._requested.wait()
-        while not self._caught_up.is_set():
+        while True:
+            await self._requested.wait()
             try:
-                await self._writes.submit_item(await self._read_peers())
-                self._caught_up.set()
+                await self._catch_up()
             except UnavailableError as error:
                 if str(error) != self._catch_up_error:
                     logger.warning("mark_catch_up_delayed error=%r", str(error))
                 self._catch_up_error = str(error)
                 await asyncio.sleep(CATCH_UP_RETRY_INTERVAL)
-        logger.info("mark_caught_up sequence=%d", self._mark.pointer.sequence)
-        await asyncio.Future()
 
     @property
     def has_mark(self) -> bool:
-        return self._mark != INITIAL_RECORD
+        return self._state.mark != INITIAL_RECORD
 
     async def verify_history(self) -> None:
         """Raise ConflictError, which ends the server, if the cluster lacks a commit of its mark.
@@ -106,7 +100,7 @@ class WitnessService:
         Raises UnavailableError while a rollback of etcd may explain that.
         """
         await self._loaded.wait()
-        mark = self._mark
+        mark = self._state.mark
         stored = await read_root_record(self._metadata)
         difference = (
             f"server {self._node_id} has the commit with sequence={mark.pointer.sequence}, which "
@@ -127,9 +121,26 @@ class WitnessService:
                 raise ConflictError(f"{difference}, as its witnesses confirm. {restore_remedy}")
             raise UnavailableError(f"{difference}, and no leader has restored it")
 
-    async def _read_peers(self) -> RootRecord:
-        """Return the newest mark, following changes of the witnesses to the current ones."""
-        records = [self._mark]
+    def _get_highest_generation(self) -> Ballot:
+        return max(self._generations.get(key, NO_BALLOT) for key in self._witness_ids)
+
+    async def _catch_up(self) -> None:
+        """Make one attempt. It fails if a peer knows a higher generation of this witness."""
+        if (highest := self._get_highest_generation()) > self._next_generation:
+            self._next_generation = highest[0] + 1, self._next_generation[1]
+        announced = dict.fromkeys(sorted(self._witness_ids), self._next_generation)
+        self._merge_generations(announced)
+        await self._writes.submit_item(await self._read_peers(PeekMark(announced)))
+        is_highest = self._get_highest_generation() == self._next_generation
+        if is_highest and announced.keys() == self._witness_ids:
+            self._generation = self._next_generation
+            self._requested.clear()
+            self._caught_up.set()
+            logger.info("mark_caught_up sequence=%d", self._state.mark.pointer.sequence)
+
+    async def _read_peers(self, request: PeekMark) -> WitnessState:
+        """Return the newest mark and promise, following changes of the witnesses."""
+        records, promised_ballot = [self._state.mark], NO_BALLOT
         queried: list[str] = []
         while True:
             # Stored marks precede the requested record, which may be a fork of equal revision.
@@ -137,13 +148,16 @@ class WitnessService:
             peers = [witness for witness in newest.witnesses if witness.node_id != self._node_id]
             addresses = [self._client.resolve_address(witness) for witness in peers]
             if addresses == queried:
-                return await self._resolve_fork(newest, records)
-            marks = await self._client.peek_marks(addresses)
-            records += marks.values()
+                return WitnessState(await self._resolve_fork(newest, records), promised_ballot)
+            replies = await self._client.call_servers(addresses, request, PEEK_TIMEOUT)
+            for reply in replies.values():
+                records.append(reply.mark)
+                promised_ballot = max(promised_ballot, reply.promised_ballot)
+                self._merge_generations(reply.generations)
             queried = addresses
             if select_newest([newest, *records]).witnesses != newest.witnesses:
                 continue
-            silent = [item for item in zip(peers, addresses, strict=True) if item[1] not in marks]
+            silent = [item for item in zip(peers, addresses, strict=True) if item[1] not in replies]
             awaited = [item for item in silent if item[0].node_id not in self._lost_node_ids]
             if len(awaited) > count_optional_peers(newest.witnesses):
                 raise UnavailableError(
@@ -153,22 +167,40 @@ class WitnessService:
                 records.append(await read_root_record(self._metadata))
 
     async def _resolve_fork(self, newest: RootRecord, records: list[RootRecord]) -> RootRecord:
-        """After a rollback, peers can have different records of one revision: the store decides."""
-        if all(record == newest or record.revision < newest.revision for record in records):
+        """The store decides between records of one revision that have no ballot."""
+        if all(record == newest or record.rank < newest.rank for record in records):
             return newest
         stored = await read_root_record(self._metadata)
         return select_newest([stored, newest] if stored in records else [newest, stored])
 
-    async def _store_newest(self, records: list[RootRecord]) -> None:
-        newest = select_newest(records)
-        if newest.revision > self._mark.revision:
+    async def _store_changes(self, changes: list[RaiseMark | WitnessState]) -> None:
+        """Apply requests and the results of catch-ups in order, and store the generations."""
+        mark, promised, is_vote = self._state.mark, self._state.promised_ballot, self._is_vote
+        for change in changes:
+            if isinstance(change, WitnessState):
+                if change.mark.rank >= mark.rank:
+                    mark = select_newest([mark, change.mark])
+                    is_vote = mark.ballot >= max(promised, change.promised_ballot)
+            elif change.record.rank > mark.rank and change.record.ballot >= promised:
+                mark, is_vote = change.record, True
+            promised = max(promised, mark.ballot, change.promised_ballot)
+        if (state := WitnessState(mark, promised, self._generations)) != self._state:
             try:
-                await run_disk_operation(self._file.save_mark, newest)
+                await run_disk_operation(self._file.save_state, state)
             except OSError as error:
                 raise UnavailableError(f"{self._node_id} cannot store its mark: {error}") from error
-            self._mark = newest
+        self._state, self._is_vote = state, is_vote
+
+    def _merge_generations(self, generations: Generations) -> None:
+        self._generations = merge_generations(self._generations, generations)
 
     async def _raise_mark(self, request: RaiseMark) -> MarkReply:
+        await self._loaded.wait()
+        self._merge_generations(request.generations)
+        witness_id = request.witness_id or self._node_id
+        if witness_id not in self._witness_ids or self._get_highest_generation() > self._generation:
+            self._witness_ids.add(witness_id)
+            self._caught_up.clear()
         if not self._caught_up.is_set():
             self._newest_requested = select_newest([self._newest_requested, request.record])
             self._requested.set()
@@ -179,13 +211,19 @@ class WitnessService:
                 raise UnavailableError(
                     f"witness {self._node_id} has restarted, and {self._catch_up_error}"
                 ) from None
-        if request.record.revision > self._mark.revision:
-            await self._writes.submit_item(request.record)
+        is_newer = request.record.rank > self._state.mark.rank
+        if is_newer or request.promised_ballot > self._state.promised_ballot:
+            await self._writes.submit_item(request)
+        if is_newer:
             self._lost_node_ids = ()
         return self._create_reply()
 
     async def _peek_mark(self, request: PeekMark) -> MarkReply:
         await self._loaded.wait()
+        if request.generations:
+            self._merge_generations(request.generations)
+            with contextlib.suppress(UnavailableError):  # Then it stores no later vote either.
+                await self._writes.submit_item(RaiseMark(INITIAL_RECORD))
         self._peek_count += 1
         return self._create_reply()
 
@@ -194,4 +232,13 @@ class WitnessService:
         self._lost_node_ids = tuple(dict.fromkeys([*self._lost_node_ids, request.node_id]))
 
     def _create_reply(self) -> MarkReply:
-        return MarkReply(self._node_id, self._mark, self._peek_count, self._lost_node_ids)
+        return MarkReply(
+            self._node_id,
+            self._state.mark,
+            self._peek_count,
+            self._lost_node_ids,
+            self._state.promised_ballot,
+            self._is_vote,
+            self._generation,
+            self._generations,
+        )

@@ -1,11 +1,14 @@
 """Quorum operations on the witnesses."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from dualgap.concurrency import gather_results
 from dualgap.consensus.mark_chain import MarkChain
 from dualgap.consensus.root_record import (
+    NO_BALLOT,
+    Ballot,
+    Generations,
     MarkReply,
     PeekMark,
     RaiseMark,
@@ -13,6 +16,7 @@ from dualgap.consensus.root_record import (
     SkipHolder,
     Witness,
     count_majority,
+    merge_generations,
     select_newest,
 )
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
@@ -22,10 +26,11 @@ from dualgap.transport.calls import Request
 
 RAISE_TIMEOUT = 2.0
 PEEK_TIMEOUT = 1.0
+Replies = dict[Witness, MarkReply]
 
 
 class SplitVoteError(UnavailableError):
-    """Rollbacks have left witnesses with different records of one revision, and none is marked."""
+    """A majority answered, but its promises or marks differ. Only a higher ballot can succeed."""
 
 
 def describe_absent_witness(witness: Witness, address: str) -> str:
@@ -44,8 +49,17 @@ def _has_quorum(record: RootRecord, replies: dict[Witness, MarkReply]) -> bool:
 
 
 def _is_marked(record: RootRecord, replies: dict[Witness, MarkReply]) -> bool:
-    votes = {witness: reply for witness, reply in replies.items() if reply.mark == record}
+    votes = {key: reply for key, reply in replies.items() if reply.is_vote and reply.mark == record}
     return _has_quorum(record, votes)
+
+
+def _find_vote_result(record: RootRecord, replies: Replies) -> RootRecord | None:
+    marks = dict.fromkeys(reply.mark for reply in replies.values())
+    for mark in marks:
+        if mark.rank >= record.rank and _is_marked(mark, replies):
+            return mark
+    newest = select_newest([record, *marks])
+    return newest if newest is not record and _has_quorum(record, replies) else None
 
 
 def _find_majority_fork(
@@ -53,7 +67,7 @@ def _find_majority_fork(
 ) -> RootRecord:
     """Return the one other record of record's revision that is or can still become marked.
 
-    replies come from a quorum and have that revision. Every record of it needs a majority of the
+    replies come from a quorum, and tie with record. Each of them needs a majority of the
     previous revision's witnesses. Raises SplitVoteError if there is no such record.
     """
     lost_ids = {node_id for reply in replies.values() for node_id in reply.lost_node_ids}
@@ -64,13 +78,18 @@ def _find_majority_fork(
     previous_witnesses = record.outgoing_witnesses or record.witnesses
     marks = [replies[witness].mark for witness in previous_witnesses if witness in replies]
     for mark in marks:
-        if mark != record and marks.count(mark) >= count_majority(previous_witnesses):
+        is_fork = mark != record and mark.rank == record.rank
+        if is_fork and marks.count(mark) >= count_majority(previous_witnesses):
             return mark
     raise SplitVoteError(f"no record with revision={record.revision} has a majority of witnesses")
 
 
 class WitnessClient:
+    """highest_ballot is the highest that this client has requested or has seen promised."""
+
     def __init__(self, blobs: BlobClient) -> None:
+        self.highest_ballot = NO_BALLOT
+        self._generations: Generations = {}
         self._blobs = blobs
         self._calls = TaskSet()
         self._peek_counts: dict[str, int] = {}
@@ -85,53 +104,112 @@ class WitnessClient:
         """Return record once it is marked, or else a record that supersedes it.
 
         That is the newest mark of a majority, or the only record of the same revision that can
-        be marked.
+        be marked. Raises SplitVoteError if record needs a higher ballot.
+        """
+        mark, replies = await self._query_witnesses(
+            record, NO_BALLOT, lambda replies: _find_vote_result(record, replies)
+        )
+        if mark is not None:
+            return mark
+        if any(item.mark != record and item.mark.rank == record.rank for item in replies.values()):
+            addresses = {witness: self.resolve_address(witness) for witness in record.all_witnesses}
+            return _find_majority_fork(record, replies, addresses)
+        raise SplitVoteError(
+            f"a new leader has not confirmed sequence={record.pointer.sequence} yet"
+        )
+
+    async def prepare_ballot(
+        self, record: RootRecord, process_id: str
+    ) -> tuple[Ballot, RootRecord]:
+        """Return a new ballot that a majority of record's witnesses has promised, and the newest
+        of record and their marks."""
+        ballot = self.highest_ballot = max(self.highest_ballot, record.ballot)[0] + 1, process_id
+
+        def find_newest_mark(replies: Replies) -> RootRecord | None:
+            promises = {
+                key: item for key, item in replies.items() if item.promised_ballot == ballot
+            }
+            marks = (reply.mark for reply in promises.values())
+            return select_newest([record, *marks]) if _has_quorum(record, promises) else None
+
+        newest, _ = await self._query_witnesses(record, ballot, find_newest_mark)
+        if newest is None:
+            is_superseded = self.highest_ballot > ballot
+            cause = (
+                "another leader has a higher one" if is_superseded else "upgrade the servers first"
+            )
+            raise UnavailableError(f"no majority of witnesses promised ballot={ballot[0]}: {cause}")
+        return ballot, newest
+
+    async def _query_witnesses(
+        self,
+        record: RootRecord,
+        ballot: Ballot,
+        find_result: Callable[[Replies], RootRecord | None],
+    ) -> tuple[RootRecord | None, Replies]:
+        """Like _collect_replies, but the result holds although a witness then loses its disk.
 
         A witness can vote, lose its disk, and catch up from a peer that receives record only later.
         That peer's peek_count has then changed, and the votes are collected a second time. The
-        peer now has record, so no later catch-up can miss it.
+        peer now has record, so no later catch-up can miss it. The same holds for a promise.
         """
         known_counts = dict(self._peek_counts)
-        mark, replies = await self._collect_votes(record)
-        if any(known_counts.get(reply.node_id) != reply.peek_count for reply in replies):
-            mark, _ = await self._collect_votes(record)
-        return mark
+        result, replies = await self._collect_replies(record, ballot, find_result)
+        if any(known_counts.get(reply.node_id) != reply.peek_count for reply in replies.values()):
+            return await self._collect_replies(record, ballot, find_result)
+        return result, replies
 
-    async def _collect_votes(self, record: RootRecord) -> tuple[RootRecord, Iterable[MarkReply]]:
+    async def _collect_replies(
+        self,
+        record: RootRecord,
+        ballot: Ballot,
+        find_result: Callable[[Replies], RootRecord | None],
+    ) -> tuple[RootRecord | None, Replies]:
+        """Return the first result, or else None with the valid replies of at least a quorum."""
         calls: CompletionQueue[MarkReply] = CompletionQueue(self._calls)
-        network, request = self._blobs.network, RaiseMark(record)
-        addresses = {witness: self.resolve_address(witness) for witness in record.all_witnesses}
         witnesses = {
-            calls.start_task(network.call(address, request, RAISE_TIMEOUT)): witness
-            for witness, address in addresses.items()
+            calls.start_task(self._call_witness(witness, record, ballot, RAISE_TIMEOUT)): witness
+            for witness in record.all_witnesses
         }
-        replies: dict[Witness, MarkReply] = {}
+        replies: Replies = {}
         causes = []
         while calls.pending_count:
             task = await calls.pop_task()
             try:
-                reply = replies[witnesses[task]] = task.result()
+                replies[witnesses[task]] = task.result()
             except UnavailableError as error:
                 causes.append(f"{witnesses[task].node_id}: {error}")
                 continue
-            self._peek_counts[reply.node_id] = reply.peek_count
-            if _is_marked(reply.mark, replies):
-                return reply.mark, replies.values()
-            newest = select_newest(reply.mark for reply in replies.values())
-            if newest.revision > record.revision and _has_quorum(record, replies):
-                return newest, replies.values()
+            self._peek_counts[task.result().node_id] = task.result().peek_count
+            for witness, reply in list(replies.items()):
+                if self._is_superseded(witness, reply):
+                    del replies[witness]
+                    causes.append(f"{witness.node_id}: another process has acted as this witness")
+            if (result := find_result(replies)) is not None:
+                return result, replies
         if _has_quorum(record, replies):
-            return _find_majority_fork(record, replies, addresses), replies.values()
+            return None, replies
         raise UnavailableError(
             f"no majority of witnesses confirmed sequence={record.pointer.sequence}; "
             f"start the servers that do not answer ({'; '.join(causes)})"
         )
 
+    async def _call_witness(
+        self, witness: Witness, record: RootRecord, ballot: Ballot, timeout: float
+    ) -> MarkReply:
+        request = RaiseMark(record, ballot, witness.node_id, self._generations)
+        reply = await self._blobs.network.call(self.resolve_address(witness), request, timeout)
+        self.highest_ballot = max(self.highest_ballot, reply.promised_ballot)
+        self._generations = merge_generations(self._generations, reply.generations)
+        return reply
+
+    def _is_superseded(self, witness: Witness, reply: MarkReply) -> bool:
+        return reply.generation < self._generations.get(witness.node_id, NO_BALLOT)
+
     async def require_all_votes(self, record: RootRecord) -> None:
         """Raise UnavailableError unless every witness has caught up to the marked record."""
-        network, request = self._blobs.network, RaiseMark(record)
-        addresses = map(self.resolve_address, record.all_witnesses)
-        calls = [network.call(address, request, PEEK_TIMEOUT) for address in addresses]
+        witnesses = record.all_witnesses
+        calls = [self._call_witness(item, record, NO_BALLOT, PEEK_TIMEOUT) for item in witnesses]
         for task in list(map(self._calls.start_task, calls)):  # A failure cancels no other call.
             await task
 
@@ -160,7 +238,7 @@ class WitnessClient:
     async def broadcast_mark(self, record: RootRecord) -> None:
         """Store a committed record without witnesses on every live server that answers."""
         addresses = [server.address for server in self._blobs.server_set.servers if server.is_live]
-        if not await self._collect_marks(addresses, RaiseMark(record), RAISE_TIMEOUT):
+        if not await self.call_servers(addresses, RaiseMark(record), RAISE_TIMEOUT):
             raise UnavailableError(f"no server stored the mark: start one of {addresses}")
 
     async def read_chain(self, stored: RootRecord) -> MarkChain:
@@ -171,16 +249,18 @@ class WitnessClient:
 
     async def peek_marks(self, addresses: Iterable[str]) -> dict[str, RootRecord]:
         """Return the stored marks of the servers that answer, by address."""
-        return await self._collect_marks(addresses, PeekMark(), PEEK_TIMEOUT)
+        replies = await self.call_servers(addresses, PeekMark(), PEEK_TIMEOUT)
+        return {address: reply.mark for address, reply in replies.items()}
 
-    async def _collect_marks(
+    async def call_servers(
         self, addresses: Iterable[str], request: Request[MarkReply], timeout: float
-    ) -> dict[str, RootRecord]:
-        marks = {}
+    ) -> dict[str, MarkReply]:
+        """Return the replies of the servers that answer, by address."""
+        replies = {}
 
         async def call_server(address: str) -> None:
             with contextlib.suppress(UnavailableError):
-                marks[address] = (await self._blobs.network.call(address, request, timeout)).mark
+                replies[address] = await self._blobs.network.call(address, request, timeout)
 
         await gather_results(map(call_server, addresses))
-        return marks
+        return replies

@@ -44,7 +44,12 @@ class Server:
             context.node_id, blob_disk, context.router, self.blobs, self.binding.admit_write
         )
         self._witness_service = WitnessService(
-            context.node_id, mark_disk, context.router, context.metadata, self._link.blobs
+            context.node_id,
+            context.incarnation,
+            mark_disk,
+            context.router,
+            context.metadata,
+            self._link.blobs,
         )
         self.model_files = ModelFiles(self._link)
         self._attempt_id: AttemptId = (0, 0)

@@ -1,0 +1,60 @@
+"""The durable state of a witness."""
+
+from typing import ClassVar
+
+import msgspec
+from msgspec.structs import asdict, astuple
+
+from dualgap.consensus.root_record import INITIAL_RECORD, NO_BALLOT, Ballot, Generations, RootRecord
+from dualgap.storage.disk import Disk
+from dualgap.storage.record_files import read_record_file, write_record_file
+
+SLOT_NAMES = ("mark-0", "mark-1")
+
+
+class WitnessState(msgspec.Struct, frozen=True):
+    mark: RootRecord = INITIAL_RECORD
+    promised_ballot: Ballot = NO_BALLOT
+    generations: Generations = {}
+
+
+class _StoredMark(RootRecord, frozen=True):
+    """Version 1 is a plain RootRecord."""
+
+    record_version: ClassVar[int] = 2
+
+    promised_ballot: Ballot = NO_BALLOT
+    generations: Generations = msgspec.field(default_factory=dict)
+    write_count: int = 0
+
+
+class MarkFile:
+    """Overwrites two files alternately: a torn write keeps the previous state, and a write needs
+    one fdatasync and no free space. Methods block."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._next_slot_index = 0
+        self._write_count = 0
+
+    def load_state(self) -> WitnessState:
+        state = WitnessState()
+        for index, name in enumerate(SLOT_NAMES):
+            stored = read_record_file(self._disk, name, _StoredMark)
+            newest = self._write_count, state.mark.revision
+            if stored is not None and (stored.write_count, stored.revision) > newest:
+                *fields, promised_ballot, generations, self._write_count = astuple(stored)
+                state = WitnessState(RootRecord(*fields), promised_ballot, generations)
+                self._next_slot_index = 1 - index
+        return state
+
+    def save_state(self, state: WitnessState) -> None:
+        stored = _StoredMark(
+            **asdict(state.mark),
+            promised_ballot=state.promised_ballot,
+            generations=state.generations,
+            write_count=self._write_count + 1,
+        )
+        write_record_file(self._disk, SLOT_NAMES[self._next_slot_index], stored)
+        self._next_slot_index = 1 - self._next_slot_index
+        self._write_count += 1
