@@ -8,14 +8,21 @@ import contextlib
 import itertools
 from unittest import mock
 
+import numpy as np
 import pytest
 
+from benchmarks.simulation import create_job
+from dualgap.data.matrices import create_rows
+from dualgap.data.objective import Objective
 from dualgap.protocol import api
 from dualgap.protocol.manifest import enumerate_blocks
 from dualgap.protocol.messages import PreloadBlocks
 from dualgap.protocol.records import JobOptions
 from dualgap.solver.kernels import numbering
+from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local import block_scanner, matrix, model, pass_runner, worker_solver
+from dualgap.solver.local.fingerprints import compute_decoded_fingerprints
+from dualgap.solver.steps import plan_step
 from dualgap.transport import messages
 from dualgap.worker import job, row_store
 from dualgap.worker.row_store import RowStore
@@ -117,6 +124,34 @@ def test_preload_does_not_change_the_layout_of_a_starting_job():
         asyncio.get_running_loop().create_task(preload_when_load_ends(worker))
 
     assert run_job(start_load) == []
+
+
+@pytest.mark.parametrize("feature", [0, 1], ids=["new_slot", "new_number"])
+def test_preload_between_the_preparation_and_the_pass_does_not_change_the_update(feature):
+    generator = np.random.default_rng(0)
+    values = (generator.random((500, 20)) < 0.05) * np.r_[1, 0, np.full(18, 0.5)]
+    rows = create_rows(values, 1.0 * (generator.random(500) < 0.5))
+    training = create_job([rows], Objective("logistic", 0.0, 0.01, True), 1)
+    training.run_round()
+    step = training.create_input(0, plan_step(training.problem, training.head.state))
+
+    def add_block(solver, key, rows):
+        (fingerprint,) = compute_decoded_fingerprints(rows, [rows.row_count])
+        group = matrix.BlockGroup(rows, {key: rows.row_count}, {key: fingerprint})
+        solver.add_groups([group], [matrix.BlockSelection(key)], None)
+
+    def compute_updates(*preloaded_rows):
+        solver = worker_solver.WorkerSolver(step.problem.dense_features, Threads())
+        add_block(solver, 0, rows)
+        solver.prepare_step(step, None)
+        for block in preloaded_rows:
+            add_block(solver, 1, block)
+        solver.verify_state(step.problem, step.selection)
+        solver.prepare_step(step, None)
+        result = solver.solve_step(step, None, 0, block_scanner.never_expire)
+        return solver.encode_updates(result).updates
+
+    assert compute_updates(create_rows(np.eye(1, 20, feature) / 2, np.ones(1))) == compute_updates()
 
 
 @pytest.mark.parametrize("call_index", [0, 1])

@@ -49,6 +49,8 @@ def gather_table(
     source: Integers, first_limb: int, limb_count: int, numbers: Indices, indices: Indices
 ) -> LimbTable:
     """Give each index the row of source with its number. Omit zero rows and MISSING indices."""
+    if len(numbers) != len(indices):
+        raise ValueError(f"got {len(numbers)} numbers for {len(indices)} indices")
     selected, limbs = np.empty_like(indices), np.empty((limb_count, len(indices)), np.int64)
     count = _gather_rows(source, first_limb, numbers, indices, selected, limbs)
     return LimbTable(selected[:count], list(limbs[:, :count]))

@@ -95,10 +95,9 @@ class ShardLists:
 
 
 class _Columns(NamedTuple):
-    """A shard's columns, as of payload and of the worker's number of features."""
+    """A shard's columns, as of payload. The ranks follow the order of the ShardLists."""
 
     payload: Buffer
-    feature_count: int
     column_count: int
     ranks: Indices
     slot_ranks: Indices
@@ -119,15 +118,19 @@ class LocalModel:
 
     def divide_features(self, shard_count: int) -> None:
         self.shard_count = shard_count
-        self.pass_inputs: object = None
         self._lists = ShardLists(self._matrix, self._matrix.numbering, shard_count)
         self._slots = ShardLists(self._matrix, self._matrix.slots, shard_count)
+        self._clear_caches()
+
+    def _clear_caches(self) -> None:
+        self.pass_inputs: object = None
         self._columns: dict[int, _Columns] = {}
         self._applied: tuple[object, ...] = ()
 
     def get_weights(self, problem: Problem, payloads: Sequence[ModelPayloads]) -> Floats:
         """Return the sparse_weights of a Scan."""
-        if self._applied != (self._matrix.numbering.count, *payloads):
+        self.add_new_features()
+        if self._applied != tuple(payloads):
             self.apply_payloads(problem, payloads, np.zeros(0), None)
         return self.records.view(np.float64).reshape(-1, 4)
 
@@ -187,7 +190,7 @@ class LocalModel:
         self.reserve_records()
         self.add_new_features()
         self._matrix.threads.map_items(apply_payload, range(self.shard_count))
-        self._applied = self._matrix.numbering.count, *payloads
+        self._applied = tuple(payloads)
 
     def encode_updates(self, valued_sums: Integers) -> list[bytes]:
         """Encode the changes of the records and of the slots since apply_payloads."""
@@ -218,23 +221,25 @@ class LocalModel:
         return self._matrix.threads.map_items(encode_update, range(self.shard_count))
 
     def add_new_features(self) -> None:
-        self._lists.add_new_features()
-        self._slots.add_new_features()
+        """Any new number or slot invalidates all that was derived from the lists."""
+        matrix = self._matrix
+        for lists, numbering in (self._lists, matrix.numbering), (self._slots, matrix.slots):
+            if lists.count < numbering.count:
+                self._clear_caches()
+                lists.add_new_features()
 
     def matches_numbering(self) -> bool:
         return self._lists.matches_numbering() and self._slots.matches_numbering()
 
     def _get_columns(self, shard: int, payload: Buffer) -> _Columns:
-        feature_count, cached = self._lists.count + self._slots.count, self._columns.get(shard)
-        if cached is None or cached.payload is not payload or cached.feature_count != feature_count:
+        cached = self._columns.get(shard)
+        if cached is None or cached.payload is not payload:
             positions, scales = decode_columns(payload)
             ranks, slot_ranks = (
                 find_ranks(item.positions[shard], positions) for item in (self._lists, self._slots)
             )
             local_scales = scales.take(ranks, axis=1, mode="clip") if len(positions) else scales
-            cached = _Columns(
-                payload, feature_count, len(positions), ranks, slot_ranks, local_scales
-            )
+            cached = _Columns(payload, len(positions), ranks, slot_ranks, local_scales)
             self._columns[shard] = cached
         return cached
 

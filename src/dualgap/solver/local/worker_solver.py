@@ -202,8 +202,8 @@ class WorkerSolver:
     ) -> None:
         """Do the work of prepare_step, unless it has been done with these arguments."""
         model = self._get_model(problem)
-        feature_count = self.matrix.numbering.count
-        inputs = problem, feature_count, payloads, selection, last_updates, change_scale
+        model.add_new_features()
+        inputs = problem, payloads, selection, last_updates, change_scale
         self.select_blocks(selection, problem.class_labels or (0.0, 1.0))
         if model.pass_inputs != inputs:
             model.apply_payloads(problem, payloads, self._square_sums, last_updates, change_scale)
