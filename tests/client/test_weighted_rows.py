@@ -71,6 +71,18 @@ def test_half_life_follows_a_moving_window_incrementally(shared_client, unique_n
         assert is_incremental(shared_client, unique_name) == (step in (1, 2))
 
 
+def test_warm_start_with_half_life_after_the_newest_partitions_are_deleted(
+    shared_client, unique_name
+):
+    options = {"l2": "10/n", "gap": GAP, "warm_start": True, "half_life": 0.04}
+    matrix, labels = move_window(shared_client, unique_name, WINDOW)
+    shared_client.train_model(unique_name, unique_name, **options)
+    newest = shared_client.get_dataset(unique_name).partitions[1:]
+    shared_client.delete_dataset(unique_name, [partition.identity for partition in newest])
+    shared_client.train_model(unique_name, unique_name, **options)
+    require_optimum(shared_client, unique_name, matrix[:200], labels[:200])
+
+
 def test_warm_start_is_the_same_after_a_restart_of_all_nodes(tmp_path):
     options = {"l2": "10/n", "gap": GAP, "warm_start": True}
     with LocalCluster.start(tmp_path, 2) as cluster, Client(cluster.urls) as client:

@@ -189,6 +189,7 @@ def _keep_weight_scales(
 
     A common factor does not change the objective. So when the window moves, the new partitions get
     larger scales, and the others keep theirs, with their duals and their part of the column sums.
+    A factor below 1 is rejected, because it could take the row weights below their valid range.
     """
     identities = (partition.identity for partition in previous.partitions) if previous else ()
     old_scales = dict(zip(identities, previous.weight_scales if previous else (), strict=True))
@@ -198,7 +199,7 @@ def _keep_weight_scales(
         if item.identity in old_scales
     }
     factor = next((scale / scales[index] for index, scale in kept.items()), 1.0)
-    if factor > MAX_WEIGHT_SCALE or not all(
+    if not 1 - 1e-12 <= factor <= MAX_WEIGHT_SCALE or not all(
         math.isclose(scale, factor * scales[index], rel_tol=1e-12) for index, scale in kept.items()
     ):
         return None
