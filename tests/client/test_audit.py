@@ -15,7 +15,7 @@ from dualgap.protocol.api import GetVersion, OpenImport
 from dualgap.protocol.manifest import Manifest
 from dualgap.solver.parameters import StepKind
 from dualgap.solver.shard.state import WEIGHTS_PART
-from dualgap.storage.weights import WeightIndex
+from dualgap.storage.weights import WeightIndex, decode_weight_part, encode_weight_part
 from tests.client.problems import create_problem
 
 MODEL = "audited"
@@ -136,6 +136,38 @@ def test_audit_detects_another_served_model(shared_client, audited_version, monk
     )
     substitute_version(monkeypatch, replace(audited_version, weights=digest))
     assert "the served model differs" in shared_client.audit_version(MODEL).mismatches[0]
+
+
+def change_sparse_weights(client, index):
+    content = client._run_coroutine(client._connection.blobs.get_blob(index.parts[0], TIMEOUT))
+    features, weights = decode_weight_part(content)
+    content, blobs = encode_weight_part(features, weights + 0.25), client._connection.blobs
+    stamp = client._send_write(OpenImport("audit-test")).stamp
+    part = client._run_coroutine(blobs.put_blob(content, stamp, TIMEOUT))
+    return replace(index, parts=(part, *index.parts[1:]))
+
+
+@pytest.mark.parametrize("fit_intercept", [True, False], ids=["kept_sums", "new_sums"])
+def test_audit_compares_a_first_version_with_the_starting_weights(
+    shared_client, audited_version, unique_name, monkeypatch, fit_intercept
+):
+    client, options = shared_client, {"l2": 1.0, "max_rounds": 1, "fit_intercept": fit_intercept}
+    source = client.train_model(unique_name, MODEL)
+    with pytest.raises(NotCertifiedError):
+        client.train_model(unique_name, MODEL, warm_start=True, **options)
+    version = client.get_version(unique_name, "latest")
+    assert client.audit_version(unique_name, "latest", on_workers=True).mismatches == []
+    manifest = read_record(client, version.manifest, Manifest)
+    index = read_record(client, source.weights, WeightIndex)
+    other_indices = {
+        "shard 0: the weights": change_sparse_weights(client, index),
+        "the dense starting weights": replace(index, extra_weights=()),
+    }
+    for message, other_index in other_indices.items():
+        changed = replace(manifest, starting_weights=store_record(client, other_index))
+        digest = store_record(client, changed)
+        substitute_version(monkeypatch, replace(version, manifest=digest, dual_manifest=digest))
+        assert message in str(client.audit_version(unique_name).mismatches)
 
 
 def test_audit_detects_other_rows(shared_client, audited_version, monkeypatch):

@@ -6,15 +6,25 @@ from dataclasses import dataclass
 from dualgap.client.audit_runners import LocalRunner, Runner, WorkerRunner
 from dualgap.client.connection import Connection
 from dualgap.errors import CollectedError, InvalidInputError, MissingBlobError
-from dualgap.node.committed_state import find_manifest, read_blocks, read_manifest
+from dualgap.node.committed_state import (
+    RECORD_TIMEOUT,
+    find_manifest,
+    read_blocks,
+    read_dense_weights,
+    read_manifest,
+)
 from dualgap.node.stored_models import read_model, read_weight_index
 from dualgap.protocol.api import GetVersion, ListVersions
-from dualgap.protocol.manifest import create_weight_index
+from dualgap.protocol.manifest import Manifest, create_weight_index
 from dualgap.protocol.planning import find_partition_classes
 from dualgap.protocol.records import Version
 from dualgap.solver.certificate.audit import audit_totals
 from dualgap.solver.certificate.bounds import Bounds
+from dualgap.solver.dense.block import create_dense_state
+from dualgap.solver.problem import Problem
+from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
+from dualgap.storage.weights import WeightIndex
 from dualgap.tasks import TaskSet
 
 # The audit adds the same terms as the workers, but in another order.
@@ -98,6 +108,8 @@ async def _recompute_manifest(
     mismatches, bounds = audit_totals(
         plan.problem, manifest.solver, rows, shards, manifest.base_solver, manifest.step
     )
+    if not await _has_starting_weights(connection.blobs, plan.problem, manifest):
+        mismatches.append("the dense starting weights differ from those of the job")
     block_ids = sorted(block_id for group in manifest.groups for block_id in group.block_ids)
     if block_ids != list(range(len(blocks))):
         mismatches.append("the manifest does not list each block exactly once")
@@ -108,6 +120,18 @@ async def _recompute_manifest(
             f"{class_labels}; train the model again"
         )
     return mismatches, bounds
+
+
+async def _has_starting_weights(blobs: BlobClient, problem: Problem, manifest: Manifest) -> bool:
+    """Check the base of a job's first version. Release 0.2.0 kept none for a warm start."""
+    assert manifest.base_solver is not None
+    weights = None
+    if manifest.starting_weights is not None:
+        index = await blobs.get_record(manifest.starting_weights, WeightIndex, RECORD_TIMEOUT)
+        weights = await read_dense_weights(blobs, problem, index)
+    elif manifest.base_solver.is_model or problem.is_warm:
+        return True
+    return manifest.base_solver.dense.weights == create_dense_state(problem, weights, None).weights
 
 
 def _compare_bounds(version: Version, bounds: Bounds) -> list[str]:

@@ -12,16 +12,15 @@ from dualgap.node.committed_state import (
     RECORD_TIMEOUT,
     ManifestVersion,
     find_manifest,
-    read_sparse_weights,
+    read_dense_weights,
 )
 from dualgap.protocol import transitions
 from dualgap.protocol.block_table import ABSENT_BLOCK
-from dualgap.protocol.manifest import Manifest, Plan, ShardParts
+from dualgap.protocol.manifest import Manifest, Plan, ShardParts, create_weight_index
 from dualgap.protocol.memory import admit_job
 from dualgap.protocol.planning import WarmStart, create_plan
 from dualgap.protocol.records import Dataset, Job, JobOptions, Root, Version
-from dualgap.solver.kernels.arrays import Floats
-from dualgap.solver.steps import create_solver_state, select_dense_weights
+from dualgap.solver.steps import create_solver_state
 from dualgap.storage.digests import Digest
 from dualgap.storage.weights import WeightIndex
 
@@ -48,6 +47,8 @@ async def write_initial_manifest(
         index = await blobs.get_record(source.weights, WeightIndex, RECORD_TIMEOUT)
         start = WarmStart(source.weights, index, previous_plan)
     plan = await run_blocking(create_plan, options, datasets, len(servers), start)
+    if start and previous and not previous.has_verified_sums:
+        plan = _discard_sums(plan, start.weights)
     problem, table = plan.problem, await term.read_block_table(plan)
     admit_job(problem, servers, workers)
     groups, pending_ids = table.inherit_groups((), table), None
@@ -59,9 +60,7 @@ async def write_initial_manifest(
             is_pending = previous_table.find_blocks(table.keys) == ABSENT_BLOCK
             is_pending[table.current_count :] = True
             shards, pending_ids = previous.shards, tuple(np.flatnonzero(is_pending).tolist())
-    dense_weights = (
-        await _read_dense_weights(term, plan, start.model, previous_plan) if start else None
-    )
+    dense_weights = await read_dense_weights(blobs, problem, start.model) if start else None
     manifest = Manifest(
         plan=await blobs.put_record(plan, stamp, RECORD_TIMEOUT),
         round=0,
@@ -69,6 +68,8 @@ async def write_initial_manifest(
         shards=shards,
         solver=create_solver_state(problem, dense_weights, previous.solver if previous else None),
         pending_block_ids=pending_ids,
+        starting_weights=start.weights if start else None,
+        has_verified_sums=True,
     )
     return await blobs.put_record(manifest, stamp, RECORD_TIMEOUT), problem.target_gap
 
@@ -97,14 +98,36 @@ async def restart_job(term: Term, job: Job) -> Job:
     return transitions.get_job_at(root, options.job_id, head)
 
 
-async def _read_dense_weights(
-    term: Term, plan: Plan, index: WeightIndex, previous: Plan | None
-) -> Floats:
-    """The weights of a job's own dense features are in its index, so no part is read for them."""
-    dense_features = plan.problem.dense_features
-    is_in_index = previous and set(dense_features) <= set(previous.problem.dense_features)
-    parts = () if is_in_index else index.parts
-    features, weights = await read_sparse_weights(
-        term.blobs, index, parts, lambda features: np.isin(features, dense_features)
-    )
-    return select_dense_weights(plan.problem, index.intercept, features, weights)
+async def recompute_job_sums(term: Term, job: Job, manifest: Manifest, plan: Plan) -> Job:
+    """Continue a job of release 0.2.0 from its weights and duals, without its sums and bounds."""
+    blobs, job_id = term.blobs, job.options.job_id
+    with term.writer.hold_stamp() as stamp:
+        if any(manifest.shards):
+            table, index = await term.read_block_table(plan), create_weight_index(plan, manifest)
+            plan = _discard_sums(plan, await blobs.put_record(index, stamp, RECORD_TIMEOUT))
+            problem = replace(plan.problem, is_warm=True, inherited_dual_factor=1.0)
+            plan = replace(plan, problem=problem)
+            dense_weights = await read_dense_weights(blobs, problem, index)
+            manifest = Manifest(
+                plan=await blobs.put_record(plan, stamp, RECORD_TIMEOUT),
+                round=manifest.round,
+                groups=table.remove_retired_blocks(manifest.groups),
+                shards=((),) * problem.shard_count,
+                solver=create_solver_state(problem, dense_weights),
+                pending_block_ids=tuple(range(table.current_count)),
+            )
+        manifest = replace(manifest, starting_weights=plan.starting_weights, has_verified_sums=True)
+        head = await blobs.put_record(manifest, stamp, RECORD_TIMEOUT)
+
+        def replace_head(root: Root) -> Root:
+            current = replace(transitions.get_job_at(root, job_id, job.head), head=head)
+            return transitions.replace_job(root, replace(current, evaluated_version=None))
+
+        root = await term.writer.commit_change(replace_head, stamp)
+    return transitions.get_job_at(root, job_id, head)
+
+
+def _discard_sums(plan: Plan, starting_weights: Digest) -> Plan:
+    """Return the plan of a warm start whose statistics cover all rows."""
+    plan = replace(plan.remove_retired_partitions(), starting_weights=starting_weights)
+    return replace(plan, problem=replace(plan.problem, keeps_sums=False))

@@ -7,7 +7,7 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from dualgap.coordinator.attempt_runner import AttemptRunner
-from dualgap.coordinator.job_planning import restart_job
+from dualgap.coordinator.job_planning import recompute_job_sums, restart_job
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
@@ -44,6 +44,8 @@ async def create_job_runner(term: Term, job: Job) -> "JobRunner":
     if (head := await find_manifest(term.blobs, job.head)) is None:
         return await create_job_runner(term, await restart_job(term, job))
     manifest, plan = head
+    if not manifest.has_verified_sums:
+        return await create_job_runner(term, await recompute_job_sums(term, job, manifest, plan))
     table = await term.read_block_table(plan)
     # Workers cache the blocks whose duals they wrote last, in this job or else in the previous one.
     groups = manifest.groups
@@ -237,7 +239,8 @@ class JobRunner:
             solver=decision.state,
             base=self.job.head,
             included_workers=(),
-            base_shards=base.shards if base.round else (),
+            base_shards=base.shards if base.solver.is_model else (),
+            starting_weights=None if base.solver.is_model else base.starting_weights,
             base_solver=base.solver,
             step=decision.step,
         )

@@ -60,7 +60,7 @@ class ShardPool:
         self._place_shards()
         self._moved_indices, self._earlier_calls = set(), []
         self._references = [
-            ShardReference(manifest.plan, index, parts, manifest.round == 0)
+            ShardReference(manifest.plan, index, parts, manifest.round == 0 or not parts)
             for index, parts in enumerate(manifest.shards)
         ]
 

@@ -20,6 +20,7 @@ from dualgap.node.committed_state import (
     read_manifest,
     read_plan_blocks,
     read_shard,
+    read_shard_weights,
 )
 from dualgap.node.duals import Duals, read_duals
 from dualgap.node.retries import retry_unavailable
@@ -27,7 +28,13 @@ from dualgap.node.stored_models import read_model, read_weights
 from dualgap.protocol.manifest import Block, Manifest, create_weight_index, select_block
 from dualgap.protocol.records import Dataset
 from dualgap.protocol.worker_operations import AuditShare, SumLosses
-from dualgap.solver.certificate.audit import RowAudit, RowAuditor, ShardAudit, audit_shard
+from dualgap.solver.certificate.audit import (
+    RowAudit,
+    RowAuditor,
+    ShardAudit,
+    audit_shard,
+    create_starting_shard,
+)
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.shard.updates import StatisticsSum
 from dualgap.storage.blob_client import BlobClient
@@ -109,6 +116,10 @@ class AuditTasks:
         read_state = partial(read_shard, self._blobs, plan.problem, index)
         shard = await read_state(manifest.shards[index])
         base = await read_state(manifest.base_shards[index]) if manifest.base_shards else None
+        if manifest.starting_weights is not None:
+            arguments = plan.problem, index
+            pairs = await read_shard_weights(self._blobs, *arguments, manifest.starting_weights)
+            base = await run_blocking(create_starting_shard, *arguments, *pairs)
         total, lock = StatisticsSum(), asyncio.Lock()
 
         async def add_update(read_update: Callable[[], Awaitable[Buffer]]) -> None:

@@ -21,6 +21,7 @@ from dualgap.protocol.records import BlockList, Partition
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.problem import Problem
 from dualgap.solver.shard.state import ShardState, decode_shard_state
+from dualgap.solver.steps import select_dense_weights
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
 from dualgap.storage.range_stream import create_whole_range
@@ -113,6 +114,29 @@ async def read_sparse_weights(
         lambda: np.unique(np.concatenate([pair[0] for pair in pairs]), return_index=True)
     )
     return features, np.concatenate([pair[1] for pair in pairs])[first_indices]
+
+
+async def read_shard_weights(
+    blobs: BlobClient, problem: Problem, shard_index: int, digest: Digest | None
+) -> tuple[Integers, Floats]:
+    """Return a shard's features and weights in the WeightIndex digest, or none without digest."""
+    index = await blobs.get_record(digest, WeightIndex, RECORD_TIMEOUT) if digest else None
+    return await read_sparse_weights(
+        blobs,
+        index,
+        index.parts if index else (),
+        lambda features: features % problem.shard_count == shard_index,
+    )
+
+
+async def read_dense_weights(blobs: BlobClient, problem: Problem, index: WeightIndex) -> Floats:
+    """The weights of a job's own dense features are in its index, so no part is read for them."""
+    dense_features = problem.dense_features
+    parts = () if dict(index.extra_weights).keys() >= set(dense_features) else index.parts
+    features, weights = await read_sparse_weights(
+        blobs, index, parts, lambda features: np.isin(features, dense_features)
+    )
+    return select_dense_weights(problem, index.intercept, features, weights)
 
 
 async def read_blocks(blobs: BlobClient, partitions: Sequence[Partition]) -> list[Block]:

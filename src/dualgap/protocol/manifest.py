@@ -89,7 +89,10 @@ class Manifest(msgspec.Struct, frozen=True):
 
     In round 0, shards holds the shards that a warm start continues, or no parts. Until the
     statistics are complete, pending_block_ids are those that they lack, or None for all. step,
-    base_solver and base_shards, which is empty in round 1, let an audit replay the round.
+    base_solver and base_shards let an audit replay the round. Up to the first version, base_shards
+    is empty, and starting_weights is the WeightIndex of a warm start's source.
+
+    has_verified_sums is false if release 0.2.0 wrote the manifest, whose sums may then be wrong.
     """
 
     plan: Digest
@@ -103,6 +106,8 @@ class Manifest(msgspec.Struct, frozen=True):
     base_shards: tuple[ShardParts, ...] = ()
     base_solver: SolverState | None = None
     step: ShardStep | None = None
+    starting_weights: Digest | None = None
+    has_verified_sums: bool = False
     format_version: int = MANIFEST_VERSION
 
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from dualgap.concurrency import Notifier, gather_results, run_blocking, start_shared_task
 from dualgap.errors import UnavailableError
-from dualgap.node.committed_state import RECORD_TIMEOUT, read_shard, read_sparse_weights
+from dualgap.node.committed_state import read_shard, read_shard_weights
 from dualgap.node.context import NodeContext
 from dualgap.protocol.heartbeats import AttemptId
 from dualgap.protocol.manifest import Plan, ShardParts
@@ -31,7 +31,6 @@ from dualgap.solver.shard.state import (
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Buffer, Digest, compute_digest
-from dualgap.storage.weights import WeightIndex
 from dualgap.tasks import TaskCache
 
 # A state, and the digests of its parts.
@@ -153,15 +152,5 @@ class ShardHost:
             return continue_shard_state(
                 problem, await read_shard(blobs, problem, index, reference.parts)
             )
-        weights = None
-        if self._plan.starting_weights is not None:
-            weights = await blobs.get_record(
-                self._plan.starting_weights, WeightIndex, RECORD_TIMEOUT
-            )
-        pairs = await read_sparse_weights(
-            blobs,
-            weights,
-            weights.parts if weights else (),
-            lambda features: features % problem.shard_count == index,
-        )
+        pairs = await read_shard_weights(blobs, problem, index, self._plan.starting_weights)
         return await run_blocking(create_shard_state, problem, index, *pairs)

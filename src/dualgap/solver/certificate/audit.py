@@ -1,5 +1,6 @@
 """Recomputes a version's sums, model and bounds from stored rows, duals and weights."""
 
+import dataclasses
 import threading
 from collections.abc import Sequence
 
@@ -135,6 +136,17 @@ class RowAuditor:
         return audit, model.encode_statistics(self._sums)
 
 
+def create_starting_shard(
+    problem: Problem, index: int, features: Integers, weights: Floats
+) -> ShardState:
+    """Return a base for a job's first version, given the starting weights of the shard."""
+    state = create_shard_state(problem, index, features, weights)
+    if not problem.keeps_sums:
+        return state
+    # A continued shard has the previous weights without any rounding.
+    return dataclasses.replace(state, weights=weights[~np.isin(features, problem.dense_features)])
+
+
 def audit_shard(
     shard: ShardState,
     total: StatisticsSum,
@@ -142,7 +154,7 @@ def audit_shard(
     base_state: SolverState,
     step: ShardStep,
 ) -> ShardAudit:
-    """total covers every row. step derived shard from base, or from the job's starting weights."""
+    """total covers every row. step derived shard from base, which is None if it is unknown."""
     problem = shard.sums.problem
     sums = create_shard_sums(problem, total.binary.get_table(), total.valued.get_table())
     features, weights = decode_weight_part(shard.encode_part(WEIGHTS_PART))
