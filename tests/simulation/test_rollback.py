@@ -100,3 +100,32 @@ def test_job_waits_for_servers_whose_registrations_were_lost(seed):
 
     simulation.run_scenario(inject_faults)
     assert simulation.count_events()["jobs_certified"] == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_job_waits_without_limit_for_the_unregistered_servers_of_its_rows(seed):
+    simulation = Simulation(Scenario(seed, server_count=12, target_gap=0.01))
+    cluster = simulation.cluster
+
+    async def inject_faults():
+        await wait_until(lambda: simulation.history.rounds.models)
+        coordinators = cluster.list_machines("coordinator")
+        for machine in cluster.list_machines("worker"):
+            machine.begin_outage(loses_power=False)
+        dataset = (await simulation.client.send_request(api.ListDatasets()))["window"]
+        stopped_servers = [
+            machine
+            for machine in cluster.list_machines("server")
+            if dataset.partitions[0].block_list in machine.node._blob_service._store.entries
+        ]
+        for machine in stopped_servers + coordinators:
+            machine.begin_outage(loses_power=False)
+        cluster.metadata.discard_revisions(1000)
+        for machine in coordinators + cluster.list_machines("worker"):
+            machine.end_outage()
+        await asyncio.sleep(45.0)
+        for machine in stopped_servers:
+            machine.end_outage()
+
+    simulation.run_scenario(inject_faults)
+    assert simulation.count_events()["jobs_certified"] == 1

@@ -22,7 +22,13 @@ from dualgap.node.context import NodeContext
 from dualgap.node.disk_registration import release_lost_disk
 from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
 from dualgap.protocol import api
-from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply, LeaderRedirect, NodeLoad
+from dualgap.protocol.heartbeats import (
+    Heartbeat,
+    HeartbeatReply,
+    LeaderRedirect,
+    NodeIdentity,
+    NodeLoad,
+)
 from dualgap.storage.placement import GetServerSet, ServerSet
 from dualgap.transport.calls import Access, Request, Router, get_reply_decoder
 
@@ -200,6 +206,13 @@ class Coordinator:
         if self._register.cluster_id:  # A server stores the second root only once it has the id.
             await self.binding.adopt_cluster_id(self._register.cluster_id)
         root = await self.reader.read_root_at(pointer)
+        registered_ids = {node.node_id for node in nodes}
+        nodes += [
+            NodeIdentity(node_id, "server", address, zone, incarnation="")
+            for node_id, address, zone in root.servers
+            if node_id not in registered_ids
+        ]
+        self._link.use_registered_servers(nodes)
         writer = RootWriter(self._register, self.blobs, pointer, root)
         leader = f"{self.context.node_id}/{self.context.incarnation}"
         await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))

@@ -152,7 +152,7 @@ class RootWriter:
             root = transition(self.root)
             if root is self.root:
                 return root
-            root = replace(root, sequence=self.pointer.sequence + 1)
+            root = replace(root, sequence=self.pointer.sequence + 1, servers=self._list_servers())
             encoded = EncodedRecord.create(root)
             await self._store_new_blobs(root, [encoded, *records])
             pointer = RootPointer(root.sequence, encoded.digest)
@@ -167,6 +167,11 @@ class RootWriter:
             finally:
                 self.commits.notify_waiters()
             return root
+
+    def _list_servers(self) -> tuple[tuple[str, str, str], ...]:
+        server_set = self._blobs.server_set
+        servers = server_set.servers if server_set.replica_count > 1 else ()
+        return tuple((server.node_id, server.address, server.zone) for server in servers)
 
     async def _store_new_blobs(self, root: Root, records: Sequence[EncodedRecord]) -> None:
         """Store records, and at the same time confirm the other blobs that root adds."""

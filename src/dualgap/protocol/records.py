@@ -256,6 +256,9 @@ class Root(msgspec.Struct, frozen=True):
     name_response_counts maps the hash of a name to the response count after its last change. For
     other names that count is at most forgotten_name_bound, or with None the current count.
     deleted_names has the hashes of recently deleted names. file_workers have an import directory.
+
+    servers holds the node id, address and zone of each server that may have a referenced blob,
+    because a rollback of etcd can lose its registration. It is empty with SQLite.
     """
 
     record_version: ClassVar[int] = 2
@@ -275,6 +278,7 @@ class Root(msgspec.Struct, frozen=True):
     deleted_names: tuple[int, ...] = ()
     file_workers: tuple[str, ...] = ()
     leased_stamps: tuple[int, ...] = ()
+    servers: tuple[tuple[str, str, str], ...] = ()
 
     @property
     def protected_stamps(self) -> ProtectedStamps:
