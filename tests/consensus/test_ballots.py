@@ -144,3 +144,13 @@ async def test_commit_survives_a_rollback_an_old_disk_and_a_witness_that_is_decl
     register = cluster.create_register()
     await register.declare_witness_lost("s1")
     assert await register.recover_pointer() == acknowledged
+
+
+def test_mark_with_a_corrupt_header_and_corrupt_content_is_ignored():
+    disk = MemoryDisk()
+    MarkFile(disk).save_state(
+        WitnessState(INITIAL_RECORD.derive_record(RootPointer(1, "first"), ()))
+    )
+    disk.corrupt_byte("mark-0", 1)
+    disk.corrupt_bytes(b"first")
+    assert MarkFile(disk).load_state() == WitnessState()

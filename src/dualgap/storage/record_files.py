@@ -10,9 +10,11 @@ from dualgap.storage.records import Record, decode_record, encode_record
 
 def read_record_file(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
     """Return the durable record in a file, or None if the file is absent, torn or corrupt."""
-    for digest, entry in scan_pack(disk, name, disk.list_files().get(name, 0)):
+    for _, entry in scan_pack(disk, name, disk.list_files().get(name, 0)):
         content = disk.read_file(name, entry.offset, entry.length)
-        if compute_digest(content) == digest:
+        # After a corrupt header, scan_pack derives the digest from content, which proves nothing.
+        header = encode_header(compute_digest(content), 0, len(content))
+        if disk.read_file(name, 0, len(header)) == header:
             disk.sync_file(name)  # The writer may have crashed before its sync.
             return decode_record(content, record_type)
     return None
