@@ -12,8 +12,10 @@ from dualgap.node.readiness import CheckReadiness
 from dualgap.protocol import api
 from dualgap.protocol.records import BlockList, JobOptions
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.blob_messages import PutBlob
+from dualgap.storage.blob_service import RECORD_RESERVE_SIZE
 from dualgap.storage.digests import compute_digest
-from dualgap.storage.placement import ServerSet
+from dualgap.storage.placement import ServerSet, rank_servers
 from tests.node.test_repair import ScenarioFinished
 from tests.node.test_replication_status import erase_server, wait_for_repair
 from tests.simulation.datasets import encode_partition
@@ -175,6 +177,59 @@ def test_open_import_protects_only_its_own_blobs():
         await commit_partition(client, lease)
 
     run_steps(simulation, create_garbage_during_import)
+
+
+def test_copies_of_staged_blobs_keep_the_stamp_of_their_import():
+    simulation, client, servers = create_simulation(replica_count=1, server_count=2)
+
+    async def move_blobs_of_two_imports():
+        lease = await client.send_request(api.OpenImport("slow"))
+        await stage_partition(client, lease, servers[:1])
+        await client.send_change(api.DeleteDataset("absent"))
+        other_blob = PutBlob(compute_digest(b"other"), lease.stamp + 1, False, memoryview(b"other"))
+        await client.network.call(servers[0].address, other_blob, 1.0)
+        await drain_servers(client, servers[:1])
+        await wait_for_repair(simulation)
+        erase_server(servers[0])
+        await asyncio.sleep(2 * GRACE_SECONDS)
+        await commit_partition(client, lease)
+
+    run_steps(simulation, move_blobs_of_two_imports)
+
+
+def test_commit_protects_blobs_that_an_abandoned_import_has_stamped():
+    simulation, client, servers = create_simulation()
+
+    async def commit_before_delayed_deletions():
+        lease = await client.send_request(api.OpenImport("slow"))
+        await stage_partition(client, lease, servers)
+        await client.send_change(api.DeleteDataset("absent"))
+        await stage_partition(client, await client.send_request(api.OpenImport("other")), servers)
+        await client.send_request(api.CloseImport("other"))
+        simulation.cluster.bus.rules.append(lambda *message: 20.0 * (message[2] == "DeleteBlobs"))
+        await wait_until(lambda: simulation.history.states[-1].root.horizon > lease.stamp + 1)
+        await asyncio.sleep(1.0)
+        await commit_partition(client, lease)
+        await asyncio.sleep(25.0)
+        simulation.history.check_durability()
+
+    run_steps(simulation, commit_before_delayed_deletions)
+
+
+def test_repair_avoids_a_server_that_is_nearly_full():
+    simulation, client, servers = create_simulation(server_count=5)
+
+    async def drain_beside_full_server():
+        lease = await client.send_request(api.OpenImport("lease"))
+        await stage_partition(client, lease, servers)
+        await commit_partition(client, lease)
+        ranked = rank_servers(lease.server_set.servers, SEGMENT)
+        disk = simulation.cluster.machines[ranked[3].address].disks[0]
+        disk.free_byte_count = RECORD_RESERVE_SIZE + 1
+        await drain_servers(client, ranked[:1])
+        await wait_for_repair(simulation)
+
+    run_steps(simulation, drain_beside_full_server)
 
 
 def test_candidate_keeps_its_weights_during_long_rounds():

@@ -64,6 +64,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         "added_row_count": sum(partition.summary.row_count for partition in result.added),
         "invalid_row_count": sum(partition.invalid_row_count for partition in result.added),
         "skipped_partition_count": len(result.skipped),
+        "restored_partition_count": len(result.restored),
         "deleted_partition_count": len(result.deleted),
         "kept_partition_count": len(kept),
         "import_seconds": import_seconds,

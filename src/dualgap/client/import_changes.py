@@ -39,13 +39,15 @@ class Source:
 class ImportResult:
     """Of the partitions already in the dataset, skipped are among the sources and others not.
 
-    deleted are those of others that a replacement removed, or whose files have grown.
+    deleted are those of others that a replacement removed, or whose files have grown. restored are
+    those of skipped whose blobs were lost, and have been written again.
     """
 
     added: tuple[Partition, ...]
     skipped: tuple[Partition, ...]
     others: tuple[Partition, ...]
     deleted: tuple[Partition, ...] = ()
+    restored: tuple[Partition, ...] = ()
 
     def list_kept_partitions(self) -> list[Partition]:
         deleted = {part.identity for part in self.deleted}

@@ -1,6 +1,7 @@
 """Imports sources into a dataset: all of them in one commit, or none."""
 
 import asyncio
+import dataclasses
 import secrets
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -10,6 +11,11 @@ from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
 from dualgap.client.import_changes import ImportResult, Source, add_prefixes, plan_changes
+from dualgap.client.partition_repair import (
+    find_damaged_partitions,
+    find_source_indices,
+    rewrite_partition,
+)
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.concurrency import gather_results
 from dualgap.data.sampling import validate_sampling_rate
@@ -28,6 +34,7 @@ from dualgap.protocol.api import (
     SubmitJob,
 )
 from dualgap.protocol.import_planning import (
+    PartitionPlan,
     SourceDescription,
     compute_identities,
     find_known_partitions,
@@ -75,6 +82,16 @@ async def import_sources(
     descriptions = [source.description for source in sources]
     result = ImportResult((), (), ())
 
+    def plan_sources(lease: ImportLease, stored: Sequence[Partition]) -> dict[int, PartitionPlan]:
+        return plan_partitions(
+            descriptions,
+            stored,
+            negative_sampling_rate,
+            expected_partitions,
+            lease.stamp,
+            lease.leader_address,
+        )
+
     async def plan_import(
         lease: ImportLease, cache: dict[object, Partition]
     ) -> AddPartitions | None:
@@ -82,15 +99,7 @@ async def import_sources(
         record = await find_dataset(connection, dataset)
         validate_specification(record.specification if record else None)
         stored = _get_compatible_dataset(record, dataset, descriptions)
-        plans = plan_partitions(
-            descriptions,
-            stored.partitions,
-            negative_sampling_rate,
-            expected_partitions,
-            lease.stamp,
-            lease.leader_address,
-        )
-        plans = add_prefixes(plans, sources, stored, volumes)
+        plans = add_prefixes(plan_sources(lease, stored.partitions), sources, stored, volumes)
         keys = {index: (index, plan.prefixes) for index, plan in plans.items()}
         if indices := [index for index in plans if keys[index] not in cache]:
             writes = (sources[index].write_partition(plans[index]) for index in indices)
@@ -113,11 +122,35 @@ async def import_sources(
         result, origins = plan_changes(
             stored, sources, known, dict(zip(plans, written, strict=True)), volumes, replaces_others
         )
+        damaged = await find_damaged_partitions(connection.blobs, result.skipped)
+        if unwritten := [item for item in damaged if item[0].identity not in cache]:
+            source_partitions = known | dict(zip(plans, written, strict=True))
+            indices = find_source_indices([part for part, _ in unwritten], source_partitions)
+            plans = plan_sources(
+                lease, [part for part in result.others if part not in result.deleted]
+            )
+            rewrites = (
+                rewrite_partition(part, rows_per_block, sources[index], plans[index])
+                for (part, rows_per_block), index in zip(unwritten, indices, strict=True)
+            )
+            cache.update((part.identity, part) for part in await gather_results(rewrites))
+            return None
+        if any(cache[part.identity] == part for part, _ in damaged):
+            raise ExpiredStampError("the blobs of a restored partition were lost again")
+        restored = tuple(cache[part.identity] for part in result.skipped if part.identity in cache)
+        skipped = tuple(cache.get(part.identity, part) for part in result.skipped)
+        result = dataclasses.replace(result, skipped=skipped, restored=restored)
         kept = tuple(part.identity for part in (*result.skipped, *result.list_kept_partitions()))
         kept_identities = kept if replaces_others or result.deleted else None
         # Also a request that adds nothing, which excludes a delayed deletion.
         return AddPartitions(
-            dataset, stored.specification, result.added, lease.stamp, kept_identities, origins
+            dataset,
+            stored.specification,
+            result.added,
+            lease.stamp,
+            kept_identities,
+            origins,
+            restored,
         )
 
     await commit_with_lease(connection, plan_import)

@@ -107,7 +107,8 @@ class Operations:
             dataset = await self._reader.read_dataset(root, request.dataset)
         owner = f"dataset {request.dataset!r}"
         require_same_specification(request.specification, dataset.specification, "import", owner)
-        kept = dataset.partitions
+        restored = {partition.identity: partition for partition in request.restored_partitions}
+        kept = tuple(restored.get(part.identity, part) for part in dataset.partitions)
         if request.kept_identities is not None:
             identities = set(request.kept_identities)
             kept = tuple(partition for partition in kept if partition.identity in identities)

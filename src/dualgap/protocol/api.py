@@ -148,7 +148,7 @@ class AddPartitions(Change[None], frozen=True):
 
     With kept_identities, the dataset's other partitions are deleted in the same commit. If one of
     those to keep is no longer there, the request fails with NotFoundError. origins replace those of
-    the dataset.
+    the dataset, and restored_partitions replace the partitions with their identities.
     """
 
     dataset: str
@@ -157,6 +157,7 @@ class AddPartitions(Change[None], frozen=True):
     stamp: int
     kept_identities: tuple[str, ...] | None = None
     origins: PartitionOrigins | None = None
+    restored_partitions: tuple[Partition, ...] = ()
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("dataset", self.dataset)]

@@ -70,6 +70,7 @@ class BlobService:
         self._admit_write = admit_write
         self._store = PackStore(disk)
         self._reserved_byte_count = 0
+        self._refused_copy_size = 0
         self._index_loaded = asyncio.Event()
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
         self._bulk_writes = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
@@ -90,7 +91,8 @@ class BlobService:
 
     @property
     def _has_free_space(self) -> bool:
-        return self._disk.get_free_byte_count() > RECORD_RESERVE_SIZE
+        """Includes space for the last refused copy, so that repair selects another server."""
+        return self._disk.get_free_byte_count() > RECORD_RESERVE_SIZE + self._refused_copy_size
 
     @property
     def _is_removable(self) -> bool:
@@ -269,8 +271,13 @@ class BlobService:
         is_rewrite = len(contents) == len(local_blobs)
         reserve_size = REWRITE_RESERVE_SIZE if is_rewrite else RECORD_RESERVE_SIZE
         blobs = [StampedBlob(digest, request.stamp, value) for digest, value in contents.items()]
-        with self._reserve_space(sum(map(len, contents.values())), reserve_size):
-            await self._store.write_blobs(blobs)
+        byte_count = sum(map(len, contents.values()))
+        try:
+            with self._reserve_space(byte_count, reserve_size):
+                await self._store.write_blobs(blobs)
+        except DiskFullError:
+            self._refused_copy_size = byte_count
+            raise
         for item in corrupt_ranges:
             await network.call(address, VerifyBlob(item.blob), REPLICATION_READ_TIMEOUT)
         return list(contents)

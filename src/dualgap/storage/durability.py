@@ -47,6 +47,15 @@ class DurabilityCheck:
         await self._find_holders(self._holders, self._servers, count, self._protected_stamps)
         return not self._list_deficient_blobs()
 
+    async def find_lost_blobs(self) -> list[Digest]:
+        """Return the blobs that no live server has, or none if too many of those do not answer."""
+        servers = [server for server in self._server_set.servers if server.is_live]
+        await self._find_holders(self._holders, servers, 1, self._protected_stamps)
+        silent_count = sum(server.address not in self._responsive for server in servers)
+        if silent_count >= self._server_set.majority_count:
+            return []
+        return [digest for digest, holders in self._holders.items() if not holders]
+
     async def add_replicas(self, stamp: int) -> None:
         """Copy the blobs that query_servers did not find durable from any server that has them.
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from dualgap.concurrency import gather_results, get_loop_time, run_blocking
+from dualgap.concurrency import gather_results, get_loop_time, map_concurrently, run_blocking
 from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
@@ -36,6 +36,7 @@ LIST_TIMEOUT = 3.0
 UPDATE_TIMEOUT = 15.0
 # Bounds the duration of a pass, and the traffic that a short outage of one server causes.
 MAX_COPY_SIZE_PER_SERVER = 512 << 20
+CONCURRENT_COPY_COUNT = 4
 
 
 class MaintenanceReport(msgspec.Struct, frozen=True):
@@ -64,7 +65,7 @@ class _CopyGroup(NamedTuple):
 
     source: str
     is_rewrite: bool
-    leased_stamp: int | None
+    stamp: int
 
 
 async def maintain_blobs(
@@ -223,33 +224,33 @@ class _MaintenancePass:
         # The source varies between passes, so that one broken link cannot block a repair.
         sources = sorted(replicas.stamps)
         source = sources[xxh3_64_intdigest(f"{digest}{self._start_time}".encode()) % len(sources)]
-        stamp = self._find_protected_stamp(digest)
-        leased_stamp = stamp if stamp in self._protected_stamps.leased_stamps else None
+        # An import protects exactly its own stamp, so a higher one would expire earlier.
+        stamp = self._find_protected_stamp(digest) or self._horizon
         for target in targets:
             sizes[target.address] += replicas.length
-            group = _CopyGroup(source, target.address in replicas.stamps, leased_stamp)
+            group = _CopyGroup(source, target.address in replicas.stamps, stamp)
             ranges = self._copies.setdefault(target.address, {}).setdefault(group, [])
             ranges.append(BlobRange(digest, 0, replicas.length, digest))
 
     async def _copy_blobs(self, target: str) -> None:
         failed_sources: set[str] = set()
         groups = self._copies[target]
-        for group in sorted(groups, key=lambda group: not group.is_rewrite):
+
+        async def copy_group(group: _CopyGroup) -> None:
             for batch in split_into_batches(groups[group]):
-                if group.source in failed_sources:
-                    break
-                digests = [item.blob for item in batch]
-                # A copy of a staged blob must not expire before the original.
-                stamps = (max(self._replicas[digest].stamps.values()) for digest in digests)
-                stamp = group.leased_stamp or max(self._horizon, *stamps)
-                request = ReplicateBlobs(digests, group.source, stamp)
+                # Failures with two sources indicate a faulty target.
+                if group.source in failed_sources or len(failed_sources) > 1:
+                    return
+                request = ReplicateBlobs([item.blob for item in batch], group.source, group.stamp)
                 stored = await self._call_server(target, request, UPDATE_TIMEOUT)
                 if stored is None:
                     failed_sources.add(group.source)
                 for digest in stored or ():
                     self._confirm_replica(digest, target)
-            if len(failed_sources) > 1:  # This indicates a faulty target.
-                return
+
+        for is_rewrite in True, False:
+            selected = [group for group in groups if group.is_rewrite == is_rewrite]
+            await map_concurrently(copy_group, selected, CONCURRENT_COPY_COUNT)
 
     def _confirm_replica(self, digest: Digest, address: str) -> None:
         replicas = self._replicas[digest]

@@ -1,0 +1,128 @@
+"""Imports whose blobs are moved or lost, before their commit or after it."""
+
+import contextlib
+import gzip
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from dualgap import Client, LocalCluster
+from dualgap.client import imports
+from dualgap.protocol.records import BlockList
+from dualgap.storage.disk import FileDisk
+from dualgap.storage.pack_format import scan_pack
+from dualgap.storage.records import decode_record
+from tests.client.problems import write_partitions
+from tests.helpers import wait_until
+
+
+@contextlib.contextmanager
+def open_cluster(directory, server_count, metadata=None):
+    with (
+        LocalCluster.start(directory / "cluster", 1, server_count, 1, metadata) as cluster,
+        Client(cluster.urls, retry_timeout=120) as client,
+    ):
+        yield cluster, client, [node for node in cluster.nodes if node.role == "server"]
+
+
+@contextlib.contextmanager
+def stop_nodes(cluster, nodes):
+    cluster.kill_nodes([node.node_id for node in nodes])
+    yield
+    cluster.restart_nodes([node.node_id for node in nodes])
+
+
+@contextlib.contextmanager
+def hold_import_before_commit(client, paths, monkeypatch):
+    written, released, plan_changes = threading.Event(), threading.Event(), imports.plan_changes
+
+    def plan_after_release(*arguments):
+        written.set()
+        released.wait()
+        return plan_changes(*arguments)
+
+    monkeypatch.setattr(imports, "plan_changes", plan_after_release)
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(client.import_files, "rows", paths)
+        try:
+            wait_until(written.is_set, "the writes of the import")
+            yield
+        finally:
+            released.set()
+        assert len(result.result().added) == len(paths)
+
+
+def train_and_audit(client, model):
+    client.train_model(model, ["rows"], l2="10/n", gap=1e-2)
+    assert not client.audit_version(model).mismatches
+
+
+def wait_for_repair(client):
+    wait_until(lambda: client.get_status().under_replicated_blob_count == 0, "the repair")
+
+
+def list_copies(server, digest):
+    disk = FileDisk(server.data_directory / "blobs")
+    scans = (scan_pack(disk, name, size) for name, size in disk.list_files().items())
+    return [(disk, entry) for scan in scans for key, entry in scan if key == digest]
+
+
+def test_open_import_survives_the_removal_of_drained_servers(tmp_path, monkeypatch):
+    paths = write_partitions(tmp_path / "input", 20)
+    with open_cluster(tmp_path, 6, "etcd") as (cluster, client, servers):
+        with (
+            hold_import_before_commit(client, paths, monkeypatch),
+            Client(cluster.urls) as operator,
+        ):
+            for server in servers[:3]:
+                operator.drain_node(server.node_id)
+            wait_for_repair(operator)
+            cluster.kill_nodes([server.node_id for server in servers[:3]])
+        train_and_audit(client, "model")
+        wait_for_repair(client)
+
+
+def test_import_writes_its_rows_again_after_a_restore(tmp_path, monkeypatch):
+    paths = write_partitions(tmp_path / "input", 2)
+    with open_cluster(tmp_path, 3, "etcd") as (cluster, client, _):
+        nodes = cluster.nodes
+        with stop_nodes(cluster, nodes):
+            for node in nodes:
+                shutil.copytree(node.data_directory, tmp_path / "backup" / node.node_id)
+        with hold_import_before_commit(client, paths, monkeypatch), stop_nodes(cluster, nodes):
+            for node in nodes:
+                shutil.rmtree(node.data_directory)
+                shutil.copytree(tmp_path / "backup" / node.node_id, node.data_directory)
+        wait_until(lambda: client.get_status().missing_blob_count is not None, "a scan")
+        assert not client.get_status().missing_blob_count
+        train_and_audit(client, "model")
+
+
+@pytest.mark.parametrize("lost_blob", ["segment", "block_list"])
+def test_importing_a_file_again_restores_its_partition(tmp_path, lost_blob):
+    paths = write_partitions(tmp_path / "input", 3)
+    with open_cluster(tmp_path, 1) as (cluster, client, (server,)):
+        stored = client.import_files("rows", paths, expected_partitions=100).added
+        with stop_nodes(cluster, [server]):
+            for digest in (partition.block_list for partition in stored[:2]):
+                if lost_blob == "segment":
+                    disk, entry = list_copies(server, digest)[0]
+                    block_list = decode_record(disk.read_file(*entry[:3]), BlockList)
+                    digest = block_list.blocks[0].location.blob
+                for disk, entry in list_copies(server, digest):
+                    disk.write_file(entry.file_name, entry.offset, [bytes(entry.length)])
+        wait_until(lambda: client.get_status().missing_blob_count == 2, "a scrub and a scan")
+        compressed_path = tmp_path / "copy.libsvm.gz"
+        compressed_path.write_bytes(gzip.compress(paths[1].read_bytes()))
+        result = client.import_files("rows", [paths[0], compressed_path, paths[2]])
+        identities = [partition.identity for partition in stored]
+        assert [partition.identity for partition in result.restored] == identities[:2]
+        partitions = client.get_dataset("rows").partitions
+        assert [partition.identity for partition in partitions] == identities
+        # Without its block list, a partition gets the block size of the second import.
+        assert (partitions == stored) == (lost_blob == "segment")
+        wait_for_repair(client)
+        train_and_audit(client, "model")
+        assert not client.import_files("rows", paths).restored
