@@ -119,23 +119,21 @@ class RootWriter:
         """Commit transition(root). stamp is that of the blobs that it newly references.
 
         records are stored at the same time as the root, and all are durable before the swap.
-        The commit continues if the caller is cancelled. After UnavailableError it has not taken
+        The commit may continue if the caller is cancelled. After UnavailableError it has not taken
         effect, unless is_fenced, in which case the next leader finds out.
         """
         self._issue_stamp()
-        commit = self._commit_with_copies(transition, stamp, records)
-        return await asyncio.shield(start_shared_task(commit))
 
-    async def _commit_with_copies(
-        self, transition: Transition, stamp: int | None, records: Sequence[EncodedRecord]
-    ) -> Root:
-        """Add the replicas that the new blobs lack. Other commits continue during the copies."""
-        for _ in range(MAX_COPY_ATTEMPT_COUNT):
-            try:
-                return await self._swap_root(transition, stamp, records)
-            except _NotDurableError as error:
-                await error.check.add_replicas(stamp or self._issue_stamp())
-        return await self._swap_root(transition, stamp, records)
+        def start_swap() -> asyncio.Future[Root]:
+            return asyncio.shield(start_shared_task(self._swap_root(transition, stamp, records)))
+
+        with contextlib.ExitStack() as stack:
+            for _ in range(MAX_COPY_ATTEMPT_COUNT):
+                try:
+                    return await start_swap()
+                except _NotDurableError as error:  # Other commits continue during the copies.
+                    await error.check.add_replicas(stack.enter_context(self.hold_stamp()))
+            return await start_swap()
 
     def _issue_stamp(self) -> int:
         self.last_stamp = self.root.sequence + 1
