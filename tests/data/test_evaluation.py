@@ -203,3 +203,16 @@ def test_the_command_prints_bins_and_groups(grouped_files, tmp_path, capsys):
     assert "region" in capsys.readouterr().err
     assert main(["evaluate", "--dataset", "rows", "--model", "clicks", *options]) == 2
     assert "--group-by needs FILE" in capsys.readouterr().err
+
+
+def test_auc_of_a_large_group_is_exact_among_many_groups(tmp_path):
+    generator = np.random.default_rng(0)
+    values = generator.normal(size=12_000) * generator.choice([1e-3, 10], 12_000, p=[0.95, 0.05])
+    labels, groups = generator.random(12_000) < expit(1e3 * values), np.arange(12_000).clip(7000)
+    table = pd.DataFrame({"label": labels * 1, "value": values + 1, "group": groups})
+    table[["label", "value"]].to_parquet(path := tmp_path / "rows.parquet")
+    specification = describe_source(path, ReadOptions(feature_count=1)).specification
+    table.to_parquet(path)
+    model = create_model([1], "logistic", specification)
+    group = evaluate_files([path], model, group_column="group")["groups"][0]
+    assert group["auc"] == pytest.approx(roc_auc_score(labels[:7001], values[:7001]), abs=1e-12)

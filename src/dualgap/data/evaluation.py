@@ -16,9 +16,8 @@ from dualgap.data.sampling import Floats, validate_sampling_rate
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError
 
-# The AUC is exact up to this number of distinct margins. Groups share as many histogram bins.
+# The AUC is exact up to this number of distinct margins, in total and in each group.
 MAX_BIN_COUNT = 2**20
-MIN_GROUP_BIN_COUNT = 256
 MAX_GROUP_COUNT = 100_000
 # Histograms are merged and groups are summed once per this many rows, which amortizes both.
 CHUNK_ROW_COUNT = 2**21
@@ -68,7 +67,7 @@ class _GroupSums:
     def __init__(self, model: Model) -> None:
         self._model = model
         self._ids: dict[bytes, int] = {}
-        self._sums: dict[int, MetricSums] = {}
+        self._sums: dict[int, list[MetricSums]] = {}
         self._pending: list[tuple[NDArray[Any], ...]] = []
 
     def add_rows(self, groups: Any, columns: tuple[Floats, Floats, Floats]) -> None:
@@ -84,19 +83,22 @@ class _GroupSums:
             return
         ids, margins, labels, weights = map(np.concatenate, zip(*self._pending, strict=True))
         self._pending.clear()
-        bin_count = max(MIN_GROUP_BIN_COUNT, MAX_BIN_COUNT // len(self._ids))
         order = np.argsort(ids)
         for rows in np.split(order, np.flatnonzero(np.diff(ids[order])) + 1):
-            sums = sum_metrics(self._model, margins[rows], labels[rows], weights[rows], bin_count)
-            if previous := self._sums.get(group_id := int(ids[rows[0]])):
-                sums = merge_metric_sums([previous, sums], bin_count)
-            self._sums[group_id] = sums
+            parts = self._sums.setdefault(int(ids[rows[0]]), [])
+            columns = margins[rows], labels[rows], weights[rows]
+            parts.append(sum_metrics(self._model, *columns, MAX_BIN_COUNT))
+            # Merging only when the size has doubled keeps the total time linear.
+            if sum(len(part.histogram) for part in parts[1:]) >= len(parts[0].histogram):
+                parts[:] = [merge_metric_sums(parts, MAX_BIN_COUNT)]
 
     def report_groups(self) -> list[dict[str, Any]]:
         """Return the groups that have rows, largest first."""
         self.sum_pending_rows()
         groups = [
-            _report_group(self._model.metadata, name, self._sums[group_id])
+            _report_group(
+                self._model.metadata, name, merge_metric_sums(self._sums[group_id], MAX_BIN_COUNT)
+            )
             for name, group_id in sorted(self._ids.items())
             if group_id in self._sums
         ]
