@@ -232,6 +232,18 @@ def test_repair_avoids_a_server_that_is_nearly_full():
     run_steps(simulation, drain_beside_full_server)
 
 
+def test_cluster_without_its_reserve_elects_a_leader_and_deletes():
+    simulation, client, servers = create_simulation()
+
+    async def delete_after_failover():
+        for server in servers:
+            server.disks[0].free_byte_count = 100_000
+        simulation.cluster.list_leaders()[0].begin_outage(loses_power=False)
+        assert await client.send_change(api.DeleteDataset("window")) is None
+
+    run_steps(simulation, delete_after_failover)
+
+
 def test_candidate_keeps_its_weights_during_long_rounds():
     simulation, client, servers = create_simulation(constants=EAGER_COLLECTION, worker_count=1)
     history = simulation.history
