@@ -4,7 +4,7 @@
 # Usage: DUALGAP_CLUSTER=URL pipeline.sh RUN_ID WINDOW HOLDOUT BACKUP_FILE
 #
 # WINDOW and HOLDOUT are files or directories of write_logs.py, as paths or s3:// URIs.
-# Repeating a run with the same RUN_ID repeats none of its effects.
+# Repeating a run with the same RUN_ID and files repeats none of its effects.
 set -euo pipefail
 
 run_id=$1 window=$2 holdout=$3 backup_file=$4
@@ -16,9 +16,11 @@ columns=(
 dualgap import "$window" --dataset bids --replace --max-invalid-rows 10 "${columns[@]}"
 dualgap import "$holdout" --dataset bids-holdout --replace "${columns[@]}"
 
+job_id=$(python3 "$(dirname "$0")/job_id.py" "bids-$run_id" bids bids-holdout)
+
 # The priority suspends experiments. Only the best candidate becomes a version of bids-staging.
 version=$(
-  dualgap train --dataset bids --model bids-staging --job-id "bids-$run_id" --priority 10 \
+  dualgap train --dataset bids --model bids-staging --job-id "$job_id" --priority 10 \
     --warm-start --half-life 12 --l2 3/n,10/n,30/n --validation-dataset bids-holdout --json |
     python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])'
 )

@@ -23,10 +23,13 @@ columns=(--label-column clicked --numeric-columns price --ignore-columns request
 dualgap import "${window[@]}" --dataset hourly-window --replace "${columns[@]}"
 dualgap import "$holdout" --dataset hourly-holdout --replace "${columns[@]}"
 
+# A repeated run attaches to its job, unless a file has changed.
+job_id=$(python3 "$(dirname "$0")/job_id.py" "hourly-$(basename "$holdout" .tsv)" hourly-window)
+
 # The first run has no certified version to start from, and starts cold.
 version=$(
   dualgap train --dataset hourly-window --model hourly-staging --l2 10/n --warm-start \
-    --job-id "hourly-$(basename "$holdout" .tsv)" --expected-partitions "$window_size" --json |
+    --job-id "$job_id" --expected-partitions "$window_size" --json |
     python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])'
 )
 

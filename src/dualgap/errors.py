@@ -80,6 +80,10 @@ class CallTimeoutError(UnavailableError):
     """A node neither answered nor refused a call, so it may be paused or cut off."""
 
 
+class RetryTimeoutError(UnavailableError):
+    """A client has retried for its retry_timeout, so no enclosing operation retries again."""
+
+
 class ForeignClusterError(UnavailableError):
     """The node at an address belongs to another cluster than the caller, and did nothing."""
 

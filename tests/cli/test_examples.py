@@ -14,7 +14,9 @@ from scipy.special import logit
 from sklearn.metrics import log_loss
 
 from dualgap import ModelReader, load_model, predict_table
+from dualgap.errors import NotCertifiedError
 from tests.cli.test_remote_input import bucket  # noqa: F401
+from tests.client.problems import create_problem
 from tests.helpers import wait_until
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -36,6 +38,10 @@ def run_program(environment):
         assert result.returncode == exit_status, result.stderr
 
     return run_program
+
+
+def remove_last_row(path):
+    path.write_bytes(b"".join(path.read_bytes().splitlines(keepends=True)[:-1]))
 
 
 def test_pipeline_releases_its_best_candidate_once(
@@ -62,7 +68,7 @@ def test_pipeline_releases_its_best_candidate_once(
     (released,) = shared_client.list_versions("bids")
     assert released.pinned
     assert len(shared_client.list_versions("bids-staging")) == 1
-    candidates = shared_client.get_job("bids-first").job.candidates
+    candidates = shared_client.get_job(released.job).job.candidates
 
     model, table = load_model(backup), pandas.read_csv(holdout, sep="\t")
     weight_sum = 5000 * sum(2 ** (-age / 12) for age in range(4))
@@ -75,6 +81,10 @@ def test_pipeline_releases_its_best_candidate_once(
     with ModelReader(shared_cluster.url, "bids-restored") as reader:
         low, high = (logit(reader.predict_row(row | {"position_bias": bias})) for bias in (0, 1))
     assert high - low == pytest.approx(1)
+
+    remove_last_row(holdout)
+    run_program(EXAMPLES / "pipeline.sh", "first", window, holdout, backup)
+    assert shared_client.get_version("bids").job != released.job
 
 
 def test_sliding_window_from_raw_logs_to_rollback(
@@ -118,6 +128,23 @@ def test_sliding_window_from_raw_logs_to_rollback(
 
         run_program("dualgap", "promote", "--model", "hourly", "--from", "hourly:1")
         wait_until(lambda: score_requests() == first | {"version": 3})
+
+    remove_last_row(logs / "hour-0003.tsv")
+    retrain_model(hour_count=0, min_auc=0.6)
+    assert shared_client.download_model("hourly").metadata.row_count == 4 * 5000 - 1
+
+
+def test_job_id_changes_after_an_uncertified_job(environment, shared_client, unique_name):
+    def get_job_id():
+        command = [sys.executable, EXAMPLES / "job_id.py", unique_name, unique_name]
+        return subprocess.check_output(command, env=environment, text=True).strip()
+
+    shared_client.import_matrix(unique_name, *create_problem())
+    with pytest.raises(NotCertifiedError):
+        shared_client.train_model(unique_name, unique_name, job_id=get_job_id(), max_rounds=1)
+    assert (
+        shared_client.train_model(unique_name, unique_name, job_id=get_job_id()).job == get_job_id()
+    )
 
 
 def test_python_page_runs():

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from dualgap import ReadOptions
+from dualgap import ReadOptions, create_job_options
 from dualgap.cli.main import main
 from dualgap.client import imports
 from dualgap.client.connection import Connection
@@ -17,6 +17,7 @@ from dualgap.errors import ConflictError, DiskFullError, InvalidInputError
 from dualgap.protocol import api
 from dualgap.protocol.records import Partition
 from tests.client.problems import create_problem, write_partitions
+from tests.coordinator.helpers import ENDLESS_OPTIONS
 
 
 @pytest.fixture
@@ -37,7 +38,7 @@ def source_models(shared_client):
     shared_client.import_matrix("source-rows", *create_problem())
     return [
         shared_client.train_model(f"source-{index}", "source-rows", l2=1 + index).model
-        for index in range(2)
+        for index in range(3)
     ]
 
 
@@ -249,12 +250,34 @@ def test_retry_of_an_applied_change_of_a_model_succeeds(
     shared_client, run_command, source_models, unique_name, request_type, command
 ):
     for index in range(5):
-        shared_client.promote_version(unique_name, source_models[index % 2])
+        shared_client.promote_version(unique_name, source_models[index % 3])
     with fail_request(request_type, is_applied=True):
         assert run_command(command) == 4
     expected = shared_client.list_versions()
     assert run_command(command) == 0
     assert shared_client.list_versions() == expected
+
+
+@pytest.mark.parametrize("source", ["--dataset NAME", "part-0.libsvm"])
+def test_retried_training_attaches_to_its_active_job_unless_the_rows_have_changed(
+    shared_client, run_command, paths, source_models, unique_name, source
+):
+    command, blocker = f"train {source} --model NAME", f"{unique_name}-blocker"
+    assert run_command(IMPORT) == 0
+    shared_client.submit_job(create_job_options(blocker, "source-rows", blocker, **ENDLESS_OPTIONS))
+    try:
+        with fail_request(api.GetJob, is_applied=False):
+            assert run_command(command) == 4
+        content = paths[0].read_bytes()
+        paths[1].replace(paths[0])
+        assert (run_command(f"{IMPORT} --replace"), run_command(command)) == (0, 2)
+        paths[0].write_bytes(content)
+        assert run_command(f"{IMPORT} --replace") == 0
+        with run_before(api.GetJob, lambda: shared_client.cancel_job(blocker)):
+            assert run_command(command) == 0
+    finally:
+        shared_client.cancel_job(blocker)
+    assert [job.options.model for job in shared_client.list_jobs()].count(unique_name) == 1
 
 
 def test_unpinning_can_be_retried_after_retention_has_removed_the_version(

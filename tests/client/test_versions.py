@@ -1,26 +1,20 @@
 """Versions that retention has removed, and warm starts on other labels."""
 
-import itertools
-
 import pytest
 
 from dualgap import Client
 from dualgap.errors import CollectedError, NotCertifiedError
 from tests.client.problems import compute_objective, create_problem
-from tests.helpers import wait_until
 
 
 def test_download_of_collected_version_is_not_retried(shared_cluster, shared_client, unique_name):
     shared_client.import_matrix(unique_name, *create_problem())
-    # No other job has this penalty, so no other model retains the same weights.
     with pytest.raises(NotCertifiedError, match="max_rounds"):
         shared_client.train_model(
             unique_name, unique_name, l2=1.7e-9, method="cocoa+", max_rounds=10
         )
-    assert shared_client.get_version(unique_name, 1).version == 1
-    numbers = itertools.cycle([1, 2, 3])  # More versions than a server caches.
     with Client(shared_cluster.urls) as client, pytest.raises(CollectedError, match="retained"):
-        wait_until(lambda: client.download_model(unique_name, next(numbers)) is None)
+        client.download_model(unique_name, 1)
 
 
 @pytest.mark.parametrize("loss", ["logistic", "hinge"])

@@ -186,7 +186,11 @@ def test_a_job_has_its_history_from_after_round(url, certified_version):
     assert (job["state"], job["version"]) == ("certified", certified_version.version)
     assert job["gap_history"][-1]["gap"] == job["gap"] == certified_version.gap
     assert [item["round"] for item in job["round_history"]] == list(range(1, job["rounds"] + 1))
-    for entry in job["gap_history"]:
+    gaps = [item["version"]["gap"] for item in job["round_history"] if item["version"]]
+    assert [entry["gap"] for entry in job["gap_history"]] == [
+        gap for gap in gaps if gap is not None
+    ]
+    for entry in (item for item in job["gap_history"] if item["version"] > job["version"] - 3):
         assert get_json(f"{url}{VERSIONS_PATH}/{entry['version']}")["gap"] == entry["gap"]
     suffix = get_json(f"{url}/v1/jobs/{CERTIFIED_JOB}?after_round=2")
     assert suffix["round_history"] == job["round_history"][2:]
@@ -199,20 +203,23 @@ def test_the_status_lists_every_node(cluster, url):
     assert roles[status["leader"]] == "coordinator"
 
 
-def test_collected_weights_are_410_and_their_version_remains_readable(url, client, unique_name):
-    # With the default penalty, the versions that other tests retain would have the same blobs.
+def test_unretained_and_deleted_versions_are_410(url, client, unique_name):
     body = {"id": unique_name, "model": unique_name, "l2": "0.7/n", **ENDLESS_JOB_FIELDS}
     send_request("POST", f"{url}/v1/jobs", body | {"max_rounds": 20}).parse_json()
     assert client.wait_for_job(unique_name).round_count == 20
     versions_url = f"{url}/v1/models/{unique_name}/versions"
 
-    def get_weights_status(version):
-        redirect = send_request("GET", f"{versions_url}/{version}/weights")
-        return send_request("GET", redirect.headers["Location"]).status
+    def get_statuses(version):
+        paths = (str(version), f"{version}/weights")
+        return [send_request("GET", f"{versions_url}/{path}").status for path in paths]
 
-    # Servers cache the last files that they built, so the test requests more than they cache.
-    wait_until(lambda: {get_weights_status(version) for version in range(1, 10)} == {410})
-    assert get_json(f"{versions_url}/1")["version"] == 1
+    assert all(get_statuses(version) == [410, 410] for version in range(1, 10))
+    latest = client.get_version(unique_name, "latest").version
+    location = send_request("GET", f"{versions_url}/{latest}/weights").headers["Location"]
+    assert send_request("GET", location).status == 200  # The server now caches the file.
+    client.delete_model(unique_name)
+    client.promote_version(unique_name, CERTIFIED_MODEL)
+    assert [*get_statuses(latest), send_request("GET", location).status] == [410] * 3
 
 
 def test_a_reader_credential_reads_everything_and_changes_nothing(tmp_path):

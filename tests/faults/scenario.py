@@ -167,7 +167,7 @@ class Scenario:
             number = self.get_head()["version"] - 1
             return (
                 number >= first_number
-                and self.client.read_version(self.model, number).response["gap"] is not None
+                and self.client.read_version(self.model, number).response.get("gap") is not None
             )
 
         wait_until(has_gap, "a version that the surviving workers evaluated completely")

@@ -47,6 +47,7 @@ def test_delayed_request_is_applied_after_many_changes_of_other_names():
             await client.send_change(api.DeleteDataset("absent"))
         assert await client.send_request(request) is None
         assert simulation.history.states[-1].root.drained_nodes == ("server-0",)
+        await client.send_change(api.DrainNode("server-0", is_draining=False))
 
     simulation.run_scenario(delay_request)
 

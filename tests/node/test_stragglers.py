@@ -9,6 +9,7 @@ from dualgap.protocol import api
 from dualgap.protocol.messages import ResendUpdate, RunAttempt
 from dualgap.protocol.records import JobOptions
 from dualgap.worker.job import WorkerJob
+from tests.simulation.loop import ProcessLoop
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -74,18 +75,12 @@ def experiment(monkeypatch):
     return Experiment(monkeypatch)
 
 
-def delay_slow_attempts(monkeypatch, seconds):
-    """A simulated thread runs at once, so the time limit must arrive before it starts."""
-
+def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
     async def start_late(job, *arguments):
-        await asyncio.sleep(seconds * (asyncio.get_running_loop().slowdown_factor > 1))
+        """A simulated thread runs at once, so the time limit must arrive before it starts."""
+        await asyncio.sleep(1.35 * (asyncio.get_running_loop().name == "worker-0"))
         return await run_attempt(job, *arguments)
 
-    run_attempt = WorkerJob._run_attempt
-    monkeypatch.setattr(WorkerJob, "_run_attempt", start_late)
-
-
-def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch):
     async def run_jobs():
         await experiment.run_job("first")
         (request, ready), *_ = experiment.list_attempts("worker-0")
@@ -94,7 +89,8 @@ def test_slow_worker_loses_its_share_for_later_jobs_too(experiment, monkeypatch)
         rounds = await experiment.run_job("second", gap=0.05)
         assert [record.included_workers for record in rounds[:2]] == [WORKER_COUNT - 1] * 2
 
-    delay_slow_attempts(monkeypatch, 1.35)
+    run_attempt = WorkerJob._run_attempt
+    monkeypatch.setattr(WorkerJob, "_run_attempt", start_late)
     monkeypatch.setattr("dualgap.worker.attempt_control.MIN_PASS_SHARE", 0.001)
     experiment.slow_down_worker(lambda _: True, factor=20)
     experiment.simulation.run_scenario(run_jobs)
@@ -117,6 +113,11 @@ def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experimen
 
 
 def test_certificate_does_not_wait_for_a_straggler(experiment, monkeypatch):
+    def draw_mean_if_slow(loop):
+        """After a short random duration, the straggler's pass would precede its time limit."""
+        mean_seconds = loop._scheduler.blocking_seconds * loop.slowdown_factor / 2
+        return mean_seconds if loop.slowdown_factor > 1 else draw_seconds(loop)
+
     async def run_jobs():
         last_round = len(await experiment.run_job("first"))
         experiment.slow_down_worker(lambda round_count: round_count >= last_round, factor=60)
@@ -127,7 +128,8 @@ def test_certificate_does_not_wait_for_a_straggler(experiment, monkeypatch):
         assert last_request.phase == "evaluation"
         assert last_request.attempt_id > request.attempt_id
 
-    delay_slow_attempts(monkeypatch, 0.1)
+    draw_seconds = ProcessLoop._draw_blocking_seconds
+    monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_mean_if_slow)
     experiment.simulation.run_scenario(run_jobs)
 
 

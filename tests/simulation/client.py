@@ -112,11 +112,7 @@ class CheckedClient:
 def is_reply_correct(state, request, reply):
     match request:
         case api.GetVersion(model=model, selector=selector):
-            if (version := state.find_version(model, selector)) or not selector.isdigit():
-                return reply == version
-            rounds = (record for job in state.jobs for record in state.list_rounds(job))
-            is_requested = (reply.model, reply.version) == (model, int(selector))
-            return is_requested and any(record.version == reply for record in rounds)
+            return reply == state.find_version(model, selector)
         case api.ListDatasets():
             return reply == state.datasets
         case api.ListJobs():

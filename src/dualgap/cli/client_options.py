@@ -4,7 +4,7 @@ import argparse
 import os
 from pathlib import Path
 
-from dualgap.client.client import Client
+from dualgap.client.client import DEFAULT_JOB_RETRY_TIMEOUT, Client
 from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT
 
 
@@ -27,8 +27,8 @@ def add_client_arguments(parser: argparse.ArgumentParser) -> None:
         "--retry-timeout",
         type=float,
         metavar="SECONDS",
-        default=DEFAULT_RETRY_TIMEOUT,
-        help="exit with status 4 if the cluster is unavailable this long (default: %(default)g)",
+        help="exit with status 4 if the cluster is unavailable this long "
+        f"(default: {DEFAULT_RETRY_TIMEOUT:g}, or {DEFAULT_JOB_RETRY_TIMEOUT:g} during a job)",
     )
 
 

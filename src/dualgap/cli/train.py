@@ -23,7 +23,7 @@ from dualgap.cluster.fork_server import fork_server
 from dualgap.data.locations import parse_location
 from dualgap.data.objective import LOSSES
 from dualgap.data.sampling import validate_sampling_rate
-from dualgap.errors import InvalidInputError
+from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.protocol.records import Job, JobOptions
 from dualgap.protocol.views import describe_job
 
@@ -108,20 +108,31 @@ def run_command(arguments: argparse.Namespace) -> None:
     _validate_arguments(arguments, is_temporary, output)
     options = _create_options(arguments)
     start_time = time.monotonic()
-    with _submit_job(arguments, options, is_temporary) as client:
+    with _submit_job(arguments, options, is_temporary) as (client, job_id):
         import_seconds = time.monotonic() - start_time if arguments.files else 0.0
-        print_message(f"submitted job {options.job_id}")
+        print_message(f"submitted job {job_id}")
         try:
             with display_progress() as on_progress:
-                job = client.wait_for_job(options.job_id, on_progress)
+                job = client.wait_for_job(job_id, on_progress)
         except KeyboardInterrupt:
             if not is_temporary:
-                print_message(f"the job continues; `dualgap job cancel {options.job_id}` ends it")
+                print_message(f"the job continues; `dualgap job cancel {job_id}` ends it")
             raise
         if job.state != "certified":
             output = None
         elif output is not None:
-            client.export_model(options.model, output, get_certified_version(job).version)
+            version = get_certified_version(job).version
+            try:
+                client.export_model(options.model, output, version)
+            except InvalidInputError as error:
+                if is_temporary:
+                    raise
+                # Status 2 would mean that nothing stored has changed.
+                print_record(describe_result(job, import_seconds, None), arguments.json)
+                raise DualgapError(
+                    f"version {version} of model {options.model!r} is certified and published, "
+                    f"but --output failed: {error}; `dualgap export` writes the file"
+                ) from error
     print_record(describe_result(job, import_seconds, output), arguments.json)
     get_certified_version(job)  # Raises the reason why the job is not certified.
 
@@ -198,16 +209,22 @@ def _create_options(arguments: argparse.Namespace) -> JobOptions:
 @contextmanager
 def _submit_job(
     arguments: argparse.Namespace, options: JobOptions, is_temporary: bool
-) -> Iterator[Client]:
-    """Import the files and submit the job. Yield a client of its cluster."""
+) -> Iterator[tuple[Client, str]]:
+    """Import the files and submit the job. Yield a client of its cluster, and its id."""
     files, read_options = arguments.files, get_read_options(arguments)
     sampling_rate, retry_timeout = arguments.negative_sampling_rate, arguments.retry_timeout
     if files:
         fork_server.start_process(files[0])  # It can be forked only before any thread starts.
     if not is_temporary:
         with create_client(arguments) as client:
-            client.submit_job(options, files, read_options, negative_sampling_rate=sampling_rate)
-            yield client
+            job = client.submit_job(
+                options,
+                files,
+                read_options,
+                negative_sampling_rate=sampling_rate,
+                attach=arguments.job_id is None,
+            )
+            yield client, job.options.job_id
         return
     worker_count = arguments.workers
     if worker_count is None:
@@ -219,7 +236,7 @@ def _submit_job(
         worker_count, arguments.threads, options, files, read_options, sampling_rate, retry_timeout
     )
     with cluster, TemporaryClient(cluster, retry_timeout) as client:
-        yield client
+        yield client, options.job_id
 
 
 def _count_file_bytes(names: Sequence[str]) -> int:

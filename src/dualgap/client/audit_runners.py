@@ -5,7 +5,6 @@ import math
 import statistics
 from collections import Counter
 from collections.abc import Sequence
-from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -15,6 +14,7 @@ from dualgap.data.parallel import count_cores
 from dualgap.errors import UnavailableError
 from dualgap.node.audit_tasks import AuditTasks, list_owners
 from dualgap.node.committed_state import CONCURRENT_SHARD_READS
+from dualgap.node.retries import is_retryable
 from dualgap.node.worker_calls import Worker, create_operation_id, run_operation
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.manifest import Manifest
@@ -70,8 +70,11 @@ class WorkerRunner:
         count = len(list_owners(manifest))
         shares = [AuditShare(create_operation_id(), digest, index, count) for index in range(count)]
         for _ in range(MAX_ATTEMPT_COUNT - 1):
-            with suppress(UnavailableError):
+            try:
                 return await self._run_attempt(manifest, shares)
+            except UnavailableError as error:
+                if not is_retryable(error):
+                    raise
         return await self._run_attempt(manifest, shares)
 
     async def _run_attempt(self, manifest: Manifest, shares: list[AuditShare]) -> Audits:
@@ -105,7 +108,8 @@ class WorkerRunner:
         self, workers: Sequence[Worker], request: Request[Reply | None]
     ) -> Reply:
         connection = self._connection
-        return await run_operation(connection.network, workers, request, connection.retry_timeout)
+        operation = run_operation(connection.network, workers, request, connection.retry_timeout)
+        return await connection.blobs.await_with_servers(operation)
 
 
 Runner = LocalRunner | WorkerRunner

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Self
 import numpy as np
 from msgspec import structs
 
-from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
+from dualgap.client.connection import Connection
 from dualgap.client.deletions import DeletionResult, delete_partitions
 from dualgap.client.import_changes import ImportResult, Source
 from dualgap.client.imports import (
@@ -44,15 +44,15 @@ DEFAULT_READ_OPTIONS = ReadOptions()
 JOB_POLL_SECONDS = 1.0
 MAX_SPECIFICATION_CHANGE_COUNT = 20
 # A job resumes after a restart of the whole cluster, so waiting for it outlasts one.
-JOB_RETRY_TIMEOUT_FACTOR = 20
+DEFAULT_JOB_RETRY_TIMEOUT = 300.0
 
 
 class Client:
     """A thread-safe connection to the coordinators at cluster, one URL or several.
 
     A call fails over between the URLs, and raises UnavailableError if none has answered within
-    retry_timeout seconds. Every method can then be repeated without repeating its effect. A
-    version is a number, "latest" or "certified".
+    retry_timeout seconds: by default 15, or 300 while waiting for a job. Every method can then be
+    repeated without repeating its effect. A version is a number, "latest" or "certified".
     """
 
     def __init__(
@@ -60,9 +60,10 @@ class Client:
         cluster: str | Sequence[str],
         *,
         tls_directory: AnyPath | None = None,
-        retry_timeout: float = DEFAULT_RETRY_TIMEOUT,
+        retry_timeout: float | None = None,
     ) -> None:
         tls_path = None if tls_directory is None else Path(tls_directory)
+        self._job_retry_timeout = retry_timeout or DEFAULT_JOB_RETRY_TIMEOUT
         self._connection = Connection(cluster, tls_path, retry_timeout)
         self._loop = LoopThread(self._connection.network.close)
 
@@ -196,10 +197,14 @@ class Client:
         read_options: ReadOptions = DEFAULT_READ_OPTIONS,
         *,
         negative_sampling_rate: float = 1.0,
+        attach: bool = False,
     ) -> Job:
-        """Queue a job on options.datasets and files, or return the job with the same options."""
+        """Queue a job on options.datasets and files, or return the job with the same options.
+
+        With attach, that may also be an active job that has the same rows and another id.
+        """
         if not files:
-            return self._send_write(api.SubmitJob(options))
+            return self._send_write(api.SubmitJob(options, attach))
         datasets = filter(None, (*options.datasets, options.validation_dataset))
         read_options = self._add_specification(
             read_options, datasets, options.model if options.warm_start else None
@@ -212,17 +217,17 @@ class Client:
                     sources,
                     negative_sampling_rate,
                     read_options.max_invalid_rows,
+                    attach,
                 )
             )
 
     def wait_for_job(self, job_id: str, on_progress: ProgressCallback | None = None) -> Job:
         """Return the job once it has ended. on_progress receives each round once."""
-        retry_timeout = JOB_RETRY_TIMEOUT_FACTOR * self._connection.retry_timeout
         after_round = 0
         while True:
             request = api.GetJob(job_id, after_round, JOB_POLL_SECONDS)
             status = self._run_coroutine(
-                self._connection.send_read(request, JOB_POLL_SECONDS, retry_timeout)
+                self._connection.send_read(request, JOB_POLL_SECONDS, self._job_retry_timeout)
             )
             if on_progress is not None:
                 on_progress(status)
@@ -239,7 +244,9 @@ class Client:
         **options: Any,
     ) -> Version:
         """Run a job and return its certified version. options are the fields of JobOptions."""
-        job = self.submit_job(create_job_options(model, datasets, **options))
+        job = self.submit_job(
+            create_job_options(model, datasets, **options), attach=options.get("job_id") is None
+        )
         return get_certified_version(self.wait_for_job(job.options.job_id, on_progress))
 
     def get_job(self, job_id: str) -> api.JobStatus:

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
+from dualgap.client.blob_retries import RetryingBlobClient
 from dualgap.concurrency import get_loop_time
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.node.changes import commit_planned_change
@@ -18,7 +19,7 @@ from dualgap.protocol.api import (
     GetStatus,
     NodeStatus,
 )
-from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.placement import GetServerSet
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Reply, Request
 from dualgap.transport.tcp import TcpNetwork
@@ -29,6 +30,7 @@ READ_HEDGE_SECONDS = 0.25
 # A change waits for fsync, and duplicating it would only queue more work behind it.
 WRITE_HEDGE_SECONDS = 2.0
 SERVER_REFRESH_SECONDS = 2.0
+MIN_CALL_TIMEOUT = 0.5
 
 
 def parse_cluster_urls(cluster: str | Sequence[str], has_tls: bool) -> list[str]:
@@ -55,24 +57,27 @@ class Connection:
     """
 
     def __init__(
-        self, cluster: str | Sequence[str], tls_directory: Path | None, retry_timeout: float
+        self, cluster: str | Sequence[str], tls_directory: Path | None, retry_timeout: float | None
     ) -> None:
+        retry_timeout = DEFAULT_RETRY_TIMEOUT if retry_timeout is None else retry_timeout
         if not retry_timeout > 0:
             raise InvalidInputError(f"retry_timeout={retry_timeout} must be positive")
         self._addresses = parse_cluster_urls(cluster, has_tls=tls_directory is not None)
         self.address = self._addresses[0]
         self.retry_timeout = retry_timeout
         self.network = TcpNetwork(load_tls(tls_directory) if tls_directory else None)
-        self.blobs = BlobClient(self.network)
+        self.blobs = RetryingBlobClient(
+            self.network,
+            retry_timeout,
+            lambda: self.network.call(self.address, GetServerSet(), MIN_CALL_TIMEOUT),
+        )
 
     async def send_read(
         self, request: Request[Reply], wait_seconds: float = 0.0, retry_timeout: float = 0.0
     ) -> Reply:
         """wait_seconds is how long the request asks the coordinator to delay its reply."""
-        return await retry_unavailable(
-            lambda: self._call_coordinators(request, wait_seconds, READ_HEDGE_SECONDS),
-            max(retry_timeout, self.retry_timeout),
-        )
+        retry_timeout = max(retry_timeout, self.retry_timeout)
+        return await self._retry_request(request, wait_seconds, READ_HEDGE_SECONDS, retry_timeout)
 
     async def send_write(self, request: Request[Reply]) -> Reply:
         """Retried and hedged copies share a request id, so the leader applies only one."""
@@ -82,9 +87,7 @@ class Connection:
                 return request
 
             return await self.send_planned_change(get_change)
-        return await retry_unavailable(
-            lambda: self._call_coordinators(request, 0.0, WRITE_HEDGE_SECONDS), self.retry_timeout
-        )
+        return await self._retry_request(request, 0.0, WRITE_HEDGE_SECONDS, self.retry_timeout)
 
     async def send_planned_change(
         self, plan_change: Callable[[], Awaitable[Change[Reply] | None]]
@@ -129,8 +132,16 @@ class Connection:
         finally:
             task.cancel()
 
+    async def _retry_request(
+        self, request: Request[Reply], wait_seconds: float, hedge_seconds: float, timeout: float
+    ) -> Reply:
+        deadline = get_loop_time() + timeout
+        return await retry_unavailable(
+            lambda: self._call_coordinators(request, wait_seconds, hedge_seconds, deadline), timeout
+        )
+
     async def _call_coordinators(
-        self, request: Request[Reply], wait_seconds: float, hedge_seconds: float
+        self, request: Request[Reply], wait_seconds: float, hedge_seconds: float, deadline: float
     ) -> Reply:
         """Return the first answer. Each failure or silence adds a call to the next coordinator.
 
@@ -138,18 +149,21 @@ class Connection:
         """
         # A cluster that needs DeclareServerLost may be unable to read its own id.
         if not (self.network.cluster_tag or isinstance(request, GetClusterTag | DeclareServerLost)):
-            cluster_tag = await self._call_coordinators(GetClusterTag(), 0.0, READ_HEDGE_SECONDS)
+            cluster_tag = await self._call_coordinators(
+                GetClusterTag(), 0.0, READ_HEDGE_SECONDS, deadline
+            )
             self.network.cluster_tag = self.network.cluster_tag or cluster_tag
         start = self._addresses.index(self.address)
         untried = self._addresses[start:] + self._addresses[:start]
         calls: dict[asyncio.Task[Reply], str] = {}
         causes = []
-        deadline = get_loop_time() + wait_seconds + self.retry_timeout
+        deadline = min(deadline, get_loop_time() + self.retry_timeout)
         try:
             while untried or calls:
                 if untried:
                     address = untried.pop(0)
-                    call = self.network.call(address, request, wait_seconds + self.retry_timeout)
+                    timeout = max(MIN_CALL_TIMEOUT, deadline - get_loop_time())
+                    call = self.network.call(address, request, wait_seconds + timeout)
                     calls[asyncio.create_task(call)] = address
                 done, _ = await asyncio.wait(
                     calls,

@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import secrets
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -51,7 +51,7 @@ MAX_LEASE_COUNT = 3
 HINT_TIMEOUT = 1.0
 TEMPORARY_DATASET_PREFIX = "train-input"
 # Its second argument caches what it has written under the lease, for its call after a conflict.
-ChangePlanner = Callable[[ImportLease, dict[Any, Any]], Awaitable[Change[Reply] | None]]
+ChangePlanner = Callable[[ImportLease, dict[Any, Any]], Coroutine[Any, Any, Change[Reply] | None]]
 
 
 class SpecificationChangedError(UnavailableError):
@@ -163,6 +163,7 @@ async def submit_with_sources(
     sources: Sequence[Source],
     negative_sampling_rate: float,
     max_invalid_rows: int,
+    attach: bool = False,
 ) -> Job:
     """Submit a job on options.datasets and on sources, through a temporary dataset.
 
@@ -178,7 +179,7 @@ async def submit_with_sources(
 
     try:
         try:  # Before any file is parsed, this attaches to a known job or refuses invalid options.
-            job = await connection.send_write(SubmitJob(options))
+            job = await connection.send_write(SubmitJob(options, attach))
         except NotFoundError:
             await import_sources(
                 connection,
@@ -188,7 +189,7 @@ async def submit_with_sources(
                 options.expected_partitions,
                 max_invalid_rows=max_invalid_rows,
             )
-            job = await connection.send_write(SubmitJob(options))
+            job = await connection.send_write(SubmitJob(options, attach))
     except InvalidInputError:
         await delete_if_present(connection, DeleteDataset(dataset))
         raise
@@ -247,7 +248,7 @@ async def _commit_with_one_lease(
                     return
 
     async def plan_until_expired() -> Change[Reply] | None:
-        work = asyncio.ensure_future(plan_change(lease, cache))
+        work = asyncio.create_task(connection.blobs.await_with_servers(plan_change(lease, cache)))
         try:
             await asyncio.wait([work, renewal], return_when=asyncio.FIRST_COMPLETED)
             if work.done():

@@ -9,7 +9,6 @@ from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from dualgap.client.client import Client
-from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT
 from dualgap.cluster.local import LocalCluster, LocalNode
 from dualgap.concurrency import await_with_check
 from dualgap.data.parallel import count_cores
@@ -43,7 +42,7 @@ async def await_with_nodes(
 
 
 class TemporaryClient(Client):
-    def __init__(self, cluster: LocalCluster, retry_timeout: float = DEFAULT_RETRY_TIMEOUT) -> None:
+    def __init__(self, cluster: LocalCluster, retry_timeout: float | None = None) -> None:
         super().__init__(cluster.urls, retry_timeout=retry_timeout)
         self._nodes = cluster.nodes
 

@@ -25,7 +25,7 @@ def start_temporary_job(
     paths: Sequence[str],
     read_options: ReadOptions,
     sampling_rate: float,
-    retry_timeout: float,
+    retry_timeout: float | None,
 ) -> LocalCluster:
     """Return the cluster that runs the job. The caller stops it."""
     files = LocalFiles(read_options)

@@ -1,6 +1,7 @@
 """The leader's changes to datasets, jobs, models and nodes."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 from collections.abc import Awaitable, Callable
@@ -14,7 +15,7 @@ from dualgap.coordinator.job_planning import write_initial_manifest
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
 from dualgap.data.specification import require_same_specification
-from dualgap.errors import InvalidInputError, NotFoundError, UnavailableError
+from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.dataset_evaluation import validate_dataset
 from dualgap.protocol import api, transitions
@@ -32,7 +33,7 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.protocol.validation import validate_name, validate_options
-from dualgap.storage.digests import Digest
+from dualgap.storage.digests import Digest, compute_digest
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import decode_response, encode_error
 
@@ -48,6 +49,18 @@ RETAINED_SELECTOR_COUNT = 256
 def _record_response(root: Root, request: api.Change[Any], kind: int, body: bytes) -> Root:
     names = request.list_changed_names()
     return transitions.record_response(root, request.request_id, kind, body, names)
+
+
+def _find_equal_job(
+    root: Root, options: JobOptions, partition_digests: dict[str, str]
+) -> str | None:
+    """Return the id of the active job that differs from a new one in nothing else."""
+    for job in root.jobs:
+        if job.is_active and partition_digests.items() <= job.partition_digests.items():
+            with contextlib.suppress(ConflictError):
+                transitions.require_same_options(job, replace(options, job_id=job.options.job_id))
+                return job.options.job_id
+    return None
 
 
 class Operations:
@@ -80,12 +93,14 @@ class Operations:
         """
         root = self._writer.root
         if response := root.responses.get(request.request_id):
-            # The root stores no job as a reply, because a job is large and can be read.
+            # A job is large and can be read, so the root stores only the id of an attached one.
             match request:
                 case (
                     api.SubmitJob(options=JobOptions(job_id=job_id)) | api.CancelJob(job_id=job_id)
                 ) if response[0] == REPLY:
-                    return await self._reader.read_job(root, job_id)
+                    return await self._reader.read_job(
+                        root, msgspec.msgpack.decode(response[1]) or job_id
+                    )
             return decode_response(request, *response)
         transitions.require_recent_request(root, request)
         try:
@@ -157,6 +172,14 @@ class Operations:
             transitions.require_same_options(job, options)
             await self._commit_request(request, lambda root: root)
             return job
+        partition_digests = await self._compute_partition_digests(options)
+        if request.attach and (job_id := _find_equal_job(root, options, partition_digests)):
+            # This also excludes a delayed cancellation of that job.
+            request = replace(request, options=replace(options, job_id=job_id))
+            root = await self._commit_request(
+                request, lambda root: root, get_reply=lambda _: job_id
+            )
+            return await self._reader.read_job(root, job_id)
         transitions.require_idle_model(root, options.model)
         source = transitions.find_certified_version(root, options.model)
         source = source if options.warm_start else None
@@ -184,6 +207,7 @@ class Operations:
                 has_default_gap=options.gap is None,
                 candidates=candidates,
                 datasets=held_datasets,
+                partition_digests=partition_digests,
             )
             self._term.submission_times[options.job_id] = start_time
             await self._commit_request(
@@ -263,6 +287,17 @@ class Operations:
             await self._writer.commit_change(remove_jobs, stamp)
         for job in finished:
             self._term.submission_times.pop(job.options.job_id, None)
+
+    async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:
+        """Omit datasets that do not exist, such as the temporary one of an earlier submission."""
+        root, digests = self._writer.root, {}
+        for name in (*options.datasets, options.validation_dataset):
+            if name in root.datasets:
+                partitions = (await self._reader.read_dataset(root, name)).partitions
+                digests[name] = compute_digest(
+                    " ".join(part.identity for part in partitions).encode()
+                )
+        return digests
 
     async def _archive_rounds(self, job: Job) -> None:
         # The last round of an active job stays in the root, because it still receives its gap.

@@ -7,7 +7,7 @@ import msgspec
 from dualgap.concurrency import gather_results
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
-from dualgap.errors import CollectedError, NotFoundError, UnavailableError
+from dualgap.errors import NotFoundError, UnavailableError
 from dualgap.protocol import transitions
 from dualgap.protocol.api import (
     CountResponses,
@@ -93,13 +93,7 @@ class StateReader:
         return tuple(record for record in rounds if record.round > after_round)
 
     async def get_version(self, request: GetVersion) -> Version:
-        root = await self.read_root()
-        try:
-            return transitions.get_version(root, request.model, request.selector)
-        except CollectedError:
-            if version := await self._find_in_history(root, request.model, int(request.selector)):
-                return version
-            raise
+        return transitions.get_version(await self.read_root(), request.model, request.selector)
 
     async def list_versions(self, request: ListVersions) -> tuple[Version, ...]:
         root = await self.read_root()
@@ -122,11 +116,3 @@ class StateReader:
 
     async def count_responses(self, request: CountResponses) -> int:
         return transitions.count_responses(await self.read_root())
-
-    async def _find_in_history(self, root: Root, model: str, number: int) -> Version | None:
-        for job in reversed(await self.read_archived_jobs(root) + root.jobs):
-            if job.options.model == model and job.first_version <= number:
-                rounds = await self.read_rounds(job)
-                versions = (job.evaluated_version, *(record.version for record in rounds))
-                return next((item for item in versions if item and item.version == number), None)
-        return None

@@ -186,9 +186,13 @@ class DeleteDataset(Change[None], frozen=True):
 
 
 class SubmitJob(Change[Job], frozen=True):
-    """Queue a job, or return the job that has the same id and options."""
+    """Queue a job, or return the job that has the same id and options.
+
+    With attach, an active job with the same options and rows is returned whatever its id is.
+    """
 
     options: JobOptions
+    attach: bool = False
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("model", self.options.model), ("job", self.options.job_id)]

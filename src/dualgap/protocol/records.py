@@ -183,6 +183,7 @@ class Job(msgspec.Struct, frozen=True):
     """head is the last committed manifest. The rounds in history precede recent_rounds.
 
     options.gap is never None. has_default_gap is true if it was submitted as None.
+    partition_digests hashes the identities that each of its datasets had at submission.
 
     A job with candidates trains them in turn, and publishes only best_version, at its end. Until
     then it holds its datasets. is_validating means that head is a certified candidate.
@@ -206,6 +207,7 @@ class Job(msgspec.Struct, frozen=True):
     datasets: dict[str, Digest] = {}
     best_version: Version | None = None
     is_validating: bool = False
+    partition_digests: dict[str, str] = {}
 
     @property
     def candidate_index(self) -> int:

@@ -1,0 +1,20 @@
+# A retry changed something else, or denied that the change was made
+
+**Found by** independent model testers of clients, histories and commands, at f43e12c, for the first three rows. The others
+were found by repeating every command after a lost reply.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A repeated `dataset delete --partition part-0` deleted `archive/part-0` | Without a match by path, file names were matched | The dataset remembers each selector, and the partitions that it left |
+| One `model load` committed twice, over a newer promotion | The expiry of its lease cancelled the commit, and repeated it under a new id | Expiry cancels only the writing. The leader decides whether a request that was sent has expired |
+| A repeated rollback exited with 2 | It had pushed its own source out of retention | A model remembers where its head came from |
+| A repeated `dataset delete` or `model delete` exited with 2 | The name was gone | The root remembers 256 deleted names |
+| A repeated `unpin` exited with 2 | Retention had removed the version | A model remembers its last unpinned version |
+| A repeated `train` without `--job-id` exited with 2 | The model had an active job: its own | It attaches to an active job with the same options and rows |
+
+**Tests.** The retries in `tests/client/test_concurrent_changes.py`.
+
+**Cost.** Deleting something twice is no longer an error. A name or selector that never matched still is.
+
+**What remains.** A retry is a new process, and nothing tells it from a new command with the same arguments. It deletes what
+someone imported under that name in between, and without `--job-id` it trains again if the first job has ended.
