@@ -6,6 +6,7 @@ import math
 import pytest
 
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
+from dualgap.node.cluster_binding import CLUSTER_FILE
 from dualgap.node.disk_registration import DISK_KEY_PREFIX
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol import api
@@ -240,5 +241,54 @@ def test_server_without_replicas_refuses_the_store_of_a_copy_that_has_run():
         await operator.start_machines([server])
         assert "--metadata-endpoints" in operator.refusals["server-0"]
         assert copy_disks([server]) == expected_disks
+
+    operator.run_steps(use_copied_store)
+
+
+@pytest.mark.parametrize("has_copy_committed", [False, True])
+def test_only_one_copy_of_a_store_without_replicas_continues(has_copy_committed):
+    operator = Operator(1, 1)
+    cluster = operator.cluster
+
+    async def alternate_stores():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines(operator.machines)
+        copy = MetadataServer("copy")
+        copy.revisions = cluster.metadata.revisions[-1:]
+        visitors = operator.machines if has_copy_committed else operator.servers
+        for store, machines in (copy, visitors), (cluster.metadata, operator.machines):
+            assert not operator.refusals
+            for machine in machines:
+                machine.metadata = store
+            await operator.start_machines(machines)
+            await operator.stop_machines(machines)
+        assert bool(operator.refusals) == has_copy_committed
+
+    operator.run_steps(alternate_stores)
+
+
+@pytest.mark.parametrize(
+    ("is_file_corrupt", "is_store_empty"), [(False, False), (True, False), (True, True)]
+)
+def test_server_without_an_intact_cluster_file_refuses_a_copy_of_etcd(
+    is_file_corrupt, is_store_empty
+):
+    operator = Operator(3, 3)
+    cluster, server = operator.cluster, operator.servers[0]
+
+    async def use_copied_store():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines([server])
+        server.metadata = MetadataServer("copy")
+        server.metadata.revisions = [{}] if is_store_empty else cluster.metadata.revisions[-1:]
+        if is_file_corrupt:
+            server.disks[1].corrupt_byte(CLUSTER_FILE, 0)
+        else:
+            server.disks[1].delete_file(CLUSTER_FILE)
+        await operator.start_machines([server])
+        assert "--metadata-endpoints" in operator.refusals["server-0"]
+        server.metadata = cluster.metadata
+        await operator.start_machines([server])
+        assert not operator.refusals
 
     operator.run_steps(use_copied_store)

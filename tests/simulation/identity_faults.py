@@ -6,7 +6,7 @@ Each function applies one fault, waits for seconds, and then removes it.
 import asyncio
 import math
 
-from dualgap.node.cluster_binding import CLUSTER_FILE
+from dualgap.node.cluster_binding import CLUSTER_FILE, STORE_FILE_PREFIX
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import DrainNode
 from tests.simulation.cluster import Machine
@@ -43,7 +43,8 @@ async def run_cluster_copy(cluster, prefix, stopped_servers, seconds):
     for machine in cluster.list_machines("coordinator")[:1] + cluster.list_machines("server"):
         copies.append(copy_machine(cluster, machine, prefix, metadata))
         if machine.role == "server" and cluster.scenario.replica_count > 1:
-            copies[-1].disks[1].delete_file(CLUSTER_FILE)  # The server would refuse to start.
+            for name in CLUSTER_FILE, STORE_FILE_PREFIX + cluster.metadata.store_id:
+                copies[-1].disks[1].delete_file(name)  # The server would refuse to start.
         if machine in stopped_servers:
             machine.begin_outage(loses_power=False)
             copies[-1].address = machine.address

@@ -227,6 +227,7 @@ def store_blobs_before_cluster_id(monkeypatch):
 
 
 def forget_store_id(monkeypatch):
+    monkeypatch.setattr(cluster_binding.ClusterBinding, "_bind_etcd", skip_check)
     original = cluster_binding.read_record_file
 
     def read_record_file(*arguments):

@@ -31,12 +31,14 @@ from dualgap.storage.blob_owner import (
     write_owner_file,
 )
 from dualgap.storage.disk import Disk
-from dualgap.storage.record_files import read_record_file, write_record_file
+from dualgap.storage.record_files import create_empty_file, read_record_file, write_record_file
 from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
 
 CLUSTER_FILE = "cluster-id"
+# The name of an empty file repeats the store id, in case CLUSTER_FILE is lost or corrupt.
+STORE_FILE_PREFIX = "store-"
 # No node admits this tag, so a node has no effect on others before it knows its store id.
 UNBOUND_TAG = "unbound"
 
@@ -54,10 +56,13 @@ class ServerDisks(NamedTuple):
 class ClusterBinding:
     """disks is None for a node without durable data, which is bound only until it exits."""
 
-    def __init__(self, context: NodeContext, disks: ServerDisks | None) -> None:
+    def __init__(
+        self, context: NodeContext, disks: ServerDisks | None, registration_key: str
+    ) -> None:
         self.cluster_id = ""
         self._context = context
         self._disks = disks
+        self._registration_key = registration_key
         self._has_marks = context.metadata.replica_count > 1
         self._store_id = ""
         self._is_bound = False
@@ -83,6 +88,8 @@ class ClusterBinding:
         if self._disks is not None:
             await run_disk_operation(self._load_cluster_id, self._disks, store_id)
         await self.verify_store()
+        if self._disks is not None and self._has_marks:
+            await self._bind_etcd(self._disks.marks, store_id)
         self._store_id = store_id
         self._update_tag()
         if verify_disks is not None:
@@ -140,6 +147,24 @@ class ClusterBinding:
         # The server's mark would fork its cluster into the other store, if that is empty.
         if record and self._has_marks and record.store_id != store_id:
             raise self._create_store_error()
+
+    async def _bind_etcd(self, disk: Disk, store_id: str) -> None:
+        """A server changes its etcd cluster only without CLUSTER_FILE, and only to a new one."""
+        expected_name = STORE_FILE_PREFIX + store_id
+        files = await run_disk_operation(disk.list_files)
+        if expected_name in files:
+            return
+        names = sorted(name for name in files if name.startswith(STORE_FILE_PREFIX))
+        if names and self.cluster_id:
+            is_registered = await self._context.metadata.read_value(self._registration_key)
+            if CLUSTER_FILE in files or is_registered:
+                raise self._create_store_error()
+        try:
+            for name in names:
+                await run_disk_operation(disk.delete_file, name)
+            await run_disk_operation(create_empty_file, disk, expected_name)
+        except OSError as error:
+            logger.warning("store_id_not_saved error=%s", error)
 
     async def _reconcile_tag(self, cluster_tag: str) -> bool:
         """Return whether cluster_tag matches. The store decides if only one side knows an id."""

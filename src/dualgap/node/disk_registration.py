@@ -16,6 +16,7 @@ from dualgap.node.context import NodeContext
 from dualgap.node.duplicate_nodes import PROBE_TIMEOUT
 from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
 from dualgap.storage.disk import Disk
+from dualgap.storage.record_files import create_empty_file
 
 logger = logging.getLogger(__name__)
 
@@ -82,10 +83,12 @@ async def require_replaceable_disk(context: NodeContext, previous_id: str) -> No
         raise _create_disk_error(previous_id)
 
 
-async def register_disk(context: NodeContext, disk: Disk, has_mark: bool) -> None:
+async def register_disk(context: NodeContext, disk: Disk, has_mark: bool) -> list[str]:
     """Replace the disk id. Raises ConflictError, and changes nothing, if disk lacks the stored one.
 
     A server gets a mark only after this step, so has_mark means that some store has had its id.
+    Returns the files of earlier ids, to be deleted once this store has a leader: until then, the
+    server can return from a copy of its store to the original.
     """
     metadata, node_id, key = context.metadata, context.node_id, DISK_KEY_PREFIX + context.node_id
     stored = await metadata.read_value(key)
@@ -101,8 +104,7 @@ async def register_disk(context: NodeContext, disk: Disk, has_mark: bool) -> Non
             raise _create_disk_error(node_id)
     new_name = DISK_FILE_PREFIX + context.incarnation
     try:
-        await run_disk_operation(disk.write_file, new_name, 0, [])
-        await run_disk_operation(disk.sync_file, new_name)
+        await run_disk_operation(create_empty_file, disk, new_name)
     except OSError as error:  # A full server must start, to delete blobs.
         logger.warning("disk_id_not_saved error=%s", error)
         new_name = (stored or b"").decode()
@@ -110,5 +112,4 @@ async def register_disk(context: NodeContext, disk: Disk, has_mark: bool) -> Non
         raise UnavailableError(f"another process is starting as node {node_id}")
     if not is_required:
         await metadata.delete_value(RELEASE_KEY_PREFIX + node_id)
-    for name in sorted(names - {new_name}):
-        await run_disk_operation(disk.delete_file, name)
+    return sorted(names - {new_name})

@@ -87,12 +87,12 @@ class LeaderLink:
             has_import_directory=role == "worker" and context.import_directory is not None,
         )
         self.blobs = BlobClient(context.network)
-        self.binding = ClusterBinding(context, disks)
+        self._registration_key = get_registration_key(role, context.node_id)
+        self.binding = ClusterBinding(context, disks, self._registration_key)
         self.joined = asyncio.Event()
         self.leader_losses = Notifier()
         self.received_servers = asyncio.Event()
         self._context = context
-        self._registration_key = get_registration_key(role, context.node_id)
         self._get_load = get_load
         self._leader_address: str | None = None
         self._coordinator_addresses: list[str] = []

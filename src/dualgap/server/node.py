@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from dualgap.concurrency import gather_results
+from dualgap.concurrency import gather_results, run_disk_operation
 from dualgap.consensus.witness import WitnessService
 from dualgap.errors import UnavailableError
 from dualgap.node.cluster_binding import ServerDisks
@@ -52,6 +52,7 @@ class Server:
             self._link.blobs,
         )
         self.model_files = ModelFiles(self._link)
+        self._old_id_files: list[str] = []
         self._attempt_id: AttemptId = (0, 0)
         self._plan_digest: Digest | None = None
         self._plans = TaskCache[Digest, Plan](1)
@@ -70,6 +71,7 @@ class Server:
                 self._link.run(self._verify_disks, witness.verify_history),
                 witness.run(),
                 self._serve_blobs(),
+                self._delete_old_id_files(),
                 self._release_idle_hosts(),
             ]
         )
@@ -77,6 +79,12 @@ class Server:
     async def _serve_blobs(self) -> None:
         await self._link.joined.wait()  # A server that will be refused stores and deletes nothing.
         await gather_results([self._blob_service.run(), self._monitor_history()])
+
+    async def _delete_old_id_files(self) -> None:
+        await self._link.received_servers.wait()
+        for name in self._old_id_files:
+            with contextlib.suppress(OSError):  # The next start tries again.
+                await run_disk_operation(self._disk.delete_file, name)
 
     async def _monitor_history(self) -> None:
         """End a server that was paused or unreachable while a backup was restored."""
@@ -96,7 +104,8 @@ class Server:
             is_replaced = previous.node_id == context.node_id or previous.address == context.address
             if is_replaced and not self.binding.is_restricted:
                 await require_replaceable_disk(context, previous.node_id)
-        await register_disk(context, self._disk, self._witness_service.has_mark)
+        has_mark = self._witness_service.has_mark
+        self._old_id_files = await register_disk(context, self._disk, has_mark)
 
     async def _release_idle_hosts(self) -> None:
         while True:

@@ -12,6 +12,7 @@ from xxhash import xxh3_64_hexdigest
 from dualgap.errors import FormatVersionError
 from dualgap.storage.disk import Disk
 from dualgap.storage.pack_format import read_extent, scan_pack
+from dualgap.storage.record_files import create_empty_file
 from dualgap.storage.records import decode_record
 
 OWNER_FILE_PREFIX = "cluster-"
@@ -36,8 +37,7 @@ def list_owner_ids(disk: Disk) -> set[str]:
 
 
 def write_owner_file(disk: Disk, cluster_id: str) -> None:
-    disk.write_file(OWNER_FILE_PREFIX + cluster_id, 0, [])
-    disk.sync_file(OWNER_FILE_PREFIX + cluster_id)
+    create_empty_file(disk, OWNER_FILE_PREFIX + cluster_id)
 
 
 def derive_owner_ids(disk: Disk) -> set[str] | None:

@@ -20,6 +20,12 @@ def read_record_file(disk: Disk, name: str, record_type: type[Record]) -> Record
     return None
 
 
+def create_empty_file(disk: Disk, name: str) -> None:
+    """Durably create a file whose name is its only information, which cannot be torn."""
+    disk.write_file(name, 0, [])
+    disk.sync_file(name)
+
+
 def write_record_file(disk: Disk, name: str, record: msgspec.Struct) -> None:
     """Overwrite a file in place, durably but not atomically."""
     content = encode_record(record)

@@ -1,0 +1,106 @@
+"""Blocking operations on a SQLite store, and the program that runs them for another process.
+
+Only the holder of SQLite's write lock can release it. So a node has a child process perform its
+writes, which completes each one even if the node is paused meanwhile. This file runs as that
+child's script, without site packages, and so imports only the standard library.
+"""
+
+import contextlib
+import fcntl
+import os
+import pickle
+import sqlite3
+import sys
+from collections.abc import Iterator
+
+BUSY_TIMEOUT = 0.1
+# In WAL mode readers do not block the writer, and synchronous=FULL syncs the log at each commit.
+SETUP_SCRIPT = """
+    PRAGMA synchronous = FULL;
+    PRAGMA journal_mode = WAL;
+    CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+"""
+
+
+class SqliteDatabase:
+    """A connection that opens on first use, for one operation at a time."""
+
+    def __init__(self, path: str) -> None:
+        self._path = path
+        self._connection: sqlite3.Connection | None = None
+
+    def read_value(self, key: str) -> bytes | None:
+        query = "SELECT value FROM entries WHERE key = ?"
+        rows = self.open_connection().execute(query, (key,)).fetchall()
+        return rows[0][0] if rows else None
+
+    def list_values(self, prefix: str) -> dict[str, bytes]:
+        query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key"
+        return dict(self.open_connection().execute(query, (prefix, prefix + "\U0010ffff")))
+
+    def swap_value(self, key: str, expected: bytes | None, value: bytes) -> bytes | None:
+        with self._begin_write() as connection:
+            if (current := self.read_value(key)) != expected:
+                return current
+            connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
+            return value
+
+    def put_value(self, key: str, value: bytes) -> None:
+        with self._begin_write() as connection:
+            connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
+
+    def delete_value(self, key: str) -> None:
+        with self._begin_write() as connection:
+            connection.execute("DELETE FROM entries WHERE key = ?", (key,))
+
+    def close(self) -> None:
+        if self._connection is not None:
+            connection, self._connection = self._connection, None
+            connection.close()
+
+    def open_connection(self) -> sqlite3.Connection:
+        if self._connection is None:
+            connection = sqlite3.connect(
+                self._path, timeout=BUSY_TIMEOUT, isolation_level=None, check_same_thread=False
+            )
+            try:
+                connection.executescript(SETUP_SCRIPT)
+                # SQLite recovers a commit whose writer was killed before it synced the log.
+                with open(f"{os.path.realpath(self._path)}-wal", "ab") as log_file:
+                    os.fdatasync(log_file.fileno())
+            except (sqlite3.DatabaseError, OSError):
+                connection.close()
+                raise
+            self._connection = connection
+        return self._connection
+
+    @contextlib.contextmanager
+    def _begin_write(self) -> Iterator[sqlite3.Connection]:
+        """Unlike SQLite's write lock, the lock file also covers the checkpoint after a commit.
+
+        Up to SQLite 3.51.2, a commit during another connection's checkpoint can be lost (the
+        "WAL-reset bug").
+        """
+        connection = self.open_connection()
+        with open(f"{self._path}-lock", "ab") as lock_file, connection:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            connection.execute("BEGIN IMMEDIATE")
+            yield connection
+
+
+def _serve_parent(database: SqliteDatabase) -> None:
+    """Answer each pickled method name and arguments with the result or the exception."""
+    with contextlib.suppress(EOFError, pickle.UnpicklingError, BrokenPipeError):
+        while True:
+            name, arguments = pickle.load(sys.stdin.buffer)
+            try:
+                result = getattr(database, name)(*arguments)
+            except (sqlite3.DatabaseError, OSError) as error:
+                result = error
+            pickle.dump(result, sys.stdout.buffer)
+            sys.stdout.buffer.flush()
+    os._exit(0)  # A checkpoint at exit could change the files during a backup.
+
+
+if __name__ == "__main__":
+    _serve_parent(SqliteDatabase(sys.argv[1]))

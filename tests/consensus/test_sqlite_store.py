@@ -1,0 +1,100 @@
+"""Processes that are paused or killed while they write to a SQLite store."""
+
+import asyncio
+import fcntl
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+
+from dualgap.consensus.sqlite_store import SqliteStore
+from dualgap.errors import UnavailableError
+from dualgap.node.retries import retry_unavailable
+
+TIMEOUT = 30.0
+WRITER_SCRIPT = """
+import asyncio, itertools, pathlib, sys
+from dualgap.consensus.sqlite_store import SqliteStore
+from dualgap.node.retries import retry_unavailable
+
+async def write_values():
+    store = SqliteStore(pathlib.Path(sys.argv[1]))
+    for index in itertools.count():
+        await retry_unavailable(lambda: store.put_value("large", b"%8d" % index * 100_000), 60)
+
+asyncio.run(write_values())
+"""
+
+
+def is_write_locked(path):
+    with open(f"{path}-lock", "ab") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+def test_node_that_is_paused_during_a_write_does_not_block_others(tmp_path):
+    path = tmp_path / "store"
+
+    async def write_value(value):
+        store = SqliteStore(path)
+        try:
+            await retry_unavailable(lambda: store.put_value("key", value), TIMEOUT)
+            assert await store.read_value("key") == value
+        finally:
+            await store.close()
+
+    command = [sys.executable, "-c", WRITER_SCRIPT, path]
+    with subprocess.Popen(command, start_new_session=True) as node:
+        try:
+            for index in range(5):
+                deadline = time.monotonic() + TIMEOUT
+                while not is_write_locked(path):
+                    assert time.monotonic() < deadline
+                    time.sleep(0.001)
+                os.killpg(node.pid, signal.SIGSTOP)
+                asyncio.run(write_value(b"%d" % index))
+                os.killpg(node.pid, signal.SIGCONT)
+        finally:
+            node.kill()
+
+
+def test_store_replaces_a_writer_process_that_was_killed(tmp_path):
+    async def run_test():
+        store = SqliteStore(tmp_path / "store")
+        other_children = set(psutil.Process().children())
+        await store.put_value("key", b"1")
+        (writer,) = set(psutil.Process().children()) - other_children
+        writer.kill()
+        with pytest.raises(UnavailableError, match="writer process exited"):
+            await store.swap_value("key", b"1", b"2")
+        assert await store.swap_value("key", b"1", b"2") == b"2"
+        await store.close()
+        assert set(psutil.Process().children()) <= other_children
+
+    asyncio.run(run_test())
+
+
+def test_recovered_commit_is_synced_before_it_is_read(tmp_path, monkeypatch):
+    """The copied log is only in the page cache, like that of a writer that was killed."""
+    synced_inodes = []
+    monkeypatch.setattr(os, "fdatasync", lambda file: synced_inodes.append(os.stat(file).st_ino))
+
+    async def run_test():
+        original, recovered = SqliteStore(tmp_path / "store"), SqliteStore(tmp_path / "copy")
+        await original.put_value("key", b"1")
+        for suffix in "", "-wal":
+            shutil.copy(tmp_path / f"store{suffix}", tmp_path / f"copy{suffix}")
+        assert await recovered.read_value("key") == b"1"
+        assert (tmp_path / "copy-wal").stat().st_ino in synced_inodes
+        for store in original, recovered:
+            await store.close()
+
+    asyncio.run(run_test())
