@@ -1,5 +1,6 @@
 """An audit must fail when any of its inputs differs from what the version claims."""
 
+import contextlib
 import dataclasses
 
 import numpy as np
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from dualgap import Client, LocalCluster
 from dualgap.cli.main import main
 from dualgap.client.connection import Connection
-from dualgap.errors import CollectedError, InvalidInputError, NotCertifiedError
+from dualgap.errors import CollectedError, InvalidInputError, NotCertifiedError, UnavailableError
 from dualgap.node import block_groups
 from dualgap.protocol.api import GetVersion, OpenImport
 from dualgap.protocol.manifest import Manifest
@@ -195,6 +196,21 @@ def test_collected_version_is_not_a_mismatch(shared_client, audited_version, mon
     substitute_version(monkeypatch, replace(audited_version, manifest=MISSING_DIGEST))
     with pytest.raises(CollectedError, match="no longer retained"):
         shared_client.audit_version(MODEL)
+
+
+def test_blob_on_a_server_that_the_audit_did_not_know_is_not_missing(monkeypatch):
+    @contextlib.asynccontextmanager
+    async def track_one_server(connection):
+        server_set = (await connection.get_status()).server_set
+        connection.blobs.server_set = replace(server_set, servers=server_set.servers[:1])
+        yield
+
+    with LocalCluster.start(None, 1, server_count=2) as cluster, Client(cluster.urls) as client:
+        import_rows(client, "rows")
+        client.train_model(MODEL, "rows")
+        monkeypatch.setattr(Connection, "track_servers", track_one_server)
+        with pytest.raises(UnavailableError, match="servers changed"):
+            client.audit_version(MODEL)
 
 
 def test_loaded_version_is_refused(shared_client, audited_version, unique_name, tmp_path):

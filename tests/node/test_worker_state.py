@@ -14,6 +14,7 @@ import pytest
 from benchmarks.simulation import create_job
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective
+from dualgap.errors import DualgapError
 from dualgap.protocol import api
 from dualgap.protocol.manifest import enumerate_blocks
 from dualgap.protocol.messages import PreloadBlocks
@@ -29,7 +30,7 @@ from dualgap.worker.row_store import RowStore
 from tests.simulation import loop
 from tests.simulation.datasets import encode_partition
 from tests.simulation.runner import Simulation, wait_until
-from tests.simulation.scenario import Scenario
+from tests.simulation.scenario import Scenario, generate_scenario
 from tests.simulation.violations import Violation
 
 # The job's only dense feature is 0.
@@ -111,6 +112,27 @@ def test_concurrent_preloads_in_any_order_and_layout_are_harmless():
         await asyncio.gather(*map(worker._preload_blocks, requests * 2))
 
     assert run_job(preload_concurrently) == []
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_promises_hold_with_random_preloads_beside_other_faults(seed):
+    simulation = Simulation(generate_scenario(seed))
+    cluster, blocks = simulation.cluster, list_blocks("p0", "p1", "p2")
+
+    async def send_preload():
+        random = cluster.random
+        await asyncio.sleep(random.uniform(0, 4))
+        layout = random.choice([JOB_LAYOUT, OTHER_LAYOUT])
+        request = PreloadBlocks(tuple(random.choices(blocks, k=4)), layout)
+        worker = random.choice(cluster.list_machines("worker"))
+        with contextlib.suppress(DualgapError):
+            await simulation.client.network.call(worker.address, request, random.choice([0.02, 1]))
+
+    async def inject_faults():
+        preloads = (send_preload() for _ in range(200))
+        await asyncio.gather(simulation.injector.inject_faults(), *preloads)
+
+    simulation.run_scenario(inject_faults)
 
 
 def test_preload_does_not_change_the_layout_of_a_starting_job():

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from dualgap.client.audit_runners import LocalRunner, Runner, WorkerRunner
 from dualgap.client.connection import Connection
-from dualgap.errors import CollectedError, InvalidInputError, MissingBlobError
+from dualgap.errors import CollectedError, InvalidInputError, MissingBlobError, UnavailableError
 from dualgap.node.committed_state import (
     RECORD_TIMEOUT,
     find_manifest,
@@ -24,6 +24,7 @@ from dualgap.solver.dense.block import create_dense_state
 from dualgap.solver.problem import Problem
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
+from dualgap.storage.placement import ServerSet
 from dualgap.storage.weights import WeightIndex
 from dualgap.tasks import TaskSet
 
@@ -59,16 +60,24 @@ async def audit_version(
     runner = WorkerRunner(connection) if on_workers else LocalRunner(connection)
     try:
         async with connection.track_servers():
+            server_ids = _get_server_ids(connection.blobs.server_set)
             mismatches, bounds = await _recompute_version(connection, runner, version)
     except (MissingBlobError, CollectedError) as error:
         retained = await connection.send_read(ListVersions(model))
         if all(other.manifest != version.manifest for other in retained):
             raise CollectedError(f"{name} is no longer retained") from error
+        if _get_server_ids((await connection.get_status()).server_set) != server_ids:
+            message = f"the servers changed during the audit of {name}; run it again"
+            raise UnavailableError(message) from error
         return AuditReport(version, [f"stored data is missing: {error}"])
     if version.certified and (version.gap is None or version.gap > version.target_gap):
         mismatches.append(f"certified with gap={version.gap}, target_gap={version.target_gap}")
     gap = max(0.0, bounds.primal - bounds.dual)
     return AuditReport(version, mismatches, gap, bounds.primal, bounds.dual)
+
+
+def _get_server_ids(server_set: ServerSet) -> set[str]:
+    return {server.node_id for server in server_set.servers}
 
 
 async def _recompute_version(
