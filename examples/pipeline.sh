@@ -8,15 +8,22 @@
 set -euo pipefail
 
 run_id=$1 window=$2 holdout=$3 backup_file=$4
+run_state=(python3 "$(dirname "$0")/run_state.py")
 columns=(
   --label-column clicked --numeric-columns price --ignore-columns request_id --features 65536
   --offset-column position_bias --cross site,device --cross advertiser,country
 )
 
+later_job=$("${run_state[@]}" later-job "bids-$run_id" bids)
+if [[ -n $later_job ]]; then
+  echo "run $run_id is superseded by the released job $later_job; a new RUN_ID trains again" >&2
+  exit 0
+fi
+
 dualgap import "$window" --dataset bids --replace --max-invalid-rows 10 "${columns[@]}"
 dualgap import "$holdout" --dataset bids-holdout --replace "${columns[@]}"
 
-job_id=$(python3 "$(dirname "$0")/job_id.py" "bids-$run_id" bids bids-holdout)
+job_id=$("${run_state[@]}" job-id "bids-$run_id" bids bids-holdout)
 
 # The priority suspends experiments. Only the best candidate becomes a version of bids-staging.
 version=$(
@@ -30,6 +37,12 @@ dualgap evaluate "$holdout" --model bids-staging --version "$version" \
   --group-by device --calibration-bins 10 --json |
   python3 "$(dirname "$0")/release_gate.py" 0.6
 
-dualgap promote --model bids --from "bids-staging:$version"
-dualgap version pin --model bids                     # Retained until `dualgap version unpin`
-dualgap export --model bids --output "$backup_file"  # For `dualgap model load` into any cluster
+# Releasing a job for the second time would undo a rollback.
+release=$("${run_state[@]}" release "$job_id" bids)
+if [[ -z $release ]]; then
+  dualgap promote --model bids --from "bids-staging:$version"
+  release=$("${run_state[@]}" release "$job_id" bids)
+fi
+# The version is retained until `dualgap version unpin`. `dualgap model load` reads the file.
+dualgap version pin --model bids --version "$release"
+dualgap export --model bids --version "$release" --output "$backup_file"

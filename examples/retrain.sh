@@ -17,6 +17,7 @@ if ((${#files[@]} <= window_size)); then
 fi
 holdout=${files[${#files[@]} - 1]}
 window=("${files[@]:${#files[@]} - window_size - 1:window_size}")
+run_state=(python3 "$(dirname "$0")/run_state.py")
 columns=(--label-column clicked --numeric-columns price --ignore-columns request_id --features 65536)
 
 # Only the files that are new to a dataset are parsed and stored.
@@ -24,7 +25,7 @@ dualgap import "${window[@]}" --dataset hourly-window --replace "${columns[@]}"
 dualgap import "$holdout" --dataset hourly-holdout --replace "${columns[@]}"
 
 # A repeated run attaches to its job, unless a file has changed.
-job_id=$(python3 "$(dirname "$0")/job_id.py" "hourly-$(basename "$holdout" .tsv)" hourly-window)
+job_id=$("${run_state[@]}" job-id "hourly-$(basename "$holdout" .tsv)" hourly-window)
 
 # The first run has no certified version to start from, and starts cold.
 version=$(
@@ -37,4 +38,8 @@ dualgap evaluate --dataset hourly-holdout --model hourly-staging --version "$ver
   --calibration-bins 10 --json |
   python3 "$(dirname "$0")/release_gate.py" "$min_auc"
 
-dualgap promote --model hourly --from "hourly-staging:$version"
+# Releasing a job for the second time would undo a rollback.
+release=$("${run_state[@]}" release "$job_id" hourly)
+if [[ -z $release ]]; then
+  dualgap promote --model hourly --from "hourly-staging:$version"
+fi

@@ -147,6 +147,8 @@ class SendWindow:
 
     def __init__(self, capacity: int) -> None:
         self._capacity = capacity
+        self.release_count = 0
+        self.is_congested = False  # Set by a sender, until the window is empty.
         self._used_size = 0
         self._lock = asyncio.Lock()
         self._releases = Notifier()
@@ -155,7 +157,9 @@ class SendWindow:
         """Return the callback that releases the bytes, for Task.add_done_callback."""
 
         def release_bytes(_: object) -> None:
+            self.release_count += 1
             self._used_size -= byte_count
+            self.is_congested &= self._used_size > 0
             self._releases.notify_waiters()
 
         async with self._lock:

@@ -85,6 +85,10 @@ def test_pipeline_releases_its_best_candidate_once(
     remove_last_row(holdout)
     run_program(EXAMPLES / "pipeline.sh", "first", window, holdout, backup)
     assert shared_client.get_version("bids").job != released.job
+    run_program(EXAMPLES / "pipeline.sh", "second", window, holdout, backup)
+    expected = shared_client.list_versions("bids")
+    run_program(EXAMPLES / "pipeline.sh", "first", window, holdout, backup)
+    assert shared_client.list_versions("bids") == expected and expected[-1].job == "bids-second"
 
 
 def test_sliding_window_from_raw_logs_to_rollback(
@@ -129,6 +133,8 @@ def test_sliding_window_from_raw_logs_to_rollback(
         run_program("dualgap", "promote", "--model", "hourly", "--from", "hourly:1")
         wait_until(lambda: score_requests() == first | {"version": 3})
 
+    retrain_model(hour_count=0, min_auc=0.6)
+    assert shared_client.get_version("hourly").version == 3
     remove_last_row(logs / "hour-0003.tsv")
     retrain_model(hour_count=0, min_auc=0.6)
     assert shared_client.download_model("hourly").metadata.row_count == 4 * 5000 - 1
@@ -136,7 +142,7 @@ def test_sliding_window_from_raw_logs_to_rollback(
 
 def test_job_id_changes_after_an_uncertified_job(environment, shared_client, unique_name):
     def get_job_id():
-        command = [sys.executable, EXAMPLES / "job_id.py", unique_name, unique_name]
+        command = [sys.executable, EXAMPLES / "run_state.py", "job-id", unique_name, unique_name]
         return subprocess.check_output(command, env=environment, text=True).strip()
 
     shared_client.import_matrix(unique_name, *create_problem())

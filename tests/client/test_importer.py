@@ -75,3 +75,29 @@ async def test_failed_put_fails_the_partition(monkeypatch, failing_index):
     with pytest.raises(InvalidInputError, match="expected failure"):
         await write_rows(blobs, monkeypatch)
     assert blobs.blocks is None
+
+
+class ThrottledBlobs(SlowBlobs):
+    """Sends one put at a time, in put_seconds."""
+
+    def __init__(self, put_seconds):
+        super().__init__()
+        self.put_seconds, self.link = put_seconds, asyncio.Lock()
+
+    async def put_blob(self, content, stamp, timeout):
+        try:
+            async with asyncio.timeout(timeout), self.link:
+                await asyncio.sleep(self.put_seconds)
+        except TimeoutError:
+            raise UnavailableError("expected timeout") from None
+        self.stored_digests.append(compute_digest(content))
+
+
+@pytest.mark.parametrize("timeout_share", [0.3, 0.4, 0.9])
+@use_virtual_time
+async def test_put_that_times_out_fails_only_without_progress(monkeypatch, timeout_share):
+    blobs = ThrottledBlobs(timeout_share * importer.PUT_TIMEOUT)
+    await write_rows(blobs, monkeypatch)
+    assert len(blobs.blocks) == SEGMENT_COUNT
+    with pytest.raises(UnavailableError, match="expected timeout"):
+        await write_rows(ThrottledBlobs(2 * importer.PUT_TIMEOUT), monkeypatch)

@@ -4,6 +4,7 @@ Methods import the modules that need Numba when they are called, so that a progr
 status or versions starts quickly.
 """
 
+import re
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from os import PathLike
@@ -27,7 +28,7 @@ from dualgap.client.loop_thread import LoopThread
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.specification import FeatureSpecification, ReadOptions
-from dualgap.errors import NotFoundError
+from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.protocol import api
 from dualgap.protocol.records import Dataset, Job, JobOptions, Version
 from dualgap.storage.placement import GetServerSet
@@ -41,6 +42,7 @@ if TYPE_CHECKING:
 AnyPath = str | PathLike[str]
 ProgressCallback = Callable[[api.JobStatus], None]
 DEFAULT_READ_OPTIONS = ReadOptions()
+IDENTITY_PATTERN = re.compile(r"[0-9a-f]{32}-\S+")
 JOB_POLL_SECONDS = 1.0
 MAX_SPECIFICATION_CHANGE_COUNT = 20
 # A job resumes after a restart of the whole cluster, so waiting for it outlasts one.
@@ -179,6 +181,11 @@ class Client:
         """Delete the partitions with the given identities, or the dataset. Jobs keep their rows."""
         identities = [identities] if isinstance(identities, str) else identities
         request = api.DeleteDataset(dataset, None if identities is None else tuple(identities))
+        for identity in request.identities or ():
+            if not IDENTITY_PATTERN.fullmatch(identity):
+                raise InvalidInputError(
+                    f"{identity!r} is not a partition's identity; delete_partitions accepts names"
+                )
         self._send_write(request)
 
     def delete_partitions(

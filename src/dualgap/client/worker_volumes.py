@@ -7,14 +7,17 @@ exists, or each was removed from a volume that has lost nothing since
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from dualgap.data.locations import sort_naturally
 from dualgap.protocol.file_origins import MAX_RECORDED_WORKERS, FileOrigin, PartitionOrigins
 from dualgap.protocol.records import Dataset, Partition
-from dualgap.protocol.worker_operations import FileListing
 from dualgap.storage.digests import Digest
+
+if TYPE_CHECKING:  # Its module imports Numba.
+    from dualgap.protocol.worker_operations import FileListing
 
 
 def assign_origins(
@@ -36,7 +39,7 @@ class WorkerVolumes:
         self,
         dataset: Dataset | None,
         assigned: Mapping[str, Sequence[FileOrigin]],
-        listings: Mapping[str, FileListing],
+        listings: Mapping[str, "FileListing"],
     ) -> None:
         self.node_ids = set(listings)
         self._listed_partitions = set(dataset.partitions if dataset else ())

@@ -48,6 +48,7 @@ def _publish_best_candidate(root: Root, job: Job, elapsed_seconds: float, now: f
     root = transitions.publish_version(root, job.options.model, job.best_version, now)
     version = transitions.get_version(root, job.options.model, "latest")
     best = candidates.get_best_candidate(job)
-    reason = f"l1={best.l1 or 0} and l2={best.l2 or 0} have the smallest holdout loss"
+    l2 = "1/n" if best.l1 is None and best.l2 is None else best.l2
+    reason = f"l1={best.l1 or 0} and l2={l2 or 0} have the smallest holdout loss"
     root = transitions.replace_job(root, replace(job, evaluated_version=version))
     return transitions.finish_job(root, job.options.job_id, "certified", reason, elapsed_seconds)

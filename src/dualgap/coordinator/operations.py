@@ -33,7 +33,7 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.protocol.validation import validate_name, validate_options
-from dualgap.storage.digests import Digest, compute_digest
+from dualgap.storage.digests import Digest
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import decode_response, encode_error
 
@@ -293,10 +293,8 @@ class Operations:
         root, digests = self._writer.root, {}
         for name in (*options.datasets, options.validation_dataset):
             if name in root.datasets:
-                partitions = (await self._reader.read_dataset(root, name)).partitions
-                digests[name] = compute_digest(
-                    " ".join(part.identity for part in partitions).encode()
-                )
+                dataset = await self._reader.read_dataset(root, name)
+                digests[name] = dataset.compute_partition_digest()
         return digests
 
     async def _archive_rounds(self, job: Job) -> None:

@@ -7,17 +7,20 @@ from functools import partial
 
 import msgspec
 
-from dualgap.concurrency import run_blocking
+from dualgap.concurrency import get_loop_time, run_blocking
 from dualgap.data.summary import RowSummary, merge_summaries
-from dualgap.errors import DualgapError
+from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol.api import AnnounceBlocks
 from dualgap.protocol.import_planning import PartitionPlan
 from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.digests import Digest
 from dualgap.tasks import CompletionQueue, TaskSet
 
 PUT_TIMEOUT = 120.0
+# On a slow link, a put waits for a full window of segments.
+CONGESTED_PUT_TIMEOUT = 12 * PUT_TIMEOUT
 PUT_RETRY_SECONDS = 30.0
 ANNOUNCEMENT_TIMEOUT = 1.0
 # Each announcement merges all summaries, and merging fewer at a time can lose a dense column.
@@ -37,6 +40,22 @@ class Segment(msgspec.Struct, frozen=True):
 
 
 Segments = Generator[Segment, None, None]
+
+
+async def _retry_put(blobs: BlobClient, put: Callable[[float], Awaitable[Digest]]) -> Digest:
+    """A timeout while other puts complete is no outage: it expired in a slow link's send queue."""
+    window = blobs.import_window
+    start_time, release_count = get_loop_time(), window.release_count
+    if not window.is_congested:
+        try:
+            return await retry_unavailable(partial(put, PUT_TIMEOUT), PUT_RETRY_SECONDS)
+        except UnavailableError:
+            has_timed_out = round(get_loop_time() - start_time) >= PUT_TIMEOUT
+            has_progress = window.is_congested or window.release_count > release_count
+            if not (has_timed_out and has_progress):
+                raise
+            window.is_congested = True
+    return await retry_unavailable(partial(put, CONGESTED_PUT_TIMEOUT), PUT_RETRY_SECONDS)
 
 
 async def write_partition(
@@ -74,9 +93,9 @@ async def write_partition(
             )
             blocks.extend(segment.blocks)
             rows_digest = segment.rows_digest
-            put_segment = partial(put_blob, segment.content, plan.stamp, PUT_TIMEOUT)
+            put_segment = partial(put_blob, segment.content, plan.stamp)
             release = await blobs.import_window.acquire_bytes(copy_count * len(segment.content))
-            put = tasks.start_task(retry_unavailable(put_segment, PUT_RETRY_SECONDS))
+            put = tasks.start_task(_retry_put(blobs, put_segment))
             put.add_done_callback(release)
             writes.start_task(announce_blocks(put, announcement))
             while write := await writes.poll_task(0):
@@ -84,9 +103,7 @@ async def write_partition(
         while writes.pending_count:
             (await writes.pop_task()).result()
     block_list = BlockList(tuple(blocks))
-    digest = await retry_unavailable(
-        lambda: blobs.put_record(block_list, plan.stamp, PUT_TIMEOUT), PUT_RETRY_SECONDS
-    )
+    digest = await _retry_put(blobs, partial(blobs.put_record, block_list, plan.stamp))
     summary = merge_summaries(summaries)
     feature_count = max(plan.source.feature_count, summary.feature_count)
     return Partition(

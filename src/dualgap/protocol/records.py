@@ -12,7 +12,7 @@ from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.protocol.file_origins import PartitionOrigins, list_origin_workers
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.blob_messages import ProtectedStamps
-from dualgap.storage.digests import Digest
+from dualgap.storage.digests import Digest, compute_digest
 
 JobState = Literal["queued", "running", "certified", "failed", "cancelled"]
 
@@ -72,6 +72,9 @@ class Dataset(msgspec.Struct, frozen=True):
     partitions: tuple[Partition, ...]
     used_selectors: dict[str, tuple[str, ...]] = {}
     origins: PartitionOrigins = {}
+
+    def compute_partition_digest(self) -> str:
+        return compute_digest(" ".join(part.identity for part in self.partitions).encode())
 
     def replace_origins(self, origins: PartitionOrigins) -> "Dataset":
         """Omit the origins of deleted partitions, and update the workers of the others."""

@@ -46,8 +46,7 @@ def validate_options(options: JobOptions) -> None:
         if value is not None and not 0 < value < math.inf:
             raise InvalidInputError(f"{name}={value} must be positive and finite")
     for name in ("l1", "l2"):
-        if getattr(options, f"{name}_path") and getattr(options, name) is not None:
-            raise InvalidInputError(f"give either {name} or {name}_path, not both")
+        _require_one_penalty(name, getattr(options, name), getattr(options, f"{name}_path"))
     candidate_count = max(1, len(options.l1_path)) * max(1, len(options.l2_path))
     validate_count("the number of pairs of penalties", candidate_count, MAX_CANDIDATE_COUNT)
     list_candidates(options, weight_sum=1.0)
@@ -65,6 +64,7 @@ def parse_options(fields: Mapping[str, Any]) -> JobOptions:
     fields = dict(fields)
     for name in ("l1", "l2"):
         if isinstance(fields.get(name), list | tuple) and fields[name]:
+            _require_one_penalty(name, fields[name], fields.get(f"{name}_path"))
             fields[f"{name}_path"] = fields.pop(name)
     try:
         options = msgspec.convert(fields, JobOptions)
@@ -72,3 +72,8 @@ def parse_options(fields: Mapping[str, Any]) -> JobOptions:
         raise InvalidInputError(f"invalid job options: {error}") from error
     validate_options(options)
     return options
+
+
+def _require_one_penalty(name: str, penalty: object, path: object) -> None:
+    if path and penalty is not None:
+        raise InvalidInputError(f"give either {name} or {name}_path, not both")

@@ -20,6 +20,7 @@ from dualgap.transport.messages import decode_response, encode_error, encode_req
 from dualgap.transport.tls import TlsContext
 
 PING_INTERVAL_SECONDS = 1.0
+STALL_SECONDS = 10.0
 # The kind and body of a response, or None after a timeout. An exception stored in the future would
 # form a reference cycle that keeps the request in memory until the next garbage collection.
 _Response = tuple[int, bytes | memoryview] | None
@@ -30,6 +31,8 @@ class _OutgoingConnection(Connection):
 
     While calls are pending it sends pings, which the peer's kernel acknowledges even if the peer is
     busy. The calls therefore fail within seconds if the peer is unreachable or has lost its end.
+    A proxy that has stopped forwarding acknowledges them too, so a connection on which calls have
+    waited STALL_SECONDS for any byte gets no new calls, and closes after its last one.
     """
 
     # TCP doubles its retransmission interval, so a connection that outlived a long partition would
@@ -44,6 +47,9 @@ class _OutgoingConnection(Connection):
         self._responses: dict[int, asyncio.Future[_Response]] = {}
         self._has_response = False
         self._is_ping_scheduled = False
+        self.is_stalled = False
+        # How long abandoned calls have waited since the last received byte, up to _silence_time.
+        self._silent_seconds = self._silence_time = 0.0
         self.connect_task = self._loop.create_task(self._connect(*parse_address(address), tls))
 
     async def _connect(self, host: str, port: int, tls: TlsContext | None) -> None:
@@ -82,6 +88,7 @@ class _OutgoingConnection(Connection):
         if not self._is_ping_scheduled:
             self._is_ping_scheduled = True
             self._loop.call_later(PING_INTERVAL_SECONDS, self._ping_while_pending)
+        start_time = self._loop.time()
         timer = self._loop.call_later(timeout, _expire_response, response)
         try:
             return await response
@@ -90,6 +97,21 @@ class _OutgoingConnection(Connection):
             is_unanswered = self._responses.pop(call_id, None) is not None
             if is_unanswered and not self._discard_message(call_id):
                 self._send_message(CANCEL, call_id)
+            if is_unanswered:
+                self._record_silence(start_time)
+            if self.is_stalled and not self._responses:
+                self.close()
+                self.connect_task.cancel()
+
+    def _record_silence(self, start_time: float) -> None:
+        now = self._loop.time()
+        self._silent_seconds += now - max(start_time, self._silence_time)
+        self._silence_time = now
+        self.is_stalled |= self._silent_seconds >= STALL_SECONDS
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._silent_seconds, self._silence_time = 0.0, self._loop.time()
+        super().buffer_updated(nbytes)
 
     def _handle_message(self, kind: int, call_id: int, body: bytes | memoryview) -> None:
         if kind != REPLY and kind != ERROR:
@@ -130,6 +152,7 @@ class TcpNetwork(Endpoint):
         self.tls = tls
         self.cluster_tag = ""
         self._connections: dict[str, _OutgoingConnection] = {}
+        self._stalled_connections: list[_OutgoingConnection] = []
         self._local_routers: dict[str, Router] = {}
         self._local_tasks = TaskSet()
 
@@ -158,7 +181,10 @@ class TcpNetwork(Endpoint):
 
     def _get_connection(self, address: str) -> _OutgoingConnection:
         connection = self._connections.get(address)
-        if connection is None or connection.is_closed:
+        if connection is not None and connection.is_stalled:
+            stalled = (*self._stalled_connections, connection)
+            self._stalled_connections = [item for item in stalled if not item.is_closed]
+        if connection is None or connection.is_closed or connection.is_stalled:
             connection = self._connections[address] = _OutgoingConnection(self, address, self.tls)
         return connection
 
@@ -174,7 +200,8 @@ class TcpNetwork(Endpoint):
 
     async def close(self) -> None:
         """Close every connection. Pending calls raise UnavailableError."""
-        connections, self._connections = self._connections.values(), {}
+        connections = [*self._connections.values(), *self._stalled_connections]
+        self._connections, self._stalled_connections = {}, []
         tasks = [connection.connect_task for connection in connections]
         for connection in connections:
             connection.fail_calls(UnavailableError("the network was closed"))

@@ -1,0 +1,58 @@
+"""Tells a repeated run of a script what its earlier attempts have done.
+
+Usage: DUALGAP_CLUSTER=URL run_state.py QUERY ARGUMENT...
+
+job-id RUN DATASET...    RUN, or RUN+2 and so on once the rows have changed or the job has failed
+release JOB_ID MODEL     The retained version of MODEL that the job has trained, if any
+later-job RUN MODEL      A job that began after RUN and has been released as MODEL, if any
+"""
+
+import itertools
+import os
+import sys
+from collections.abc import Callable
+
+from dualgap import Client
+
+
+def choose_job_id(client: Client, run: str, *datasets: str) -> str:
+    digests = {name: client.get_dataset(name).compute_partition_digest() for name in datasets}
+    jobs = client.list_jobs()
+    certified = {(item.model, item.job) for item in client.list_versions() if item.certified}
+    obsolete_ids = {
+        job.options.job_id
+        for job in jobs
+        if job.partition_digests != digests
+        or job.state in ("failed", "cancelled")
+        or (job.state == "certified" and (job.options.model, job.options.job_id) not in certified)
+    }
+    job_ids = itertools.chain([run], (f"{run}+{attempt}" for attempt in itertools.count(2)))
+    return next(job_id for job_id in job_ids if job_id not in obsolete_ids)
+
+
+def find_release(client: Client, job_id: str, model: str) -> str:
+    return str(list_releases(client, model).get(job_id, ""))
+
+
+def find_later_job(client: Client, run: str, model: str) -> str:
+    job_ids = [job.options.job_id for job in client.list_jobs()]
+    releases = list_releases(client, model)
+    # A released job that is no longer listed is older than all listed ones.
+    job_ids = [job_id for job_id in releases if job_id not in job_ids] + job_ids
+    later_ids = job_ids[job_ids.index(run) + 1 :] if run in job_ids else []
+    released_ids = (job_id for job_id in later_ids if job_id in releases)
+    return next((job_id for job_id in released_ids if not job_id.startswith(f"{run}+")), "")
+
+
+def list_releases(client: Client, model: str) -> dict[str, int]:
+    return {item.job: item.version for item in client.list_versions() if item.model == model}
+
+
+QUERIES: dict[str, Callable[..., str]] = {
+    "job-id": choose_job_id,
+    "release": find_release,
+    "later-job": find_later_job,
+}
+tls_directory = os.environ.get("DUALGAP_TLS_DIRECTORY") or None
+with Client(os.environ["DUALGAP_CLUSTER"], tls_directory=tls_directory) as cluster_client:
+    print(QUERIES[sys.argv[1]](cluster_client, *sys.argv[2:]))
