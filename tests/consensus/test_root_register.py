@@ -285,6 +285,8 @@ async def test_mark_survives_the_replacement_of_every_witness(replacement):
     if replacement == "new_address":  # A restored backup whose servers are down looks the same.
         with pytest.raises(UnavailableError, match="metadata nodes with empty directories"):
             await cluster.create_register().recover_pointer()
+        with pytest.raises(UnavailableError, match="have commits that the metadata store"):
+            await register.declare_witness_lost("s0")
         cluster.metadata.values = {}
     assert await cluster.create_register().recover_pointer() == pointer
 
