@@ -69,9 +69,10 @@ def list_copies(server, digest):
     return [(disk, entry) for scan in scans for key, entry in scan if key == digest]
 
 
-def test_open_import_survives_the_removal_of_drained_servers(tmp_path, monkeypatch):
+@pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
+def test_open_import_survives_the_removal_of_drained_servers(tmp_path, monkeypatch, metadata):
     paths = write_partitions(tmp_path / "input", 20)
-    with open_cluster(tmp_path, 6, "etcd") as (cluster, client, servers):
+    with open_cluster(tmp_path, 6, metadata) as (cluster, client, servers):
         with (
             hold_import_before_commit(client, paths, monkeypatch),
             Client(cluster.urls) as operator,
@@ -79,6 +80,7 @@ def test_open_import_survives_the_removal_of_drained_servers(tmp_path, monkeypat
             for server in servers[:3]:
                 operator.drain_node(server.node_id)
             wait_for_repair(operator)
+            shutil.rmtree(tmp_path / "input")  # The import cannot write its rows again.
             cluster.kill_nodes([server.node_id for server in servers[:3]])
         train_and_audit(client, "model")
         wait_for_repair(client)

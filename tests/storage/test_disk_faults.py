@@ -6,11 +6,13 @@ import errno
 
 import pytest
 
+from dualgap.consensus.root_record import RootPointer
 from dualgap.errors import DiskFullError, MissingBlobError, UnavailableError
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE, SCRUB_PASS_INTERVAL
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.pack_format import HEADER_SIZE, encode_header
 from dualgap.storage.pack_store import LARGE_WRITE_SIZE
+from dualgap.storage.record_files import read_record_file, write_record_file
 from tests.simulation.disk import File
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 from tests.storage.test_blobs import create_content
@@ -217,3 +219,11 @@ async def test_replicas_are_spread_over_zones_that_were_added(new_zones):
     for digest in DIGESTS:
         zones = [cluster.servers[address].zone for address in await cluster.list_stamps(digest)]
         assert (len(zones), set(zones)) == (3, {"", *new_zones})
+
+
+def test_unreadable_record_file_counts_as_absent():
+    disk = MemoryDisk()
+    write_record_file(disk, FIRST_PACK, RootPointer(1, None))
+    with inject_errors(disk, "read_file"):
+        assert read_record_file(disk, FIRST_PACK, RootPointer) is None
+    assert read_record_file(disk, FIRST_PACK, RootPointer) == RootPointer(1, None)

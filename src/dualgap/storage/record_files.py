@@ -1,5 +1,7 @@
 """Files that hold one record with a checksum. The functions block."""
 
+import errno
+
 import msgspec
 
 from dualgap.storage.digests import compute_digest
@@ -9,7 +11,16 @@ from dualgap.storage.records import Record, decode_record, encode_record
 
 
 def read_record_file(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
-    """Return the durable record in a file, or None if the file is absent, torn or corrupt."""
+    """Return the durable record in a file, or None if it is absent, unreadable or corrupt."""
+    try:
+        return _read_durable_record(disk, name, record_type)
+    except OSError as error:
+        if error.errno != errno.EIO:  # Other errors, such as EMFILE, say nothing about the file.
+            raise
+        return None
+
+
+def _read_durable_record(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
     for _, entry in scan_pack(disk, name, disk.list_files().get(name, 0)):
         content = disk.read_file(name, entry.offset, entry.length)
         # After a corrupt header, scan_pack derives the digest from content, which proves nothing.
