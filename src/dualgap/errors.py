@@ -96,6 +96,10 @@ class ExpiredStampError(UnavailableError):
     """A change was not committed, and never will be, because its blobs must be written again."""
 
 
+class MemoryFullError(UnavailableError):
+    """A node has no memory for more blocks or shards. Another node may have."""
+
+
 class InternalError(UnavailableError):
     """A handler raised an unexpected exception. Another node may succeed, but a retry may not."""
 

@@ -7,10 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 
 import msgspec
-import psutil
 from aiohttp import web
 
 from dualgap.cluster.fork_server import fork_server
+from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.cluster.peer_connections import connect_to_peers
 from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.metadata_factory import open_metadata_store
@@ -21,6 +21,7 @@ from dualgap.node.context import NodeContext
 from dualgap.node.readiness import CheckReadiness
 from dualgap.server import http as server_http
 from dualgap.server.node import Server
+from dualgap.storage.block_cache import CacheDisk
 from dualgap.storage.disk import FileDisk
 from dualgap.tasks import TaskSet
 from dualgap.transport.calls import Access, Router
@@ -65,7 +66,7 @@ async def serve_role(
             fork_parser=fork_server.fork_parser,
             scheme="https" if tls else "http",
             import_directory=settings.import_directory,
-            memory_byte_count=psutil.virtual_memory().total * settings.core_count // count_cores(),
+            memory_byte_count=read_memory_limit() * settings.core_count // count_cores(),
             thread_count=settings.thread_count,
         )
         node, application = _create_node(settings, context)
@@ -86,7 +87,7 @@ def _create_node(
     directory = settings.data_directory
     application = create_application(context.address)
     if settings.role == "worker":
-        return Worker(context, FileDisk(directory / "cache"), settings.caches_blocks), application
+        return Worker(context, CacheDisk(directory / "cache"), settings.caches_blocks), application
     if settings.role == "server":
         server = Server(context, FileDisk(directory / "blobs"), FileDisk(directory / "marks"))
         add_cluster_check(application, server.binding.admit_caller)

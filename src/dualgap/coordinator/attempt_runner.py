@@ -127,7 +127,9 @@ class AttemptRunner:
         await pool.wait_until(lambda: not count_unowned(), self._timing.get_deadline_seconds())
         await pool.wait_for_moves()
         max_count = pool.table.current_count // 2 if phase == "pass" else 0
-        await pool.wait_until(lambda: count_unowned() <= max_count, math.inf)
+        await pool.wait_until(
+            lambda: count_unowned() <= max_count and not pool.lacks_memory(), math.inf
+        )
 
     async def _call_worker(self, attempt: Attempt, worker: NodeIdentity) -> None:
         pool, worker_id, network = self._pool, worker.node_id, self._term.context.network

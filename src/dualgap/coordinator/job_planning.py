@@ -17,7 +17,7 @@ from dualgap.node.committed_state import (
 from dualgap.protocol import transitions
 from dualgap.protocol.block_table import ABSENT_BLOCK
 from dualgap.protocol.manifest import Manifest, Plan, ShardParts, create_weight_index
-from dualgap.protocol.memory import admit_job
+from dualgap.protocol.memory import MAX_MEMORY_FRACTION, admit_job, estimate_row_bytes, sum_memory
 from dualgap.protocol.planning import WarmStart, create_plan
 from dualgap.protocol.records import Dataset, Job, JobOptions, Root, Version
 from dualgap.solver.steps import create_solver_state
@@ -36,7 +36,6 @@ async def write_initial_manifest(
     blobs = term.blobs
     datasets = {name: datasets[name] for name in options.datasets}
     servers = term.membership.list_available_nodes("server").values()
-    workers = term.membership.list_available_nodes("worker").values()
     start, previous, previous_plan = None, None, None
     if source is not None:
         if source.weights is None:
@@ -47,10 +46,11 @@ async def write_initial_manifest(
         index = await blobs.get_record(source.weights, WeightIndex, RECORD_TIMEOUT)
         start = WarmStart(source.weights, index, previous_plan)
     plan = await run_blocking(create_plan, options, datasets, len(servers), start)
-    if start and previous and not previous.has_verified_sums:
+    if start and previous and not (previous.has_verified_sums and _can_retire_rows(term, plan)):
         plan = _discard_sums(plan, start.weights)
     problem, table = plan.problem, await term.read_block_table(plan)
-    admit_job(problem, servers, workers)
+    list_nodes = term.registry.list_undrained_nodes
+    admit_job(problem, list_nodes("server"), list_nodes("worker"))
     groups, pending_ids = table.inherit_groups((), table), None
     shards: tuple[ShardParts, ...] = ((),) * problem.shard_count
     if previous is not None and previous_plan is not None and plan.inherits_duals:
@@ -125,6 +125,17 @@ async def recompute_job_sums(term: Term, job: Job, manifest: Manifest, plan: Pla
 
         root = await term.writer.commit_change(replace_head, stamp)
     return transitions.get_job_at(root, job_id, head)
+
+
+def _can_retire_rows(term: Term, plan: Plan) -> bool:
+    """Tell whether the workers have memory for any retired partitions beside the current ones."""
+    dense_count = len(plan.problem.dense_features)
+    required = sum(
+        estimate_row_bytes(item.summary.row_count, item.summary.nonzero_count, dense_count)
+        for item in plan.partitions + plan.retired_partitions
+    )
+    available = sum_memory(term.membership.list_available_nodes("worker").values())
+    return not plan.retired_partitions or required <= MAX_MEMORY_FRACTION * available
 
 
 def _discard_sums(plan: Plan, starting_weights: Digest) -> Plan:

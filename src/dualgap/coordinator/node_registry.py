@@ -8,6 +8,7 @@ import msgspec
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.node.disk_registration import release_drained_disks
 from dualgap.node.leader_link import get_registration_key
+from dualgap.protocol.api import Role
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.membership import Member, Membership
 
@@ -38,6 +39,14 @@ class NodeRegistry:
         for node_id in node_ids:
             node = NodeIdentity(node_id, "worker", "", "", "", has_import_directory=True)
             self._registered.setdefault(node_id, Member(node, 0.0))
+
+    def list_undrained_nodes(self, role: Role) -> list[NodeIdentity]:
+        """Include the absent ones, which may return."""
+        return [
+            member.identity
+            for node_id, member in self.list_known_nodes().items()
+            if member.identity.role == role and node_id not in self._membership.drained_nodes
+        ]
 
     async def expire_nodes(
         self, are_blobs_reachable: bool, has_imported_rows: Callable[[str], Awaitable[bool]]

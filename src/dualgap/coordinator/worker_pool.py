@@ -8,12 +8,12 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from dualgap.concurrency import Notifier, start_shared_task
 from dualgap.coordinator.term import TICK_SECONDS, Term
-from dualgap.errors import DualgapError, MissingBlobError, NotCertifiedError
+from dualgap.errors import DualgapError, MemoryFullError, MissingBlobError, NotCertifiedError
 from dualgap.protocol.block_table import BlockTable
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import DualGroup, GroupIndex, Manifest, Plan
 from dualgap.protocol.membership import IDLE_ABSENCE_SECONDS
-from dualgap.protocol.memory import estimate_row_bytes
+from dualgap.protocol.memory import MAX_MEMORY_FRACTION, estimate_row_bytes
 from dualgap.protocol.messages import LoadBlocks
 from dualgap.scheduling.assignment import MAX_BATCH_BYTES, BlockAssignment
 from dualgap.scheduling.throughput import SLOW_SHARE
@@ -28,7 +28,6 @@ MAX_CONSECUTIVE_ERRORS = 2
 MAX_PERMANENT_ERRORS = 5
 # An absent worker may be restarting for this long, during which it still counts as a healthy one.
 RESTART_SECONDS = 30.0
-MAX_MEMORY_FRACTION = 0.8
 # Balancing starts once imbalance has cost as many rounds as it will, counting JOB_ROUNDS to come.
 # It costs most if the receivers must read duals, which are stored in chunks of many blocks.
 MOVE_ROUNDS, DUAL_MOVE_ROUNDS, JOB_ROUNDS = 2, 10, 5
@@ -74,6 +73,8 @@ class WorkerPool:
         self._loading_time = 0.0
         self._move_end_time = 0.0
         self._late_loaders: set[str] = set()
+        # The workers that have refused a load since the last commit, and the time of the refusal.
+        self._full_workers: dict[str, float] = {}
         self._lent_blocks: dict[str, Sequence[int]] = {}
         self._needs_plan, self._imbalance = True, 0.0
         self._consecutive_errors = Counter[str]()
@@ -96,6 +97,12 @@ class WorkerPool:
         self._job_errors.clear()
         self._worker_errors.clear()
         self._failed_workers.clear()
+        self._full_workers.clear()
+
+    def lacks_memory(self) -> bool:
+        """Tell whether some blocks have no owner, and no worker has the memory for them."""
+        are_all_full = bool(self.workers) and self._full_workers.keys() >= self.workers.keys()
+        return are_all_full and self.scheduler.count_unowned_blocks() > 0
 
     def record_success(self, worker_id: str) -> None:
         del self._consecutive_errors[worker_id]
@@ -121,7 +128,9 @@ class WorkerPool:
 
     def lend_blocks(self, block_ids: Mapping[str, Iterable[int]], max_seconds: float) -> None:
         """Have others load these blocks of each worker, if that takes at most max_seconds."""
-        others = (key for key in self.shares if key not in block_ids)
+        others = (
+            key for key in self.shares if key not in block_ids and key not in self._full_workers
+        )
         shares = {key: self.shares[key] for key in others if self.shares[key] >= SLOW_SHARE}
         owned = self.scheduler.owned_blocks
         lent = {key: set(part).intersection(owned.get(key, ())) for key, part in block_ids.items()}
@@ -186,12 +195,17 @@ class WorkerPool:
             self._start_loaders()
 
     def _check_errors(self) -> None:
-        """Fail the job if no eviction can clear an error, or if most workers have failed."""
+        """Fail the job if no eviction can clear an error, or if the workers are full or failed."""
         if max(self._job_errors.values(), default=0) >= MAX_PERMANENT_ERRORS:
             raise NotCertifiedError(f"repeated error on {self.last_error}")
+        membership = self._term.membership
+        if self.lacks_memory():
+            known_count = len(self._term.registry.list_undrained_nodes("worker"))
+            is_expired = membership.time > max(self._full_workers.values()) + RESTART_SECONDS
+            if is_expired and known_count <= len(self.workers) + len(self._failed_workers):
+                raise NotCertifiedError(f"all workers lack memory; last: {self.last_error}")
         if not self._failed_workers:
             return
-        membership = self._term.membership
         errors = [
             self._failed_workers.get(member.identity)
             for member in membership.list_members("worker")
@@ -205,8 +219,12 @@ class WorkerPool:
         """Balance once that repays its cost, or if an idle worker can load within a round."""
         scheduler, history, shares = self.scheduler, self._term.worker_history, self.shares
         if scheduler.count_unowned_blocks():
+            shares = {key: share for key, share in shares.items() if key not in self._full_workers}
             timely = {key: share for key, share in shares.items() if key not in self._late_loaders}
-            return scheduler.update_targets(timely if any(timely.values()) else shares)
+            for candidates in (timely, shares, dict.fromkeys(shares, 1.0)):
+                if any(candidates.values()):
+                    return scheduler.update_targets(candidates)
+            return None
         slow_ids = [key for key in scheduler.owned_blocks if not shares[key]]
         self.lend_blocks({key: scheduler.owned_blocks[key] for key in slow_ids}, math.inf)
         self._imbalance = 0.0 if self._lent_blocks else scheduler.compute_imbalance(shares)
@@ -244,6 +262,7 @@ class WorkerPool:
         self._batches.pop(worker_id, None)
         self._lent_blocks.pop(worker_id, None)
         self._late_loaders.discard(worker_id)
+        self._full_workers.pop(worker_id, None)
         if task := self._loaders.pop(worker_id, None):
             task.cancel()
         self._needs_plan = True
@@ -282,12 +301,24 @@ class WorkerPool:
                 self._loaders[worker_id] = start_shared_task(self._run_loader(worker_id))
 
     async def _run_loader(self, worker_id: str) -> None:
+        max_count = None
         while True:
             async with self._load_lock:
                 await asyncio.sleep(0)  # Lets heartbeats pass between many workers' requests.
-            if not (block_ids := self.scheduler.start_load(worker_id)):
+            if not (block_ids := self.scheduler.start_load(worker_id, max_count)):
                 break
-            if not await self._load_batch(self.workers[worker_id], block_ids):
+            try:
+                await self._load_batch(self.workers[worker_id], block_ids)
+            except DualgapError as error:
+                del self._batches[worker_id]
+                if is_full := isinstance(error, MemoryFullError):
+                    max_count = len(block_ids) // 2
+                self.record_error(worker_id, error, is_own_fault=not is_full)
+                if max_count == 0:
+                    self._full_workers[worker_id] = self._term.membership.time
+                    self.scheduler.cancel_loads(worker_id)
+                    self._needs_plan |= self.scheduler.count_unowned_blocks() > 0
+                    break
                 await asyncio.sleep(TICK_SECONDS)
                 # The blocks may have other targets by now, or have left the job.
                 self.scheduler.abandon_load(worker_id)
@@ -302,26 +333,21 @@ class WorkerPool:
         if not self._loaders:
             self.changes.notify_waiters()
 
-    async def _load_batch(self, worker: NodeIdentity, block_ids: list[int]) -> bool:
+    async def _load_batch(self, worker: NodeIdentity, block_ids: list[int]) -> None:
         request = LoadBlocks(
             self._term.create_id(),
             self.manifest.plan,
             self._plan.problem,
             self.table.get_encoded_blocks(block_ids),
             self.group_index.select_groups(block_ids),
+            self.scheduler.list_owned_blocks(worker.node_id),
         )
         byte_count = int(self.table.byte_counts[block_ids].sum())
         timeout = LOAD_TIMEOUT_DEADLINES * self._timing.get_deadline_seconds()
         timeout += byte_count / MIN_LOAD_BYTES_PER_SECOND
         self._batches[worker.node_id] = self._term.membership.time, byte_count
-        try:
-            report = await self._term.context.network.call(worker.address, request, timeout)
-        except DualgapError as error:
-            self.record_error(worker.node_id, error)
-            del self._batches[worker.node_id]
-            return False
+        report = await self._term.context.network.call(worker.address, request, timeout)
         del self._batches[worker.node_id]
         self._late_loaders.discard(worker.node_id)
         self.record_success(worker.node_id)
         self._throughput.record_load(worker.node_id, report.byte_count, report.seconds)
-        return True

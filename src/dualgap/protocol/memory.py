@@ -3,10 +3,12 @@
 import math
 from collections.abc import Collection
 
-from dualgap.errors import InvalidInputError
+from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.solver.problem import Problem
 
+# The leader plans with this share of a worker's memory.
+MAX_MEMORY_FRACTION = 0.8
 SERVER_BYTES_PER_COLUMN = 350
 WORKER_BYTES_PER_ROW, WORKER_BYTES_PER_NONZERO, WORKER_BYTES_PER_DENSE_VALUE = 56, 4, 8
 
@@ -22,19 +24,30 @@ def estimate_row_bytes(row_count: int, nonzero_count: int, dense_count: int) -> 
     return row_bytes * row_count + WORKER_BYTES_PER_NONZERO * nonzero_count
 
 
-def require_memory(required: float, available: float | None, subject: str, owner: str) -> None:
+def require_memory(
+    required: float,
+    available: float | None,
+    subject: str,
+    owner: str,
+    error_type: type[DualgapError] = InvalidInputError,
+) -> None:
     """A job outlives the nodes that it exhausts, so it would stop each of them in turn."""
     if available is not None and required > available:
-        raise InvalidInputError(
+        raise error_type(
             f"{subject} need about {required / 1e9:.1f} GB of memory, but {owner} "
             f"{available / 1e9:.1f} GB; add machines, or use fewer rows or smaller feature indices"
         )
 
 
+def sum_memory(nodes: Collection[NodeIdentity]) -> float:
+    """Return infinity if there is no node, or if the memory of any is unknown."""
+    return sum(node.memory_byte_count or math.inf for node in nodes) or math.inf
+
+
 def admit_job(
     problem: Problem, servers: Collection[NodeIdentity], workers: Collection[NodeIdentity]
 ) -> None:
-    """Nodes that join later, or that take over from others, check their own share."""
+    """servers and workers include the absent ones. Each node also checks its own share."""
     row_bytes = estimate_row_bytes(
         problem.row_count, problem.nonzero_count, len(problem.dense_features)
     )
@@ -48,5 +61,4 @@ def admit_job(
         (workers, row_bytes, f"{problem.row_count} rows", "workers"),
     )
     for nodes, required, subject, role in needs:
-        available = sum(node.memory_byte_count or math.inf for node in nodes)
-        require_memory(required, available or None, subject, f"the {role} have")
+        require_memory(required, sum_memory(nodes), subject, f"the {role} have")

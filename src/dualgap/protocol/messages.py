@@ -40,13 +40,17 @@ class PreloadBlocks(Request[LoadReport], frozen=True):
 
 
 class LoadBlocks(Request[LoadReport], frozen=True):
-    """Leader to worker: load rows and committed duals in the background, for later attempts."""
+    """Leader to worker: load rows and committed duals in the background, for later attempts.
+
+    If it lacks the memory, it releases all except owned_block_ids, or raises MemoryFullError.
+    """
 
     attempt_id: AttemptId
     plan: Digest
     problem: Problem
     blocks: tuple[Block, ...]
     groups: tuple[DualGroup, ...]
+    owned_block_ids: tuple[int, ...] = ()
 
 
 class ShardReference(msgspec.Struct, frozen=True, array_like=True):

@@ -56,6 +56,10 @@ class BlockAssignment:
         pairs = zip(self._worker_indices, parts, strict=True)
         return {key: tuple(part.tolist()) for key, part in pairs if key and len(part)}
 
+    def list_owned_blocks(self, worker_id: str) -> tuple[int, ...]:
+        """Unlike owned_blocks, this does not sort all blocks after each change."""
+        return tuple(np.flatnonzero(self._owners == self._get_index(worker_id)).tolist())
+
     def get_costs(self) -> dict[str, float]:
         """Return the work of a pass over each worker's own blocks."""
         costs = np.bincount(self._owners, self._costs, len(self._worker_indices))
@@ -70,7 +74,7 @@ class BlockAssignment:
         counts = np.bincount(self._targets[is_selected], minlength=len(self._worker_indices))
         return [key for key, index in self._worker_indices.items() if key and counts[index]]
 
-    def start_load(self, worker_id: str) -> list[int]:
+    def start_load(self, worker_id: str, max_count: int | None = None) -> list[int]:
         """Return the worker's next batch: cached blocks, else unowned ones, else moving ones."""
         index = self._get_index(worker_id)
         ids = np.flatnonzero(self._targets == index)
@@ -85,6 +89,7 @@ class BlockAssignment:
             sizes = self._table.byte_counts[ids]
             limit = np.clip(share_bytes / BATCHES_PER_SHARE, MIN_BATCH_BYTES, MAX_BATCH_BYTES)
             ids = np.sort(ids[np.cumsum(sizes) - sizes < limit])
+        ids = ids[:max_count]
         self._loaders[ids] = index
         return list(ids.tolist())
 
@@ -101,8 +106,12 @@ class BlockAssignment:
     def remove_worker(self, worker_id: str) -> None:
         index = self._get_index(worker_id)
         self._set_owners(np.flatnonzero(self._owners == index), NO_WORKER)
+        self.cancel_loads(worker_id)
+
+    def cancel_loads(self, worker_id: str) -> None:
+        """Leave the blocks that the worker has yet to load with their owners, or unowned."""
         self.abandon_load(worker_id)
-        np.copyto(self._targets, self._owners, where=self._targets == index)
+        np.copyto(self._targets, self._owners, where=self._targets == self._get_index(worker_id))
 
     def return_blocks(self, worker_id: str, block_ids: ArrayLike) -> None:
         """Make a worker the owner of blocks again, which it has kept since it owned them."""

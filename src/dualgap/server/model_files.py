@@ -1,18 +1,22 @@
 """Builds model.npz files from stored weights, once for all concurrent readers."""
 
 import asyncio
+import contextlib
 
 from dualgap.concurrency import run_blocking
 from dualgap.data.model_file import encode_model
-from dualgap.errors import CollectedError
+from dualgap.errors import CollectedError, MissingBlobError
 from dualgap.node.leader_link import LeaderLink
-from dualgap.node.stored_models import read_model, reject_retained_version
+from dualgap.node.stored_models import read_model, read_weight_index, reject_retained_version
 from dualgap.protocol.api import GetVersion, ListVersions
+from dualgap.protocol.memory import require_memory
 from dualgap.protocol.records import Version
 from dualgap.storage.digests import Digest, compute_digest
 from dualgap.tasks import TaskCache
 
 CACHED_FILE_COUNT = 2
+# A float64 in the model and in each cached file.
+BYTES_PER_FEATURE = 8 * (1 + CACHED_FILE_COUNT)
 
 
 class ModelFiles:
@@ -32,6 +36,12 @@ class ModelFiles:
             raise
 
     async def _build_file(self, version: Version) -> tuple[bytes, Digest]:
+        # A job's admission counts only the nonempty columns, but the file has every feature.
+        with contextlib.suppress(MissingBlobError):  # read_model reports it.
+            count = (await read_weight_index(self._link.blobs, version)).feature_count
+            node, subject = self._link.identity, f"the {count} weights of the model file"
+            owner = f"server {node.node_id} has"
+            require_memory(BYTES_PER_FEATURE * count, node.memory_byte_count, subject, owner)
         async with self._build_lock:
             content = await run_blocking(encode_model, await read_model(self._link.blobs, version))
             return content, await run_blocking(compute_digest, content)

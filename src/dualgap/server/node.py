@@ -5,7 +5,7 @@ import contextlib
 
 from dualgap.concurrency import gather_results, run_disk_operation
 from dualgap.consensus.witness import WitnessService
-from dualgap.errors import UnavailableError
+from dualgap.errors import MemoryFullError, UnavailableError
 from dualgap.node.cluster_binding import ServerDisks
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.context import NodeContext
@@ -152,11 +152,23 @@ class Server:
                 shard.plan, lambda: blobs.get_record(shard.plan, Plan, RECORD_TIMEOUT)
             )
         if shard.shard_index not in hosts:
-            required = (len(hosts) + 1) * estimate_shard_bytes(plan.problem)
-            owner = f"server {self._context.node_id} has"
-            require_memory(required, self._context.memory_byte_count, "the assigned shards", owner)
+            self._reserve_memory(hosts, attempt_id, estimate_shard_bytes(plan.problem))
             last_base = self._last_bases.pop(shard.shard_index, None)
             hosts[shard.shard_index] = ShardHost(
                 self._context, blobs, plan, shard.shard_index, last_base
             )
-        return hosts[shard.shard_index]
+        host = hosts[shard.shard_index]
+        host.last_request_id = max(host.last_request_id, attempt_id)
+        return host
+
+    def _reserve_memory(
+        self, hosts: dict[int, ShardHost], attempt_id: AttemptId, shard_bytes: float
+    ) -> None:
+        """If one more host does not fit, release one that attempt_id has not used, or raise."""
+        available, owner = self._context.memory_byte_count, f"server {self._context.node_id} has"
+        if hosts and available and (len(hosts) + 1) * shard_bytes > available:
+            index = min(hosts, key=lambda index: hosts[index].last_request_id)
+            if hosts[index].last_request_id < attempt_id:
+                del hosts[index]
+        required = (len(hosts) + 1) * shard_bytes
+        require_memory(required, available, "the assigned shards", owner, MemoryFullError)

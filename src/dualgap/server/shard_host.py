@@ -49,6 +49,7 @@ class ShardHost:
         last_base: StoredState | None,
     ) -> None:
         self.last_base = last_base
+        self.last_request_id: AttemptId = (0, 0)
         self._context = context
         self._blobs = blobs
         self._plan = plan

@@ -11,7 +11,7 @@ from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient, BlobRange
 from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.digests import Buffer, Digest, compute_digest
-from dualgap.storage.disk import Disk
+from dualgap.storage.disk import Disk, FileDisk
 from dualgap.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -23,6 +23,14 @@ MIN_FREE_SIZE = 512 << 20
 MAX_DISK_SHARE = 0.5
 MAX_UNWRITTEN_SIZE = 256 << 20
 EXPIRY_SECONDS = 10.0
+
+
+class CacheDisk(FileDisk):
+    """A directory that may be deleted at any time. Every write first asks for the free space."""
+
+    def get_free_byte_count(self) -> int:
+        self._directory.mkdir(exist_ok=True)
+        return super().get_free_byte_count()
 
 
 class BlockCache:

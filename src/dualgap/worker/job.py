@@ -63,7 +63,8 @@ class WorkerJob:
     async def load_blocks(self, request: LoadBlocks) -> int:
         """Return the stored size of the blocks that were not in memory."""
         self._blocks.update((block.block_id, block) for block in request.blocks)
-        loads = self._store.load_rows(request.blocks, self._problem.class_labels)
+        owned = filter(None, map(self._blocks.get, request.owned_block_ids))
+        loads = self._store.load_rows(request.blocks, self._problem.class_labels, owned)
         byte_count, _ = await gather_results(
             [loads, self._store.load_duals(request.groups, self._blocks)]
         )
@@ -97,7 +98,8 @@ class WorkerJob:
         block_ids = sorted(request.selected_block_ids or assigned_ids)
         selected = self._select_blocks(block_ids)
         if not store.has_blocks(selected):
-            await store.load_rows(selected.blocks, self._problem.class_labels)
+            owned = map(self._blocks.__getitem__, assigned_ids)
+            await store.load_rows(selected.blocks, self._problem.class_labels, owned)
         duals = await store.get_duals(request.groups, self._blocks, selected)
         timer.end_phase("load")
         payloads, model_byte_count = list[ModelPayloads](), 0

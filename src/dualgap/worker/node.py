@@ -94,7 +94,10 @@ class Worker:
                 await self._discard_rows(lambda _: True)
 
     def _get_load(self) -> NodeLoad:
-        return NodeLoad(self._disk.get_free_byte_count())
+        try:
+            return NodeLoad(self._disk.get_free_byte_count())
+        except OSError:  # The disk holds only a cache.
+            return NodeLoad()
 
     async def _start_load(self) -> float:
         # The request can overtake the reply to this process's first heartbeat.

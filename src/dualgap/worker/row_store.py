@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import accumulate, pairwise
 from typing import Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 
 from dualgap.concurrency import map_concurrently, run_blocking
+from dualgap.errors import MemoryFullError
 from dualgap.node.block_groups import decode_groups, split_blocks
 from dualgap.node.context import NodeContext
 from dualgap.node.duals import DualArray, Duals, read_duals
@@ -139,20 +140,25 @@ class RowStore:
     async def preload_rows(self, blocks: Sequence[Block]) -> int:
         """Like load_rows, for an import. A job with other dense features reads the rows again."""
         blocks, available = self._list_missing_blocks(blocks), self._context.memory_byte_count
-        if available and self._estimate_bytes(blocks) > MAX_PRELOADED_MEMORY_SHARE * available:
+        required = self._estimate_bytes([*self.blocks.values(), *blocks])
+        if available and required > MAX_PRELOADED_MEMORY_SHARE * available:
             return 0
         return await self.load_rows(blocks, None)
 
-    async def load_rows(self, blocks: Sequence[Block], labels: tuple[float, float] | None) -> int:
-        """Return the stored size of those blocks that were not in memory."""
+    async def load_rows(
+        self,
+        blocks: Sequence[Block],
+        labels: tuple[float, float] | None,
+        owned_blocks: Iterable[Block] | None = None,
+    ) -> int:
+        """Return the stored size of those blocks that were not in memory.
+
+        If memory is short, only blocks and owned_blocks remain. With None, nothing is released.
+        """
         if all(block.key in self.blocks for block in blocks):
             return 0
         async with self._load_lock:
-            missing = self._list_missing_blocks(blocks)
-            required, available = self._estimate_bytes(missing), self._context.memory_byte_count
-            require_memory(
-                required, available, "the assigned rows", f"worker {self._context.node_id} has"
-            )
+            missing = await self._reserve_memory(blocks, owned_blocks)
             batches = split_blocks(missing, READ_BATCH_BYTES_PER_THREAD * self.threads.count)
             byte_count = sum(block.reference.location.length for block in missing)
             stored_count = sum(block.reference.location.length for block in self.blocks.values())
@@ -216,8 +222,24 @@ class RowStore:
         missing = {block.key: block for block in blocks if block.key not in self.blocks}
         return list(missing.values())
 
-    def _estimate_bytes(self, added: Sequence[Block]) -> int:
-        references = [block.reference for block in (*self.blocks.values(), *added)]
+    async def _reserve_memory(
+        self, blocks: Sequence[Block], owned_blocks: Iterable[Block] | None
+    ) -> list[Block]:
+        """Return the blocks to load, or raise MemoryFullError."""
+        missing, available = self._list_missing_blocks(blocks), self._context.memory_byte_count
+        if not available or self._estimate_bytes([*self.blocks.values(), *missing]) <= available:
+            return missing
+        kept = self.blocks.values() if owned_blocks is None else owned_blocks
+        needed = list({block.key: block for block in (*kept, *blocks)}.values())
+        required, owner = self._estimate_bytes(needed), f"worker {self._context.node_id} has"
+        require_memory(required, available, "the assigned rows", owner, MemoryFullError)
+        # Blocks that were loaded together share their arrays, so removing some would free nothing.
+        async with self.lock:
+            self._discard_solver()
+        return needed
+
+    def _estimate_bytes(self, blocks: Sequence[Block]) -> int:
+        references = [block.reference for block in blocks]
         return estimate_row_bytes(
             sum(reference.row_count for reference in references),
             sum(reference.nonzero_count for reference in references),

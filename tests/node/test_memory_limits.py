@@ -1,0 +1,158 @@
+"""A job that fits the cluster's memory survives faults, in the simulator."""
+
+import asyncio
+
+import pytest
+
+from dualgap.errors import InvalidInputError
+from dualgap.node.context import NodeContext
+from dualgap.protocol import api
+from dualgap.protocol.memory import SERVER_BYTES_PER_COLUMN, estimate_row_bytes
+from dualgap.protocol.records import JobOptions
+from tests.simulation.cluster import DownloadModel
+from tests.simulation.datasets import MAX_FEATURE_COUNT, encode_partition
+from tests.simulation.history import History
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Scenario
+
+ENDLESS = {"method": "cocoa+", "loss": "hinge", "l2": 1e-9, "gap": 1e-9, "max_rounds": 10**6}
+
+
+def count_row_bytes(*identities):
+    summaries = [encode_partition(identity).partition.summary for identity in identities]
+    return sum(estimate_row_bytes(item.row_count, item.nonzero_count, 1) for item in summaries)
+
+
+class SmallCluster:
+    """memory_sizes has the bytes of each node that starts from now on, by role."""
+
+    def __init__(self, monkeypatch, memory_sizes, initial_partitions=("large",), **options):
+        def create_context(node_id, **fields):
+            byte_count = int(memory_sizes.get(node_id.partition("-")[0], 2**30))
+            return NodeContext(node_id=node_id, memory_byte_count=byte_count, **fields)
+
+        monkeypatch.setattr("tests.simulation.cluster.NodeContext", create_context)
+        options |= {"initial_partitions": initial_partitions, "latency_seconds": 0.02}
+        self.simulation = Simulation(Scenario(0, activities=(), read_seconds=50.0, **options))
+        self.list_machines = self.simulation.cluster.list_machines
+        self.send_change = self.simulation.client.send_change
+
+    def get_job(self):
+        return self.simulation.history.states[-1].jobs[-1]
+
+    async def submit_job(self, job_id, model="model", **options):
+        await wait_until(lambda: self.simulation.history.states[-1].datasets)
+        await asyncio.sleep(2)  # The leader registers the workers.
+        job = await self.send_change(
+            api.SubmitJob(JobOptions(job_id, model, ("window",), **options))
+        )
+        assert job.is_active
+
+    async def wait_for_rounds(self, count=3):
+        count += self.get_job().round_count
+        await wait_until(lambda: self.get_job().round_count >= count)
+
+    async def wait_for_state(self, state):
+        await wait_until(lambda: self.get_job().state == state)
+
+
+def test_job_waits_for_workers_that_restart_late(monkeypatch):
+    cluster = SmallCluster(monkeypatch, {"worker": 0.6 * count_row_bytes("large")}, worker_count=4)
+
+    async def restart_nodes():
+        await cluster.submit_job("running", **ENDLESS)
+        await cluster.wait_for_rounds()
+        first, *late_workers = cluster.list_machines("worker")
+        for machine in late_workers:
+            machine.begin_outage(loses_power=False)
+        for machine in [first, *cluster.list_machines("coordinator")]:
+            machine.restart_with_store(machine.metadata)
+        await asyncio.sleep(45)
+        status = await cluster.simulation.client.send_request(api.GetJob("running"))
+        assert "memory" in status.last_error
+        await cluster.submit_job("queued", gap=0.01, priority=-1, model="other")
+        for machine in late_workers:
+            machine.end_outage()
+        states = cluster.simulation.history.states
+        await wait_until(
+            lambda: states[-1].find_job("running").round_count > status.job.round_count
+        )
+        await cluster.send_change(api.CancelJob("running"))
+        await cluster.wait_for_state("certified")
+
+    cluster.simulation.run_scenario(restart_nodes)
+
+
+def test_job_fails_if_all_known_workers_lack_the_memory(monkeypatch):
+    cluster = SmallCluster(monkeypatch, memory_sizes := {})
+    monkeypatch.setattr(History, "_check_job_result", lambda *_: None)
+
+    async def shrink_workers():
+        await cluster.submit_job("running", **ENDLESS)
+        memory_sizes["worker"] = 0.2 * count_row_bytes("large")
+        for machine in cluster.list_machines("worker"):
+            machine.restart_with_store(machine.metadata)
+        await cluster.wait_for_state("failed")
+        assert "memory" in cluster.get_job().reason
+
+    cluster.simulation.run_scenario(shrink_workers)
+
+
+@pytest.mark.parametrize(
+    ("role", "byte_count"),
+    [
+        ("worker", 0.3 * count_row_bytes("large")),
+        ("server", 2.5 / 3 * SERVER_BYTES_PER_COLUMN * MAX_FEATURE_COUNT),
+    ],
+)
+def test_moved_blocks_and_shards_do_not_fill_a_node(monkeypatch, role, byte_count):
+    constants = {"protocol.planning.MIN_SHARD_FEATURES": 3}
+    cluster = SmallCluster(monkeypatch, {role: byte_count}, worker_count=5, constants=constants)
+
+    async def pause_nodes():
+        await cluster.submit_job("running", **ENDLESS)
+        for machine in 2 * cluster.list_machines(role):
+            await asyncio.sleep(4)
+            machine.loop.pause_count += 1
+            await asyncio.sleep(2)
+            await cluster.wait_for_rounds()
+            machine.loop.resume_process()
+        version = cluster.get_job().evaluated_version
+        await wait_until(lambda: cluster.get_job().evaluated_version != version)
+        await cluster.send_change(api.CancelJob("running"))
+
+    cluster.simulation.run_scenario(pause_nodes)
+
+
+def test_warm_start_omits_retired_partitions_that_do_not_fit(monkeypatch):
+    partitions = ("p0", "p1", "large")
+    cluster = SmallCluster(monkeypatch, memory_sizes := {}, partitions, worker_count=1)
+
+    async def move_window():
+        await cluster.submit_job("cold", gap=0.01)
+        await cluster.wait_for_state("certified")
+        memory_sizes["worker"] = 1.05 * count_row_bytes("large")
+        for machine in cluster.list_machines("worker"):
+            machine.restart_with_store(machine.metadata)
+        await cluster.send_change(api.DeleteDataset("window", partitions[:2]))
+        await cluster.submit_job("warm", gap=0.01, warm_start=True)
+        await cluster.wait_for_state("certified")
+
+    cluster.simulation.run_scenario(move_window)
+
+
+def test_server_refuses_a_model_file_that_exceeds_its_memory(monkeypatch):
+    cluster = SmallCluster(monkeypatch, memory_sizes := {})
+
+    async def download_model():
+        await cluster.submit_job("cold", gap=0.01)
+        await cluster.wait_for_state("certified")
+        memory_sizes["server"] = 8 * MAX_FEATURE_COUNT
+        server = cluster.list_machines("server")[0]
+        server.restart_with_store(server.metadata)
+        await asyncio.sleep(5)
+        request = DownloadModel("model", "certified")
+        with pytest.raises(InvalidInputError, match="memory, but server server-0 has"):
+            await cluster.simulation.client.network.call(server.address, request, 5.0)
+
+    cluster.simulation.run_scenario(download_model)
