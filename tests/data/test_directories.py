@@ -109,8 +109,9 @@ def test_dataset_supplies_roles_and_options():
     stored = describe_source("_first", options).specification
     options = ReadOptions(dataset_specification=stored)
     assert describe_source("day=1/a", options).specification == stored
-    for content in ("click,n,w,a,b,new\n1,2,1,x,y,z\n", "click,n,w,a,b\n1,2,1,0.5,y\n"):
-        assert describe_source(write_file(Path("b"), content), options).specification != stored
+    write_files({"extra": "click,n,w,a,b,new\n1,2,1,x,y,z\n", "b": "click,n,w,a,b\n1,2,1,0.5,y\n"})
+    assert describe_source("extra", options).specification != stored
+    assert describe_source("b", options).specification == stored
     with pytest.raises(InvalidInputError, match="not in the file: 'w'"):
         describe_source(write_file(Path("b"), "click,n,a,b\n1,2,x,y\n"), options)
 

@@ -19,7 +19,11 @@ from dualgap.client.partition_repair import (
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.concurrency import gather_results
 from dualgap.data.sampling import validate_sampling_rate
-from dualgap.data.specification import FeatureSpecification, require_same_specification
+from dualgap.data.specification import (
+    FeatureSpecification,
+    merge_specifications,
+    require_same_targets,
+)
 from dualgap.errors import ExpiredStampError, InvalidInputError, NotFoundError, UnavailableError
 from dualgap.protocol.api import (
     IMPORT_LEASE_SECONDS,
@@ -98,7 +102,7 @@ async def import_sources(
         nonlocal result
         record = await find_dataset(connection, dataset)
         validate_specification(record.specification if record else None)
-        stored = _get_compatible_dataset(record, dataset, descriptions)
+        stored = _get_compatible_dataset(record, dataset, descriptions, not replaces_others)
         plans = add_prefixes(plan_sources(lease, stored.partitions), sources, stored, volumes)
         keys = {index: (index, plan.prefixes) for index, plan in plans.items()}
         if indices := [index for index in plans if keys[index] not in cache]:
@@ -113,15 +117,21 @@ async def import_sources(
                 f"{max_invalid_rows}; {worst.name} has {worst.invalid_row_count}"
             )
         known = find_known_partitions(descriptions, stored.partitions, negative_sampling_rate)
-        if replaces_others and not any(
-            part.summary.row_count for part in (*written, *known.values())
-        ):
+        has_rows = any(part.summary.row_count for part in (*written, *known.values()))
+        if not (has_rows or record):
+            raise InvalidInputError(
+                f"{descriptions[0].name}: neither this file nor another has a row with a positive "
+                "weight"
+            )
+        if replaces_others and not has_rows:
             raise InvalidInputError(
                 f"the files have no rows, so they cannot replace dataset {dataset!r}"
             )
         result, origins = plan_changes(
             stored, sources, known, dict(zip(plans, written, strict=True)), volumes, replaces_others
         )
+        if replaces_others and result.list_kept_partitions():
+            _get_compatible_dataset(record, dataset, descriptions, keeps_partitions=True)
         damaged = await find_damaged_partitions(connection.blobs, result.skipped)
         if unwritten := [item for item in damaged if item[0].identity not in cache]:
             source_partitions = known | dict(zip(plans, written, strict=True))
@@ -211,13 +221,14 @@ async def find_dataset(connection: Connection, name: str) -> Dataset | None:
 
 
 def _get_compatible_dataset(
-    stored: Dataset | None, name: str, sources: Sequence[SourceDescription]
+    stored: Dataset | None, name: str, sources: Sequence[SourceDescription], keeps_partitions: bool
 ) -> Dataset:
-    dataset = stored or Dataset(sources[0].specification, ())
-    owner = f"dataset {name!r}" if stored else sources[0].name
-    for source in sources:
-        require_same_specification(source.specification, dataset.specification, source.name, owner)
-    return dataset
+    """Return the dataset with the specification that it has after the import."""
+    previous = [(f"dataset {name!r}", stored.specification)] if stored else []
+    added = [(source.name, source.specification) for source in sources]
+    specification = merge_specifications(previous + added)
+    require_same_targets(previous + added if keeps_partitions else added)
+    return replace(stored, specification=specification) if stored else Dataset(specification, ())
 
 
 async def commit_with_lease(connection: Connection, plan_change: ChangePlanner[Reply]) -> Reply:

@@ -14,7 +14,7 @@ from dualgap.concurrency import start_shared_task
 from dualgap.coordinator.job_planning import write_initial_manifest
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
-from dualgap.data.specification import require_same_specification
+from dualgap.data.specification import merge_specifications
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.dataset_evaluation import validate_dataset
@@ -121,7 +121,9 @@ class Operations:
         if request.dataset in root.datasets:
             dataset = await self._reader.read_dataset(root, request.dataset)
         owner = f"dataset {request.dataset!r}"
-        require_same_specification(request.specification, dataset.specification, "import", owner)
+        specification = merge_specifications(
+            [(owner, dataset.specification), ("import", request.specification)]
+        )
         restored = {partition.identity: partition for partition in request.restored_partitions}
         kept = tuple(restored.get(part.identity, part) for part in dataset.partitions)
         if request.kept_identities is not None:
@@ -131,7 +133,8 @@ class Operations:
                 raise NotFoundError(f"partitions of {owner} were deleted during the import")
         partitions = remove_duplicates(kept + request.partitions)
         origins = dataset.origins if request.origins is None else request.origins
-        updated = replace(dataset, partitions=partitions).replace_origins(origins)
+        updated = replace(dataset, specification=specification, partitions=partitions)
+        updated = updated.replace_origins(origins)
         if updated != dataset:
             await self._store_dataset(request, updated, request.stamp)
         else:

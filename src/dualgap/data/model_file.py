@@ -16,10 +16,10 @@ from numpy.typing import NDArray
 from dualgap.data.objective import Objective
 from dualgap.data.output_files import open_output
 from dualgap.data.rows import Rows, compute_margins
-from dualgap.data.specification import FeatureSpecification
+from dualgap.data.specification import DEFAULT_VECTOR_COLUMN, FeatureSpecification
 from dualgap.errors import FormatVersionError, InvalidInputError
 
-FORMAT_VERSIONS = 1, 2
+FORMAT_VERSIONS = 1, 2, 3
 
 
 class Certificate(msgspec.Struct, frozen=True):
@@ -47,7 +47,9 @@ class ModelMetadata(msgspec.Struct, frozen=True):
 
     @property
     def format_version(self) -> int:
-        """Version 2 makes a reader of version 1 refuse a model that it would score wrongly."""
+        """A higher version makes an older reader refuse a model that it would score wrongly."""
+        if self.specification.vector_column not in (msgspec.UNSET, DEFAULT_VECTOR_COLUMN):
+            return 3
         hashing = self.specification.hashing
         return 2 if self.specification.offset_column or (hashing and hashing.version > 1) else 1
 

@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from datetime import date, time
 from decimal import Decimal
 from typing import Any, NamedTuple
@@ -35,8 +35,11 @@ class _RowLayout(NamedTuple):
 
 def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     """Score a mapping from column names to cells, as predict_table scores a table of that row."""
-    specification, get_weight = model.metadata.specification, model.weights.data.__getitem__
+    specification = model.metadata.specification
     hashing = get_hashing(specification)
+    get_weight: Callable[[int], Any] = model.weights.data.__getitem__
+    if len(model.weights) < hashing.modulus:
+        get_weight = functools.partial(_get_weight_or_zero, model)
     layout = _find_layout(specification, tuple(row))
     margin, version = model.intercept, hashing.version
     if name := specification.offset_column:
@@ -69,6 +72,10 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
         return margin
     odds = math.exp(-abs(margin))
     return (1 if margin >= 0 else odds) / (1 + odds)
+
+
+def _get_weight_or_zero(model: Model, index: int) -> float:
+    return float(model.weights[index]) if index < len(model.weights) else 0.0
 
 
 @functools.lru_cache(maxsize=64)

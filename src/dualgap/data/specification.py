@@ -1,5 +1,6 @@
 """How files are read, and what a feature index means."""
 
+from collections.abc import Iterable
 from typing import Any, Literal
 
 import msgspec
@@ -12,6 +13,7 @@ NumericTransform = Literal["identity", "log"]
 HashingVersion = Literal[1, 2]
 
 DEFAULT_HASH_MODULUS = 2**20
+DEFAULT_VECTOR_COLUMN = "features"
 
 
 class ColumnHashing(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -34,15 +36,35 @@ class ColumnHashing(msgspec.Struct, frozen=True, omit_defaults=True):
     crosses: tuple[tuple[str, ...], ...] = ()
 
 
+class StatedRoles(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The columns whose role was stated and not inferred, so that no later file calls it in doubt.
+
+    local_date_columns are those of categorical_columns that had dates in a local format.
+    """
+
+    ignored_columns: tuple[str, ...] = ()
+    categorical_columns: tuple[str, ...] = ()
+    local_date_columns: tuple[str, ...] = ()
+
+
+class TargetColumns(msgspec.Struct, frozen=True):
+    label_column: str
+    weight_column: str | None
+
+
 class FeatureSpecification(msgspec.Struct, frozen=True):
     """Decides the meaning of a feature index, and the column that holds base margins.
 
-    Without hashing, index j of a file is feature j - index_base.
+    Without hashing, index j of a file is feature j - index_base. vector_column and target_columns
+    are unset until a sparse Parquet file decides them.
     """
 
     index_base: int = 0
     hashing: ColumnHashing | None = None
     offset_column: str | msgspec.UnsetType = msgspec.UNSET
+    vector_column: str | msgspec.UnsetType = msgspec.UNSET
+    target_columns: TargetColumns | msgspec.UnsetType = msgspec.UNSET
+    stated_roles: StatedRoles | msgspec.UnsetType = msgspec.UNSET
 
 
 class ReadOptions(msgspec.Struct, frozen=True):
@@ -74,6 +96,12 @@ class ReadOptions(msgspec.Struct, frozen=True):
     fractional_columns: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
+        for name in ("label_column", "weight_column", "offset_column"):
+            if (reference := getattr(self, name)) is not None:
+                msgspec.structs.force_setattr(self, name, str(reference))
+        for name in ("numeric_columns", "categorical_columns", "ignore_columns"):
+            msgspec.structs.force_setattr(self, name, _format_references(getattr(self, name)))
+        msgspec.structs.force_setattr(self, "crosses", tuple(map(_format_references, self.crosses)))
         if self.index_base not in (None, 0, 1):
             raise InvalidInputError(f"--index-base {self.index_base} is not 0 or 1")
         if self.feature_count is not None and not 1 <= self.feature_count <= MAX_FEATURE_COUNT:
@@ -91,6 +119,54 @@ class ReadOptions(msgspec.Struct, frozen=True):
             )
 
 
+def _format_references(references: Any) -> tuple[str, ...]:
+    """Accept integer positions, and one column in place of a sequence."""
+    return tuple(map(str, [references] if isinstance(references, str | int) else references))
+
+
+def merge_specifications(
+    specifications: Iterable[tuple[str, FeatureSpecification]],
+) -> FeatureSpecification:
+    """Return the specification of the rows of several named sources, or raise ConflictError.
+
+    The last target_columns apply, because they decide no margin.
+    """
+    (owner, merged), *others = specifications
+    for name, other in others:
+        require_same_specification(other, merged, name, owner)
+        merged = msgspec.structs.replace(
+            merged,
+            vector_column=other.vector_column or merged.vector_column,
+            target_columns=other.target_columns or merged.target_columns,
+            stated_roles=merge_roles(merged.stated_roles, other.stated_roles),
+        )
+    return merged
+
+
+def merge_roles(*roles: StatedRoles | msgspec.UnsetType) -> StatedRoles | msgspec.UnsetType:
+    fields = zip(*(msgspec.structs.astuple(item) for item in roles if item), strict=True)
+    columns = [tuple(sorted(set().union(*field))) for field in fields]
+    return StatedRoles(*columns) if any(columns) else msgspec.UNSET
+
+
+def require_same_targets(specifications: Iterable[tuple[str, FeatureSpecification]]) -> None:
+    """Refuse sparse rows whose labels or weights come from different columns."""
+    sources: dict[TargetColumns, str] = {}
+    for name, specification in specifications:
+        if targets := specification.target_columns:
+            sources.setdefault(targets, name)
+    if len(sources) > 1:
+        differences = "; ".join(
+            f"{name} has --label-column {targets.label_column!r} and --weight-column "
+            f"{targets.weight_column!r}"
+            for targets, name in sources.items()
+        )
+        raise ConflictError(
+            f"the feature specification differs: {differences}; only an import that replaces all "
+            "partitions can change these columns"
+        )
+
+
 def require_same_specification(
     actual: FeatureSpecification,
     expected: FeatureSpecification,
@@ -102,6 +178,10 @@ def require_same_specification(
         difference = "found hashed columns, expected feature indices"
     elif expected.hashing and not actual.hashing:
         difference = "found feature indices, expected hashed columns"
+    elif len({actual.vector_column, expected.vector_column} - {msgspec.UNSET}) > 1:
+        difference = (
+            f"the vector column is {actual.vector_column!r}, expected {expected.vector_column!r}"
+        )
     else:
         fields = _list_fields(actual)
         difference = "; ".join(

@@ -5,6 +5,7 @@ generated rows.
 """
 
 import contextlib
+import errno
 import shutil
 import tempfile
 import zipfile
@@ -108,7 +109,12 @@ def write_lines(stream: BinaryIO, values: object) -> None:
     options = pyarrow.csv.WriteOptions(include_header=False, quoting_style="none")
     text = pyarrow.BufferOutputStream()
     pyarrow.csv.write_csv(pyarrow.table({"line": values}), text, options)
-    stream.write(text.getvalue())
+    remainder = memoryview(text.getvalue())
+    while remainder:  # An unbuffered stream may write only a part.
+        byte_count = stream.write(remainder)
+        if byte_count is None:
+            raise BlockingIOError(errno.EAGAIN, "the non-blocking output stream is full")
+        remainder = remainder[byte_count:]
 
 
 def _write_parquet(stream: BinaryIO, batches: Iterable[CsrBatch], column_count: int) -> None:

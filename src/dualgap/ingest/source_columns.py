@@ -23,6 +23,15 @@ def unify_descriptions(
         raise InvalidInputError(f"{name}: neither this file nor another has rows")
     hashings = [item.hashing for item in specifications if item.hashing]
     numeric = {name for hashing in hashings for name in hashing.numeric_columns}
+    for file in descriptions:
+        roles = file.specification.stated_roles
+        if roles and file.estimated_row_count and (names := numeric & {*roles.categorical_columns}):
+            raise InvalidInputError(
+                f"{file.name}: the options make the columns {sorted(names)} categorical here, but "
+                "numeric in a file with another column order; list the columns by name, not by "
+                "range or position"
+            )
+        _require_current_parser(file, options)
 
     def apply_roles(specification: FeatureSpecification) -> FeatureSpecification:
         if not (hashing := specification.hashing):
@@ -43,3 +52,13 @@ def unify_descriptions(
         for file in descriptions
     ]
     return unified, replace(options, fractional_columns=tuple(sorted(numeric)))
+
+
+def _require_current_parser(file: SourceDescription, options: ReadOptions) -> None:
+    """A worker of release 0.2.0, which reports no revision, ignores the stored sparse columns."""
+    stored = options.dataset_specification
+    if file.revision is None and stored and stored.target_columns:
+        raise InvalidInputError(
+            f"{file.name}: its worker runs a release that cannot apply the dataset's label, weight "
+            "and vector columns; upgrade the worker"
+        )

@@ -15,7 +15,7 @@ from dualgap.data.locations import Location, RemotePath, format_location, parse_
 from dualgap.data.parallel import run_in_order
 from dualgap.data.readers import MAX_THREAD_COUNT, describe_source, open_source, read_source
 from dualgap.data.row_digest import RowHasher
-from dualgap.data.specification import ReadOptions
+from dualgap.data.specification import ReadOptions, require_same_specification
 from dualgap.errors import InvalidInputError
 from dualgap.ingest.importer import Segment
 from dualgap.ingest.parser_pool import ParseResult
@@ -86,6 +86,10 @@ def encode_file(
 ) -> Iterator[Segment | ParseResult]:
     """Raises at the end if the file has changed since inspect_file, and so since it was hashed."""
     source = open_source(path, options)
+    if plan.source.estimated_row_count:
+        require_same_specification(
+            source.specification, plan.source.specification, str(path), "the import"
+        )
     digests: dict[int, str] = {}
     row_counts = {prefix.row_count for prefix in plan.prefixes}
     batches = hash_prefixes(read_source(source, thread_count), row_counts, digests)

@@ -86,7 +86,12 @@ def compute_identities(
     identities = []
     for source in sources:
         content = source.content_digest
-        options = msgspec.json.encode([source.specification, float(negative_sampling_rate)])
+        # The content digest covers the other fields as far as they decide the rows.
+        complete = source.specification
+        specification = FeatureSpecification(
+            complete.index_base, complete.hashing, complete.offset_column
+        )
+        options = msgspec.json.encode([specification, float(negative_sampling_rate)])
         identities.append(f"{content}-{occurrences[content]}-{compute_digest(options)[:16]}")
         occurrences[content] += 1
     return identities
@@ -100,7 +105,8 @@ def find_known_partitions(
     known = {}
     for index, identity in enumerate(compute_identities(sources, negative_sampling_rate)):
         if partition := stored_by_content.get(identity.rpartition("-")[0]):
-            require_same_sampling_rate(sources[index].name, negative_sampling_rate, partition)
+            if partition.summary.row_count:
+                require_same_sampling_rate(sources[index].name, negative_sampling_rate, partition)
             known[index] = partition
     return known
 

@@ -8,7 +8,11 @@ from msgspec.structs import replace
 
 from dualgap.data.objective import Loss, Objective, resolve_objective
 from dualgap.data.sampling import ClassLabels, add_sampling_offset, correct_summary
-from dualgap.data.specification import FeatureSpecification, require_same_specification
+from dualgap.data.specification import (
+    FeatureSpecification,
+    merge_specifications,
+    require_same_specification,
+)
 from dualgap.data.summary import RowSummary, merge_summaries, scale_summary
 from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol.default_gap import NOMINAL_GAP, compute_default_gap
@@ -152,10 +156,14 @@ def _compute_decays(
 def _list_partitions(
     options: JobOptions, datasets: Mapping[str, Dataset]
 ) -> tuple[FeatureSpecification, tuple[Partition, ...]]:
-    specification = datasets[options.datasets[0]].specification
-    for name, dataset in datasets.items():
-        require_same_specification(
-            dataset.specification, specification, f"dataset {name!r}", "the first dataset"
+    specification = merge_specifications(
+        (f"dataset {name!r}", datasets[name].specification) for name in options.datasets
+    )
+    if specification.hashing and options.features not in (None, specification.hashing.modulus):
+        raise ConflictError(
+            f"features={options.features}, but the rows were hashed with the modulus "
+            f"{specification.hashing.modulus}; omit it, or import the files into a new dataset "
+            "with --features"
         )
     partitions = remove_duplicates(
         partition for dataset in datasets.values() for partition in dataset.partitions

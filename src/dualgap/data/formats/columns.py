@@ -19,6 +19,8 @@ from dualgap.data.specification import (
     ColumnHashing,
     FeatureSpecification,
     ReadOptions,
+    StatedRoles,
+    merge_roles,
 )
 from dualgap.errors import InvalidInputError
 
@@ -117,7 +119,8 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
         )
 
     counts = Counter(schema.names)
-    specification = FeatureSpecification(0, hashing, offset_column)
+    roles = merge_roles(request.stored_roles, _find_stated_roles(schema, request.options, hashing))
+    specification = FeatureSpecification(0, hashing, offset_column, stated_roles=roles)
     used_columns = list_used_columns(specification, request.needs_labels)
     if names := [name for name in used_columns if not counts[name]]:
         is_unexpected = schema.has_header and hashing.positional_column_count
@@ -150,7 +153,8 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
     kinds = dict(zip(schema.names, schema.kinds, strict=True))
     inferred = [name for name in hashing.categorical_columns if name not in stated]
     dates = [name for name in inferred if kinds[name] == "local_date"]
-    if hashing.version > 1 and (names := [name for name in dates if name not in schema.constants]):
+    accepted_dates = {*schema.constants, *request.stored_roles.local_date_columns}
+    if hashing.version > 1 and (names := [name for name in dates if name not in accepted_dates]):
         raise InvalidInputError(
             "these columns have dates in a local format, which would be other features than the "
             f"same dates in ISO 8601: {_list_names(names)}; write them like 2024-01-31, or list "
@@ -158,7 +162,8 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
         )
     if not request.infers_roles:
         return []
-    inferred = [name for name in inferred if name not in list_crossed_columns(hashing)]
+    decided = {*list_crossed_columns(hashing), *request.stored_roles.categorical_columns}
+    inferred = [name for name in inferred if name not in decided]
     if not request.options.dataset_specification:
         if names := [name for name in inferred if kinds[name] == "whole_float"]:
             raise InvalidInputError(
@@ -181,6 +186,16 @@ def list_used_columns(specification: FeatureSpecification, needs_labels: bool) -
     features = *hashing.numeric_columns, *hashing.categorical_columns
     names = *targets, specification.offset_column or None, *features, *list_crossed_columns(hashing)
     return [name for name in dict.fromkeys(names) if name is not None]
+
+
+def _find_stated_roles(
+    schema: TableSchema, options: ReadOptions, hashing: ColumnHashing
+) -> StatedRoles:
+    ignored = schema.find_columns(options.ignore_columns, "--ignore-columns")
+    listed = schema.find_columns(options.categorical_columns, "--categorical-columns")
+    dates = (name for name in listed if schema.kinds[schema.positions[name]] == "local_date")
+    categorical = hashing.categorical_columns if options.numeric_columns else tuple(listed)
+    return StatedRoles(tuple(ignored), categorical, tuple(dates))
 
 
 def _require_same_layout(schema: TableSchema, model_hashing: ColumnHashing) -> None:
@@ -206,7 +221,7 @@ def _infer_hashing(schema: TableSchema, request: ReadRequest) -> ColumnHashing:
     base = stored or ColumnHashing(
         "murmur3_x86_32", 0, DEFAULT_HASH_MODULUS, label_column, None, (), (), "identity"
     )
-    ignored = {*list_crossed_columns(base)}
+    ignored = {*list_crossed_columns(base), *request.stored_roles.ignored_columns}
     if stored or request.hashing_version == 1:
         ignored.update(schema.constants)
     kinds = {
@@ -217,7 +232,7 @@ def _infer_hashing(schema: TableSchema, request: ReadRequest) -> ColumnHashing:
     }
     numeric = {
         name for name in kinds if kinds[name] == "real" or name in options.fractional_columns
-    }
+    }.difference(request.stored_roles.categorical_columns)
     return msgspec.structs.replace(
         base,
         label_column=label_column,

@@ -3,7 +3,7 @@
 import dataclasses
 import functools
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -16,8 +16,9 @@ from dualgap.data.formats.cells import combine_chunks, convert_text
 from dualgap.data.formats.columns import ROLE_ADVICE
 from dualgap.data.formats.escaping import convert_escapes, measure_valid_rows
 from dualgap.data.formats.kinds import is_fractional
-from dualgap.data.formats.layout import detect_layout, has_quoting, split_records
+from dualgap.data.formats.layout import detect_layout, has_quoting, is_number, split_records
 from dualgap.data.formats.source import Batch, Chunks, ReadRequest
+from dualgap.data.formats.stray_quotes import QUOTE, refuse_joined_rows
 from dualgap.data.formats.table_source import TableSource
 from dualgap.data.formats.text import (
     CARRIAGE_RETURN,
@@ -27,6 +28,7 @@ from dualgap.data.formats.text import (
     estimate_line_count,
     find_last_line_end,
     quote_text,
+    read_sample,
     read_text_parts,
 )
 from dualgap.data.limits import MAX_TABLE_ROW_BYTE_COUNT
@@ -34,7 +36,7 @@ from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.kernels import compile_kernel
 
 CHUNK_BYTE_COUNT = 2**23
-QUOTE = ord('"')
+HEADER_PADDING = ' \t"\N{BYTE ORDER MARK}'
 
 
 class DelimitedSource(TableSource):
@@ -45,11 +47,16 @@ class DelimitedSource(TableSource):
         self._layout = detect_layout(request)
         self.resolve_columns(self._layout.schema)
         self.first_position = self._layout.skipped_line_count + 1
+        # Where rows lack labels, a blank row is valid, and skipping it would shift predictions.
+        layout = self._layout
+        labeled_names = layout.stored_names if request.needs_labels else layout.complete_names
+        self._skips_blank_rows = self.hashing.label_column in labeled_names
 
     def estimate_row_count(self) -> int:
         return max(0, estimate_line_count(self.request.path) - self._layout.skipped_line_count)
 
     def read_chunks(self) -> Chunks:
+        self._validate_skipped_lines()
         parse = functools.partial(self._parse_chunk, self.check_roles())
         for text in read_text_parts(
             self.request.path, CHUNK_BYTE_COUNT, self._layout.skipped_byte_count, self._find_end
@@ -57,6 +64,23 @@ class DelimitedSource(TableSource):
             if self.hashing.version > 1 and QUOTE in np.frombuffer(text, np.uint8):
                 text = memoryview(convert_escapes(bytes(text), self._layout.delimiter))
             yield create_text_chunk(text, parse, self._list_row_starts)
+
+    def _validate_skipped_lines(self) -> None:
+        if self._layout.skipped_line_count > 1:
+            text = read_sample(self.request.path, self._layout.skipped_byte_count)
+            try:
+                self._refuse_joined_rows(convert_escapes(text, self._layout.delimiter))
+            except InvalidRowError as error:
+                raise InvalidRowError(
+                    str(error), error.row_index - self._layout.skipped_line_count
+                ) from None
+
+    def _refuse_joined_rows(self, text: bytes | memoryview) -> None:
+        names, delimiter = self._layout.stored_names, self._layout.delimiter
+        if has_quoting(delimiter):
+            label = self.hashing.label_column
+            label_index = names.index(label) if label in names else None
+            refuse_joined_rows(np.frombuffer(text, np.uint8), delimiter, len(names), label_index)
 
     def _find_end(self, text: bytes) -> int:
         delimiter = self._layout.delimiter
@@ -77,22 +101,27 @@ class DelimitedSource(TableSource):
         delimiter = self._layout.delimiter
         text = np.frombuffer(chunk, np.uint8)
         has_quotes = QUOTE in text
+        if has_quotes:
+            self._refuse_joined_rows(chunk)
         arrays = self._split_cells(chunk, has_quotes and has_quoting(delimiter))
         if has_quotes and not has_quoting(delimiter):
             arrays = [_remove_quotes(cells) for cells in arrays]
-        # Without a label column, a blank row is valid, and dropping it would shift predictions.
-        has_labels = self.hashing.label_column in self._layout.stored_names
-        if has_labels:
-            arrays = _drop_blank_rows(arrays)
+        row_indices = np.arange(len(arrays[0]))
+        if self._skips_blank_rows and (is_blank := _match_rows(arrays, _is_blank)).any():
+            arrays = [cells.filter(~is_blank) for cells in arrays]
+            row_indices = row_indices[~is_blank]
         columns = dict(zip(self._layout.stored_names, arrays, strict=True))
+        if (name := self.hashing.weight_column) and name not in columns:  # Scoring may omit it.
+            columns[name] = pa.repeat(1.0, len(row_indices))
         try:
+            if not self.request.needs_labels:  # Otherwise the header is an invalid label.
+                _refuse_header_rows(arrays, self._layout.header_cells)
             batch = self.convert_columns(columns, delimiter == ";")
             for name in columns.keys() & unconfirmed_columns:
                 _refuse_fractions(columns[name], name)
         except InvalidRowError as error:
-            lines = bytes(chunk).splitlines(keepends=True)
-            records = split_records(lines, delimiter, None if has_labels else len(arrays))
-            record = next(itertools.islice(records, error.row_index, None), None)
+            records = split_records(bytes(chunk).splitlines(keepends=True), delimiter, len(arrays))
+            record = next(itertools.islice(records, int(row_indices[error.row_index]), None), None)
             line = record.start_line if record else error.row_index
             raise InvalidRowError(str(error), line) from None
         return dataclasses.replace(batch, position_count=count_line_ends(text))
@@ -117,6 +146,7 @@ class DelimitedSource(TableSource):
             delimiter=delimiter,
             quote_char='"' if is_quoted else False,
             newlines_in_values=is_quoted,
+            ignore_empty_lines=len(names) > 1,
         )
         try:
             table = read_table(pa.BufferReader(chunk), parse_options=parse_options)
@@ -125,7 +155,7 @@ class DelimitedSource(TableSource):
             # The handler skips blank rows of any length. It is installed only after validation,
             # because pyarrow prints a traceback when it passes a row that is not UTF-8.
             parse_options.invalid_row_handler = lambda row: (
-                "error" if row.text.replace(delimiter, "").strip() else "skip"
+                "error" if row.text.replace(delimiter, "").replace('"', "").strip() else "skip"
             )
             table = read_table(pa.BufferReader(chunk), parse_options=parse_options)
         return [combine_chunks(column) for column in table.columns]
@@ -151,10 +181,9 @@ def _validate_records(lines: list[bytes], delimiter: str, column_count: int) -> 
                 f"{len(record.cells)}",
                 record.start_line,
             )
-    for index, line in enumerate(lines):
-        if len(line) > MAX_TABLE_ROW_BYTE_COUNT:
+        if sum(map(len, lines[record.start_line : record.stop_line])) > MAX_TABLE_ROW_BYTE_COUNT:
             raise InvalidRowError(
-                f"the row exceeds the limit of {MAX_TABLE_ROW_BYTE_COUNT} bytes", index
+                f"the row exceeds the limit of {MAX_TABLE_ROW_BYTE_COUNT} bytes", record.start_line
             )
 
 
@@ -166,15 +195,40 @@ def _remove_quotes(cells: Any) -> Any:
     return pc.if_else(is_quoted, pc.replace_substring(contents, '""', '"'), cells)
 
 
-def _drop_blank_rows(arrays: list[Any]) -> list[Any]:
-    """Drop rows of only delimiters and whitespace, as spreadsheets save empty rows."""
-    is_blank = np.ones(len(arrays[0]), np.bool_)
+def _match_rows(arrays: list[Any], match_cells: Callable[[Any], Any]) -> NDArray[np.bool_]:
+    """Return a mask of the rows in which all cells match."""
+    is_match = np.ones(len(arrays[0]), np.bool_)
     for cells in arrays:
-        is_space = pc.ascii_is_space(cells.view(pa.string())).fill_null(True)
-        is_blank &= is_space.to_numpy(zero_copy_only=False)
-        if not is_blank.any():
-            return arrays
-    return [cells.filter(~is_blank) for cells in arrays]
+        matches = match_cells(cells.view(pa.string()).fill_null(""))
+        is_match &= matches.to_numpy(zero_copy_only=False)
+        if not is_match.any():
+            break
+    return is_match
+
+
+def _is_blank(cells: Any) -> Any:
+    return pc.equal(pc.ascii_trim_whitespace(cells), "")
+
+
+def _refuse_header_rows(arrays: list[Any], header_cells: Sequence[str]) -> None:
+    """Refuse a row that has the header's cells in any order."""
+
+    def normalize_cells(cells: Any) -> Any:
+        trimmed = pc.ascii_trim(cells.view(pa.string()).fill_null(""), HEADER_PADDING)
+        return pc.ascii_lower(trimmed).view(pa.binary())
+
+    if all(is_number(cell) for cell in header_cells if cell):  # Such a row may be data.
+        return
+    header = normalize_cells(pa.array(header_cells))
+    is_match = _match_rows(arrays, lambda cells: pc.is_in(normalize_cells(cells), header))
+    for index in np.flatnonzero(is_match).tolist():
+        row = normalize_cells(pa.concat_arrays([cells.slice(index, 1) for cells in arrays]))
+        if row.sort().equals(header.sort()):
+            raise InvalidRowError(
+                "the row repeats the header; pass concatenated parts as separate files, or use "
+                "Parquet if the row is data",
+                index,
+            )
 
 
 @compile_kernel()

@@ -34,7 +34,9 @@ UNREAD_SIGNATURES = {
 UNREAD_CODECS = {".snappy", ".lz4", ".lzo", ".lzo_deflate", ".deflate", ".br"}
 SAMPLE_BYTE_COUNT = 2**16
 SAMPLE_LINE_COUNT = 20
-LIBSVM_LINE_START = re.compile(rb"([-+.,\deE]+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)")
+LIBSVM_LINE_START = re.compile(
+    rb"((,?[-+]?[.\d]++([eE][-+]?\d++)?(?=[,\s]))+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)"
+)
 
 
 def load_source_factory(file_format: FileFormat | None) -> Callable[[ReadRequest], Source]:

@@ -1,8 +1,8 @@
 """Finds the delimiter, the header and the column kinds of a CSV or TSV file from its first rows."""
 
-import contextlib
 import csv
 import itertools
+import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -11,6 +11,7 @@ from dualgap.data.formats.cells import BOOLEAN_NUMBERS, MISSING_NUMBERS
 from dualgap.data.formats.columns import (
     DEFAULT_LABEL_COLUMN,
     TableSchema,
+    list_used_columns,
     normalize_name,
     validate_column_count,
 )
@@ -18,12 +19,19 @@ from dualgap.data.formats.escaping import convert_escapes
 from dualgap.data.formats.kinds import NUMBER, ColumnKind, infer_text_kind
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import read_sample
+from dualgap.data.limits import MAX_LINE_BYTE_COUNT
 from dualgap.errors import InvalidInputError
 
 DELIMITERS = "\t;,|"  # In order of preference: cells contain commas more often than tabs.
 SAMPLE_BYTE_COUNT = 2**20
 DELIMITER_SAMPLE_ROW_COUNT = 50
 KIND_SAMPLE_ROW_COUNT = 1000
+# A quoted cell between any of DELIMITERS.
+QUOTED_CELL = re.compile(rb'"(?<![^\t;,|\r\n]")(?:[^"\t\r\n]|"")*"(?![^\t;,|\r\n])')
+DIGITS = re.compile(r"\d+")
+
+# The limit applies to the whole process, and its default is below that of a row.
+csv.field_size_limit(max(csv.field_size_limit(), 2 * MAX_LINE_BYTE_COUNT))
 
 
 @dataclass(frozen=True)
@@ -41,7 +49,9 @@ class TextLayout:
 
     delimiter: str
     schema: TableSchema
-    stored_names: Sequence[str]  # The names of schema, without an absent label column.
+    stored_names: Sequence[str]  # The names of schema, without absent label and weight columns.
+    complete_names: Sequence[str]  # The columns that have no empty cell in the first rows.
+    header_cells: Sequence[str]
     skipped_line_count: int
     skipped_byte_count: int
 
@@ -67,14 +77,13 @@ def split_records(
         quoting=csv.QUOTE_MINIMAL if has_quoting(delimiter) else csv.QUOTE_NONE,
     )
     start_line = 0
-    with contextlib.suppress(csv.Error):  # A cell exceeds csv.field_size_limit.
-        for cells in reader:
-            if not has_quoting(delimiter):
-                cells = [_remove_quotes(cell) if '"' in cell else cell for cell in cells]
-            cells = list(map(str.strip, cells))
-            if any(cells) or len(cells) == blank_cell_count:
-                yield Record(cells, start_line, reader.line_num)
-            start_line = reader.line_num
+    for cells in reader:
+        if not has_quoting(delimiter):
+            cells = [_remove_quotes(cell) if '"' in cell else cell for cell in cells]
+        cells = list(map(str.strip, cells)) or [""]
+        if any(cells) or len(cells) == blank_cell_count:
+            yield Record(cells, start_line, reader.line_num)
+        start_line = reader.line_num
 
 
 def detect_layout(request: ReadRequest) -> TextLayout:
@@ -82,9 +91,7 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     lines = sample.splitlines(keepends=True)
     if len(sample) == SAMPLE_BYTE_COUNT:
         lines.pop()  # It may be incomplete.
-    delimiter = request.options.delimiter or max(
-        DELIMITERS, key=lambda candidate: _score_delimiter(lines, candidate)
-    )
+    delimiter = request.options.delimiter or _detect_delimiter(lines, request.path.name)
     text = b"".join(lines)
     if request.hashing_version > 1:
         text = convert_escapes(text, delimiter)
@@ -94,17 +101,11 @@ def detect_layout(request: ReadRequest) -> TextLayout:
         raise InvalidInputError(f"found no complete row in the first {len(sample)} bytes")
     column_count = _find_column_count(records)[0]
     validate_column_count(column_count)
-    first = next((record for record in records if not _is_title(record, column_count)), records[0])
+    first = _skip_titles(records, column_count, request)
     later_records = records[records.index(first) + 1 :]
 
     if not _is_header(first, later_records, request):
-        names = [str(position) for position in range(len(first.cells))]
-        stored_names, kinds = names, _infer_kinds(records, len(names))
-        hashing = request.model_hashing
-        if hashing and request.options.is_label_absent:
-            names, kinds = [*names, str(len(names))], [*kinds, "other"]
-            stored_names = [name for name in names if name != hashing.label_column]
-        return TextLayout(delimiter, TableSchema(names, kinds, False), stored_names, 0, 0)
+        return _create_positional_layout(delimiter, records, len(first.cells), request)
     names = [normalize_name(cell) for cell in first.cells]
     if any("\N{REPLACEMENT CHARACTER}" in name or "\0" in name for name in names):
         raise InvalidInputError(
@@ -114,7 +115,60 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     kinds = _infer_kinds(later_records, len(names))
     skipped_byte_count = sum(map(len, lines[: first.stop_line]))
     schema = TableSchema(names, kinds, True)
-    return TextLayout(delimiter, schema, names, first.stop_line, skipped_byte_count)
+    complete_names = _list_complete_names(later_records, names)
+    return TextLayout(
+        delimiter, schema, names, complete_names, first.cells, first.stop_line, skipped_byte_count
+    )
+
+
+def _create_positional_layout(
+    delimiter: str, records: Sequence[Record], cell_count: int, request: ReadRequest
+) -> TextLayout:
+    absent_names = _list_absent_names(records, cell_count, request)
+    names = [str(position) for position in range(cell_count + len(absent_names))]
+    stored_names = [name for name in names if name not in absent_names][:cell_count]
+    kinds = dict(zip(stored_names, _infer_kinds(records, cell_count), strict=True))
+    schema = TableSchema(names, [kinds.get(name, "other") for name in names], False)
+    complete_names = _list_complete_names(records, stored_names)
+    return TextLayout(delimiter, schema, stored_names, complete_names, (), 0, 0)
+
+
+def _list_absent_names(
+    records: Sequence[Record], cell_count: int, request: ReadRequest
+) -> list[str]:
+    """Return the label and weight columns of the training files that a file to score omits."""
+    if not (hashing := request.model_hashing):
+        return []
+    label, weight = hashing.label_column, hashing.weight_column or ""
+    names = [label] if request.options.is_label_absent and label.isdigit() else []
+    if not weight.isdigit() or cell_count + len(names) + 1 != hashing.positional_column_count:
+        return names
+    if label.isdigit() and not (names or request.needs_labels):
+        # The absent column could also be the label.
+        cells = _list_columns(records, cell_count)[int(label) - (int(weight) < int(label))]
+        if not all(map(_is_class_label, cells)):
+            raise InvalidInputError(
+                f"found {cell_count} columns, one fewer than in the training files; for a file "
+                "without its label column, use predict --no-label, and otherwise remove the label "
+                "column too, or restore the weight column"
+            )
+    return [*names, weight]
+
+
+def _is_class_label(cell: str) -> bool:
+    """Return whether cell is -1, 0, 1, a boolean or the placeholder of an unknown label."""
+    is_text = cell.lower() in BOOLEAN_NUMBERS or cell.lower() in MISSING_NUMBERS
+    return is_text or bool(re.fullmatch(r"[-+]?[01]([.,]0*)?|\W+", cell))
+
+
+def _detect_delimiter(lines: Sequence[bytes], file_name: str) -> str:
+    scores = {delimiter: _score_delimiter(lines, delimiter) for delimiter in DELIMITERS}
+    if any(scores.values()):
+        return max(scores, key=scores.__getitem__)
+    # In a single column, the delimiter decides only whether a quoted cell can span lines.
+    has_open_quote = any(line.startswith(b'"') and line.count(b'"') % 2 for line in lines)
+    suffixes = file_name.lower().split(".")[1:]
+    return "," if "csv" in suffixes or (has_open_quote and "tsv" not in suffixes) else "\t"
 
 
 def _remove_quotes(cell: str) -> str:
@@ -129,17 +183,42 @@ def _find_column_count(records: Iterable[Record]) -> tuple[int, int]:
 
 def _score_delimiter(lines: Sequence[bytes], delimiter: str) -> int:
     """Return the number of first rows that delimiter splits into equally many cells."""
-    records = itertools.islice(split_records(lines, delimiter), DELIMITER_SAMPLE_ROW_COUNT)
+    unquoted = (QUOTED_CELL.sub(b"text", line) for line in lines)
+    records = itertools.islice(split_records(unquoted, delimiter), DELIMITER_SAMPLE_ROW_COUNT)
     return _find_column_count(record for record in records if len(record.cells) > 1)[1]
 
 
-def _is_number(cell: str) -> bool:
+def is_number(cell: str) -> bool:
     return bool(NUMBER.fullmatch(cell)) or cell.lower() in BOOLEAN_NUMBERS
 
 
-def _is_title(record: Record, column_count: int) -> bool:
-    cells = [cell for cell in record.cells if cell]
-    return 2 * len(cells) <= column_count and not _is_number(cells[0])
+def _skip_titles(records: Sequence[Record], column_count: int, request: ReadRequest) -> Record:
+    """Return the header, or else a row of data.
+
+    A header can have as few cells as a title, because columns may be unnamed. So of the leading
+    rows, one that names an expected column is preferred.
+    """
+    used_count = sum(map(any, _list_columns(records, column_count)))
+
+    def is_title(record: Record, allows_number: bool) -> bool:
+        cells = list(filter(None, record.cells))
+        is_text = not is_number(cells[0]) or (allows_number and len(cells) == 1)
+        return is_text and 2 * len(cells) <= column_count and len(cells) < used_count
+
+    expected_names = {normalize_name(request.options.label_column or DEFAULT_LABEL_COLUMN)}
+    if request.known_specification.hashing:
+        expected_names.update(list_used_columns(request.known_specification, needs_labels=True))
+    expected_names = {name for name in expected_names if not name.isdigit()}
+    best_count, header = 1, None
+    for record in records:
+        count = len(expected_names.intersection(map(normalize_name, record.cells)))
+        is_data = header is not None and any(map(is_number, record.cells))
+        if count >= best_count and len(record.cells) == column_count and not is_data:
+            best_count, header = count, record
+        if not is_title(record, allows_number=header is None):
+            break
+    others = (record for record in records if not is_title(record, allows_number=False))
+    return header or next(others, records[0])
 
 
 def _is_header(record: Record, later_records: Sequence[Record], request: ReadRequest) -> bool:
@@ -154,24 +233,48 @@ def _is_header(record: Record, later_records: Sequence[Record], request: ReadReq
     if hashing and request.model_hashing:
         if hashing.positional_column_count is None or DEFAULT_LABEL_COLUMN in names:
             return True
-        if request.options.is_label_absent or label_column not in positions:
-            kinds = _infer_kinds(later_records, len(names))
-            cells = [name for name, kind in zip(names, kinds, strict=True) if kind == "integer"]
-            return any(not (_is_number(cell) or cell in MISSING_NUMBERS) for cell in cells)
-        # The labels of rows to score may be missing, or one placeholder such as "?".
-        position = int(label_column)
-        is_repeated = any(
-            record.cells[position] in row.cells[position:][:1] for row in later_records
-        )
-        if is_repeated or names[position] in MISSING_NUMBERS:
-            return False
+        has_label = label_column in positions and not request.options.is_label_absent
+        is_complete = has_label and len(names) == hashing.positional_column_count
+        if _resembles_header(record, later_records, int(label_column) if is_complete else None):
+            raise InvalidInputError(
+                "the file has a header, and the training files had none; remove line "
+                f"{record.start_line + 1}, or use --no-header if it is a row"
+            )
+        return False
     if label_column not in positions:
         return not label_column.isdigit() or label_column in names
     if DEFAULT_LABEL_COLUMN in names or (len(names) > 2 and names == positions):
         return True
-    return not _is_number(names[int(label_column)])
+    return not is_number(names[int(label_column)])
+
+
+def _resembles_header(
+    record: Record, later_records: Sequence[Record], label_index: int | None
+) -> bool:
+    """Return whether the first row to score is a header, although none is expected."""
+
+    def is_name(cell: str) -> bool:
+        return not (is_number(cell) or _is_class_label(cell))
+
+    columns = _list_columns(later_records, len(record.cells))
+    if label_index is not None:  # All labels may be one placeholder such as "unknown".
+        cell = record.cells[label_index]
+        return is_name(cell) and cell not in columns[label_index]
+    pairs = [pair for pair in zip(record.cells, columns, strict=True) if pair[0]]
+    return any(infer_text_kind(column) == "integer" for _, column in pairs) and all(
+        is_name(cell) and DIGITS.sub("0", cell) not in {DIGITS.sub("0", text) for text in column}
+        for cell, column in pairs
+    )
+
+
+def _list_columns(records: Sequence[Record], column_count: int) -> list[tuple[str, ...]]:
+    rows = [record.cells for record in records if len(record.cells) == column_count]
+    return list(zip(*rows or [[""] * column_count], strict=True))
+
+
+def _list_complete_names(records: Sequence[Record], names: Sequence[str]) -> list[str]:
+    return list(itertools.compress(names, map(all, _list_columns(records, len(names)))))
 
 
 def _infer_kinds(records: Sequence[Record], column_count: int) -> list[ColumnKind]:
-    rows = [record.cells for record in records if len(record.cells) == column_count]
-    return [infer_text_kind(cells) for cells in zip(*rows or [[""] * column_count], strict=True)]
+    return list(map(infer_text_kind, _list_columns(records, column_count)))

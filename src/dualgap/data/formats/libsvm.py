@@ -14,6 +14,7 @@ from dualgap.data.formats.text import (
     create_text_chunk,
     estimate_line_count,
     quote_text,
+    read_sample,
     read_text_parts,
 )
 from dualgap.data.limits import MAX_FEATURE_COUNT
@@ -21,6 +22,8 @@ from dualgap.errors import InvalidRowError
 from dualgap.kernels import compile_inline_kernel, compile_kernel
 
 CHUNK_BYTE_COUNT = 2**21
+SAMPLE_BYTE_COUNT = 2**16
+UNLABELED_START = re.compile(rb"(\s|#[^\r\n]*[\r\n])*\w+:")
 
 TAB, SPACE = b"\t "
 NUMBER_SIGN, PLUS, MINUS, PERIOD, ZERO, NINE, COLON = b"#+-.09:"
@@ -42,6 +45,10 @@ class LibsvmSource(IndexedSource):
     def __init__(self, request: ReadRequest) -> None:
         super().__init__(request)
         request.refuse_options(TABLE_OPTIONS, "LIBSVM files")
+        # In a file without labels, a row without features is a blank line.
+        self._keeps_blank_lines = not request.needs_labels and bool(
+            UNLABELED_START.match(read_sample(request.path, SAMPLE_BYTE_COUNT))
+        )
 
     def estimate_row_count(self) -> int:
         return estimate_line_count(self.request.path)
@@ -54,13 +61,22 @@ class LibsvmSource(IndexedSource):
         # Every scan in the kernels stops at a line ending, which replaces bounds checks.
         assert chunk[-1] in (LINE_FEED, CARRIAGE_RETURN)
         text = np.frombuffer(chunk, np.uint8)
-        max_row_count, max_entry_count = len(text) // len("0\n"), len(text) // len("0:0 ")
+        max_row_count = len(text) // len("\n" if self._keeps_blank_lines else "0\n")
+        max_entry_count = len(text) // len("0:0 ")
         offsets = np.empty(max_row_count + 1, np.int64)
         lines, labels = np.empty(max_row_count, np.int32), np.empty(max_row_count)
         indices, values = np.empty(max_entry_count, np.int32), np.empty(max_entry_count)
         deferred = np.empty((len(text) // len("1e23 "), 3), np.int32)
         row_count, line_count, deferred_count, position = _parse_lines(
-            text, self.request.needs_labels, offsets, lines, labels, indices, values, deferred
+            text,
+            self.request.needs_labels,
+            self._keeps_blank_lines,
+            offsets,
+            lines,
+            labels,
+            indices,
+            values,
+            deferred,
         )
         if position < len(text):
             raise InvalidRowError(_describe_token(bytes(chunk), position), line_count)
@@ -230,6 +246,7 @@ def _parse_binary_entry(text: NDArray[np.uint8], position: int) -> tuple[int, in
 def _parse_lines(
     text: NDArray[np.uint8],
     needs_labels: bool,
+    keeps_blank_lines: bool,
     offsets: NDArray[np.int64],
     lines: NDArray[np.int32],
     labels: NDArray[np.float64],
@@ -244,7 +261,7 @@ def _parse_lines(
     """
     row_count = line_count = entry_count = deferred_count = position = 0
     offsets[0] = 0
-    is_row_open = False
+    is_row_open = has_comment = False
     while position < len(text):
         while is_row_open and position + MAX_BINARY_ENTRY_LENGTH < len(text):
             index, end = _parse_binary_entry(text, position)  # Most entries of click logs.
@@ -258,11 +275,16 @@ def _parse_lines(
         if _is_token_end(byte):
             position += 1
             if byte == NUMBER_SIGN:
+                has_comment = True
                 while not _is_line_end(_get_byte(text, position)):
                     position += 1
             elif _is_line_end(byte):
                 if byte == CARRIAGE_RETURN and position < len(text):
                     position += _get_byte(text, position) == LINE_FEED
+                if keeps_blank_lines and not (is_row_open or has_comment):
+                    labels[row_count] = 0
+                    is_row_open = True
+                has_comment = False
                 if is_row_open:
                     lines[row_count] = line_count
                     row_count += 1

@@ -2,9 +2,10 @@
 
 import contextlib
 import math
+import os
 import zipfile
 from collections.abc import Iterator
-from typing import Any
+from typing import IO, Any
 
 import msgspec
 import numpy as np
@@ -26,6 +27,7 @@ from dualgap.errors import InvalidInputError, InvalidRowError
 OFFSET_READ_COUNT = 2**17
 BATCH_ENTRY_COUNT = 2**19
 ZIP_ENCRYPTION_FLAG = 1
+ZIP_END_SIGNATURE, ZIP_END_BYTE_COUNT = b"PK\x05\x06", 22
 INTEGER_KINDS, NUMBER_KINDS, TEXT_KINDS = "iu", "biuf", "SU"
 MATRIX_ARRAYS = ("data", "indices", "indptr", "shape")
 ROW_ARRAYS = ("labels", "sample_weights", "offsets")
@@ -74,8 +76,9 @@ class NpzSource(IndexedSource):
     def __init__(self, request: ReadRequest) -> None:
         super().__init__(request)
         request.refuse_options(TABLE_OPTIONS, ".npz files")
-        with self._open_archive() as archive:
+        with self._open_archive() as (archive, file):
             self._names = _list_arrays(archive)
+            _require_single_archive(archive, file)
             shape = ArrayReader(archive, "shape", INTEGER_KINDS, 2).read_elements(2)
             if "format" in self._names:  # Written by scipy.sparse.save_npz.
                 layout = ArrayReader(archive, "format", TEXT_KINDS, 1).read_elements(1).astype(str)
@@ -99,7 +102,7 @@ class NpzSource(IndexedSource):
         return self._row_count
 
     def read_chunks(self) -> Chunks:
-        with self._open_archive() as archive:
+        with self._open_archive() as (archive, _):
             indptr = ArrayReader(archive, "indptr", INTEGER_KINDS, self._row_count + 1)
             indices = ArrayReader(archive, "indices", INTEGER_KINDS)
             values = ArrayReader(archive, "data", NUMBER_KINDS, indices.length)
@@ -119,12 +122,12 @@ class NpzSource(IndexedSource):
                 )
 
     @contextlib.contextmanager
-    def _open_archive(self) -> Iterator[zipfile.ZipFile]:
+    def _open_archive(self) -> Iterator[tuple[zipfile.ZipFile, IO[bytes]]]:
         with (
             self.request.path.open("rb", READ_BUFFER_BYTE_COUNT) as file,
             zipfile.ZipFile(file) as archive,
         ):
-            yield archive
+            yield archive, file
 
     def _create_chunk(
         self,
@@ -158,6 +161,19 @@ def _list_arrays(archive: zipfile.ZipFile) -> set[str]:
     if "intercept.npy" in members:
         raise InvalidInputError("the file is a model, not rows; move it out of the input")
     return {member.removesuffix(".npy") for member in members}
+
+
+def _require_single_archive(archive: zipfile.ZipFile, file: IO[bytes]) -> None:
+    """zipfile ignores bytes around the last archive, and all but the last member of one name."""
+    remedy = ".npz files cannot be concatenated or appended to, so pass the parts as separate files"
+    if start := min(member.header_offset for member in archive.infolist()):
+        raise InvalidInputError(f"the last archive starts at byte {start}; {remedy}")
+    file.seek(-ZIP_END_BYTE_COUNT - len(archive.comment), os.SEEK_END)
+    if not file.read().startswith(ZIP_END_SIGNATURE):
+        raise InvalidInputError(f"the archive ends before the last byte, {file.tell()}; {remedy}")
+    for member in archive.infolist():
+        if archive.getinfo(member.filename) is not member:
+            raise InvalidInputError(f"member {member.filename!r} occurs twice; {remedy}")
 
 
 def _read_batch_offsets(indptr: ArrayReader, entry_count: int) -> Iterator[NDArray[np.int64]]:

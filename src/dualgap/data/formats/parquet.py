@@ -38,11 +38,11 @@ from dualgap.data.formats.table_source import TableSource, encode_groups
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.locations import RemotePath
 from dualgap.data.normalization import find_row
-from dualgap.data.specification import FeatureSpecification
+from dualgap.data.specification import DEFAULT_VECTOR_COLUMN, FeatureSpecification, TargetColumns
 from dualgap.errors import InvalidInputError, InvalidRowError
 
 INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
-VECTOR_COLUMN, VECTOR_FIELDS = "features", ["type", "size", "indices", "values"]
+VECTOR_FIELDS = ["type", "size", "indices", "values"]
 COLUMN_COUNT_KEY = b"column_count"
 LIST_TYPES = (
     pa.ListType,
@@ -54,24 +54,33 @@ LIST_TYPES = (
 BATCH_VALUE_COUNT = 2**20
 MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
 READ_BUFFER_BYTE_COUNT = 2**20
+# The high byte of a footer's length, the signature that ends a file, and the one that starts one.
+FILE_BOUNDARY = b"\0PAR1PAR1"
 
 
 def open_parquet_source(request: ReadRequest) -> Source:
     with _open_file(request) as file:
         metadata, schema = file.metadata, file.schema_arrow
     types = dict(zip(map(normalize_name, schema.names), schema.types, strict=True))
+    ignored = set(map(normalize_name, request.options.ignore_columns))
+    if any(map(_is_vector, types.values())):
+        columns = TableSchema(list(map(normalize_name, schema.names)), (), True)
+        for reference in request.options.ignore_columns:
+            with contextlib.suppress(InvalidInputError):  # An absent column selects no vector.
+                ignored |= columns.find_columns([reference], "--ignore-columns")
+    vectors = [name for name in types if _is_vector(types[name]) and name not in ignored]
+    if (stored := request.known_specification.vector_column) and stored in vectors:
+        return SparseParquetSource(request, metadata, schema, stored)
     if _is_list(types.get(INDEX_COLUMN)):
         return SparseParquetSource(request, metadata, schema, None)
-    ignored = set(map(normalize_name, request.options.ignore_columns))
-    vectors = [name for name in types if _is_vector(types[name]) and name not in ignored]
     if not vectors or request.known_specification.hashing:
         return TableParquetSource(request, metadata, schema)
-    if len(vectors) > 1 and VECTOR_COLUMN not in vectors:
+    if len(vectors) > 1 and DEFAULT_VECTOR_COLUMN not in vectors:
         raise InvalidInputError(
-            f"none of the vector columns {vectors} is named {VECTOR_COLUMN!r}; list all but one in "
-            "--ignore-columns"
+            f"none of the vector columns {vectors} is named {DEFAULT_VECTOR_COLUMN!r}; list all "
+            "but one in --ignore-columns"
         )
-    vector_column = VECTOR_COLUMN if VECTOR_COLUMN in vectors else vectors[0]
+    vector_column = DEFAULT_VECTOR_COLUMN if DEFAULT_VECTOR_COLUMN in vectors else vectors[0]
     return SparseParquetSource(request, metadata, schema, vector_column)
 
 
@@ -112,6 +121,7 @@ class ParquetSource(Source):
         names = [self._fields[name].name for name in self._used_names]
         groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
         _require_row_count(sum(group.num_rows for group in groups), metadata.num_rows)
+        self._refuse_concatenation(groups)
         for indices, value_count in _merge_row_groups(groups):
             if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:
                 yield self._create_chunk(functools.partial(self._read_groups, indices, names))
@@ -125,6 +135,32 @@ class ParquetSource(Source):
                     row_count += batch.num_rows
                     yield self._create_chunk(functools.partial(pa.table, batch))
             _require_row_count(row_count, group.num_rows)
+
+    def _refuse_concatenation(self, groups: list[Any]) -> None:
+        """pyarrow applies the last file's footer to the first file's bytes.
+
+        If that succeeds, the first file ends after the start of the footer's last column chunk.
+        """
+        offset, metadata = 0, self._metadata
+        if indices := [index for index, group in enumerate(groups) if group.num_rows][-1:]:
+            with (
+                contextlib.suppress(OSError, pa.ArrowException),
+                _open_file(self.request, metadata, READ_BUFFER_BYTE_COUNT) as file,
+            ):
+                # This raises for corrupt metadata, for which column() would abort the process.
+                if next(file.iter_batches(1, indices, file.schema_arrow.names[-1:], False), None):
+                    offset = groups[indices[0]].column(metadata.num_columns - 1).data_page_offset
+        with self.request.path.open("rb") as stream:
+            stream.seek(offset)
+            window = b""
+            while content := stream.read(READ_BUFFER_BYTE_COUNT):
+                window = window[-len(FILE_BOUNDARY) :] + content
+                if (index := window.find(FILE_BOUNDARY)) >= 0:
+                    start = stream.tell() - len(window) + index + FILE_BOUNDARY.rindex(b"PAR1")
+                    raise InvalidInputError(
+                        f"another Parquet file starts at byte {start}; Parquet files cannot be "
+                        "concatenated, so pass the parts as separate files"
+                    )
 
     def _scan_column(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
         with _open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT) as file:
@@ -209,31 +245,44 @@ class SparseParquetSource(ParquetSource, IndexedSource):
             for cells in itertools.islice(self._scan_column(vector_column, 1), 1):
                 vector = cells[0].as_py()
                 column_count = (vector["size"] or len(vector["values"] or ())) if vector else 0
-            self.specification = FeatureSpecification()
+            self.specification = FeatureSpecification(vector_column=vector_column)
         self.feature_count = min(
             max(0, column_count - self.specification.index_base), MAX_FEATURE_COUNT
         )
 
-        schema, options = TableSchema(self._names, (), True), request.options
+        schema = TableSchema(self._names, (), True)
         offset_column = resolve_offset_column(schema, request)
-        self.specification = msgspec.structs.replace(
-            self.specification, offset_column=offset_column
-        )
         references = {"--group-by": request.group_column}
         if request.needs_labels:
-            references["--label-column"] = options.label_column or DEFAULT_LABEL_COLUMN
-            references["--weight-column"] = options.weight_column
+            defaults, options = self._get_default_targets(), request.options
+            references["--label-column"] = options.label_column or defaults.label_column
+            references["--weight-column"] = options.weight_column or defaults.weight_column
         names = {key: schema.find_column(name, key) for key, name in references.items() if name}
         self._group_column = names.get("--group-by")
         label_column, weight_column = names.get("--label-column"), names.get("--weight-column")
         self._number_columns = label_column, weight_column, offset_column
-        # The specification has neither, because a model scores rows with any such columns.
+        targets = TargetColumns(label_column, weight_column) if label_column else msgspec.UNSET
+        self.specification = msgspec.structs.replace(
+            self.specification, offset_column=offset_column, target_columns=targets
+        )
         self.row_parameters = {
             key: name for key, name in names.items() if name != DEFAULT_LABEL_COLUMN
         }
+        if vector_column and sum(map(_is_vector, arrow_schema.types)) > 1:
+            self.row_parameters["vector_column"] = vector_column
         entry_columns = (vector_column,) if vector_column else (INDEX_COLUMN, VALUE_COLUMN)
         used = *entry_columns, *self._number_columns, self._group_column
         self._used_names = [name for name in self._names if name in used]
+
+    def _get_default_targets(self) -> TargetColumns:
+        """A dataset's columns are required, but a model's apply only if the file has them."""
+        stored = self.request.known_specification.target_columns
+        if not (stored and self.request.model_specification):
+            return stored or TargetColumns(DEFAULT_LABEL_COLUMN, None)
+        return TargetColumns(
+            stored.label_column if stored.label_column in self._fields else DEFAULT_LABEL_COLUMN,
+            stored.weight_column if stored.weight_column in self._fields else None,
+        )
 
     def convert_columns(self, columns: Mapping[str, Any]) -> Batch:
         if self._vector_column is None:

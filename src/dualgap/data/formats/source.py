@@ -17,6 +17,7 @@ from dualgap.data.specification import (
     FeatureSpecification,
     HashingVersion,
     ReadOptions,
+    StatedRoles,
 )
 from dualgap.errors import InvalidInputError, InvalidRowError
 
@@ -46,6 +47,10 @@ class ReadRequest:
     def known_specification(self) -> FeatureSpecification:
         stored = self.model_specification or self.options.dataset_specification
         return stored or FeatureSpecification()
+
+    @property
+    def stored_roles(self) -> StatedRoles:
+        return self.known_specification.stated_roles or StatedRoles()
 
     @property
     def hashing_version(self) -> HashingVersion:
@@ -107,7 +112,7 @@ class Source(ABC):
 
     def __init__(self, request: ReadRequest) -> None:
         self.request = request
-        # The used Hive columns of a table, or the label and weight columns of sparse rows.
+        # The used Hive columns of a table, or the columns that were chosen for sparse rows.
         self.row_parameters: dict[str, str] = {}
         self.invalid_row_count = 0
 
@@ -140,7 +145,7 @@ class IndexedSource(Source):
         super().__init__(request)
         index_base = request.options.index_base
         if index_base is None:
-            index_base = (request.model_specification or FeatureSpecification()).index_base
+            index_base = request.known_specification.index_base
         self.specification = FeatureSpecification(index_base)
 
     def create_batch(

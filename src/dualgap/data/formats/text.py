@@ -4,7 +4,6 @@ import codecs
 import contextlib
 import functools
 import io
-import lzma
 import re
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -12,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.formats.decompression import DECOMPRESSOR_FACTORIES, MultiStreamReader
 from dualgap.data.formats.source import WHOLE_CHUNK, Batch, Chunk
 from dualgap.data.limits import MAX_LINE_BYTE_COUNT
 from dualgap.data.locations import Location
@@ -37,8 +37,8 @@ def open_text(path: Location) -> Iterator[tuple[io.BufferedReader, io.BufferedRe
             import pyarrow
 
             codec = signature.lastgroup
-            if codec == "xz":
-                stream = lzma.LZMAFile(file)  # noqa: SIM115 (closed by the with statement below)
+            if codec in DECOMPRESSOR_FACTORIES:
+                stream = io.BufferedReader(MultiStreamReader(file, codec))
             else:
                 stream = io.BufferedReader(pyarrow.CompressedInputStream(file, codec))
         if stream.peek().startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):

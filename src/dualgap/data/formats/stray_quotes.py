@@ -1,0 +1,82 @@
+"""Distinguishes a CSV cell of several lines from the rows between two unbalanced quotes."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dualgap.data.formats.layout import is_number
+from dualgap.data.formats.text import CARRIAGE_RETURN, LINE_FEED, count_line_ends
+from dualgap.errors import InvalidRowError
+from dualgap.kernels import compile_kernel
+
+QUOTE, SPACE, TAB = b'" \t'
+# A well-formed cell is refused if it spans this many lines, and each is a complete row. Lines of
+# free text can have the right number of delimiters by chance, but hardly a label as well.
+MIN_LABELED_LINE_COUNT, MIN_UNLABELED_LINE_COUNT = 4, 16
+
+
+def refuse_joined_rows(
+    text: NDArray[np.uint8], delimiter: str, column_count: int, label_index: int | None
+) -> None:
+    """Raise InvalidRowError with the index of the line in text on which such a cell starts."""
+    end = -1
+    while True:
+        row_start, end, is_malformed = _find_suspect_row(
+            text, end + 1, ord(delimiter), column_count
+        )
+        if row_start < 0:
+            return
+        lines = text[row_start:end].tobytes().splitlines()
+        rows = [line.decode(errors="replace").split(delimiter) for line in lines if line]
+        if is_malformed or _are_complete_rows(rows, column_count, label_index):
+            raise InvalidRowError(
+                f"an unbalanced quote joins {len(lines)} lines into one row; enclose a cell that "
+                "contains a quote in quotes, and double that quote",
+                count_line_ends(text[:row_start]),
+            )
+
+
+def _are_complete_rows(rows: list[list[str]], column_count: int, label_index: int | None) -> bool:
+    if any(len(cells) != column_count for cells in rows):
+        return False
+    return len(rows) >= MIN_UNLABELED_LINE_COUNT or (
+        label_index is not None and all(is_number(cells[label_index].strip()) for cells in rows)
+    )
+
+
+@compile_kernel()
+def _find_suspect_row(
+    text: NDArray[np.uint8], start: int, delimiter: int, column_count: int
+) -> tuple[int, int, bool]:
+    """Return the start and end of the next row with a suspect cell of several lines, or -1 twice.
+
+    Either text follows the cell's closing quote, which the third value tells, or the cell has as
+    many delimiters per line as a row.
+    """
+    row_start = start
+    line_end_count = delimiter_count = 0
+    is_quoted = is_suspect = is_malformed = False
+    can_open_quote = True  # True at the start of a cell, and after a quote that may be doubled.
+    for position in range(start, len(text)):
+        byte = text[position]
+        is_line_end = (byte == LINE_FEED) | (byte == CARRIAGE_RETURN)
+        if is_quoted:
+            is_quoted = byte != QUOTE
+            delimiter_count += byte == delimiter
+            if is_line_end:
+                previous = text[position - 1]
+                line_end_count += (previous != LINE_FEED) & (previous != CARRIAGE_RETURN)
+        elif byte == QUOTE and can_open_quote:
+            is_quoted = True
+        elif is_line_end or byte == delimiter:
+            if line_end_count + 1 >= MIN_LABELED_LINE_COUNT:
+                is_suspect |= 0 < delimiter_count == line_end_count * (column_count - 1)
+            if is_line_end:
+                if is_suspect or is_malformed:
+                    return row_start, position, is_malformed
+                row_start = position + 1
+            line_end_count = delimiter_count = 0
+            can_open_quote = True
+        else:
+            is_malformed |= (line_end_count > 0) & (byte != SPACE) & (byte != TAB)
+            can_open_quote = False
+    return -1, -1, False
