@@ -29,7 +29,8 @@ that is cut to some of its rows is an overwritten one.
 
 **Tests.** `tests/client/test_worker_volumes.py` has the triggers. `tests/client/test_random_replacements.py` runs seeded sequences of
 writes, removals, moves, rotations, copies, truncations, disk losses, reverts and concurrent imports on three workers, against a model of
-what the owner removed.
+what the owner removed. Its first version demanded deletions that no import can prove: after a `chmod` of the newest remaining file, which
+equals a restore in place, and of a file that was overwritten and then truncated. The model now allows those partitions to stay.
 
 **Cost.** Workers need write access to the marker, which grows by 33 bytes per file. Without it, the partitions of removed files stay. So
 do those of a directory that is removed and written again, of a bucket whose objects all change at once, and of files that an earlier

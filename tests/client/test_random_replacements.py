@@ -33,7 +33,7 @@ class FileModel:
         self.rewritten_paths = set()
         # By worker: contents that an import has seen there, and that the owner has not removed.
         self.seen = defaultdict(set)
-        self.history = defaultdict(set)
+        self.history = defaultdict(set)  # Every content that a worker or a path has had.
         self.lost = set()  # Must stay in the dataset.
         self.affected = set()  # May stay, because they were once on a disk that had a fault.
         self.deleted_count = 0
@@ -72,6 +72,7 @@ class FileModel:
 
     def set_content(self, path, content):
         self.files[path] = content
+        self.history[path].add(content)
         self.unmodified_paths.discard(path)
 
     def write_file(self, node_id, _):
@@ -117,7 +118,7 @@ class FileModel:
     def truncate_file(self, _, path):
         if path in self.unmodified_paths:
             path.write_bytes(b"")
-            self.affected.add(self.files[path])
+            self.affected |= self.history[path]  # An import cannot tell which one was truncated.
             self.lost.add(self.files.pop(path))
 
     def record_fault(self, node_id):
