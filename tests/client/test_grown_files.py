@@ -3,12 +3,15 @@
 import gzip
 
 import pytest
+from msgspec import structs
 
+from dualgap.client import local_sources
 from dualgap.data.readers import read_rows
 from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import slice_rows
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import ConflictError
+from dualgap.ingest.importer import write_partition
 from dualgap.ingest.row_prefixes import hash_prefixes
 from tests.client.worker_disks import format_rows, write_rows
 
@@ -55,6 +58,17 @@ def test_file_that_grew_before_its_rotation(import_files, tmp_path):
     (tmp_path / "log.1.gz").write_bytes(gzip.compress(b"".join(LINES)))
     write_rows(tmp_path / "log", 700)
     assert import_files() == [700, 1000]
+
+
+def test_partition_without_a_digest_of_its_rows(import_files, tmp_path):
+    async def write_like_first_release(*arguments):
+        return structs.replace(await write_partition(*arguments), rows_identity="")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(local_sources, "write_partition", write_like_first_release)
+        import_files(write_lines(tmp_path / "log", 600))
+    assert import_files(write_rows(tmp_path / "log", 700)) == [600, 700]
+    assert import_files(write_lines(tmp_path / "log", 1000)) == [700, 1000]
 
 
 def test_reused_name_adds_a_partition(import_files, tmp_path):

@@ -69,9 +69,7 @@ def describe_file(
 
     revision = _read_revision(path)
     specification, row_count, feature_count, row_parameters = describe_source(path, options)
-    hasher = xxhash.xxh3_128()
-    if row_parameters:
-        hasher.update(msgspec.json.encode(row_parameters, order="sorted"))
+    hasher = _create_content_hasher(row_parameters)
     with translate_errors(path), path.open("rb") as file:
         offsets = range(0, byte_count or file.seek(0, os.SEEK_END), HASH_CHUNK_BYTES)
         tasks = (partial(read_chunk, offset) for offset in offsets)
@@ -98,6 +96,8 @@ def encode_file(
     def is_prefix(prefix: RowPrefix) -> bool:
         if digests.get(prefix.row_count) == prefix.digest:
             return True
+        if not prefix.digest and source.position_unit == "line":  # It is from release 0.1.0.
+            return prefix.row_count in digests and _starts_with_lines(source, prefix)
         return 0 < prefix.byte_count < file.byte_count and prefix.identity.startswith(
             describe_file(path, file.name, options, thread_count, prefix.byte_count).content_digest
         )
@@ -112,6 +112,23 @@ def encode_file(
     yield ParseResult(
         source.invalid_row_count, file.byte_count * is_unterminated, predecessors, portable_digest
     )
+
+
+def _create_content_hasher(row_parameters: dict[str, str]) -> xxhash.xxh3_128:
+    return xxhash.xxh3_128(
+        msgspec.json.encode(row_parameters, order="sorted") if row_parameters else b""
+    )
+
+
+def _starts_with_lines(source: Source, prefix: RowPrefix) -> bool:
+    """Whether some number of the file's first lines has the content digest of prefix."""
+    path, hasher = source.request.path, _create_content_hasher(source.row_parameters)
+    with translate_errors(path), path.open("rb") as file:
+        for line_count, line in enumerate(file, 1):
+            hasher.update(line)
+            if line_count >= prefix.row_count and prefix.identity.startswith(hasher.hexdigest()):
+                return True
+    return False
 
 
 def _hash_untransformed_rows(source: Source, thread_count: int) -> str:
