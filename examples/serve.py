@@ -18,6 +18,7 @@ if __name__ == "__main__":
     ) as reader:
         for line in sys.stdin:
             model = reader.model  # One version scores the whole request.
-            probabilities = np.concatenate(list(predict_files([line.strip()], model)))
-            reply = {"version": model.metadata.version, "mean_probability": probabilities.mean()}
+            probabilities = np.concatenate([np.empty(0), *predict_files([line.strip()], model)])
+            mean = probabilities.mean() if len(probabilities) else None
+            reply = {"version": model.metadata.version, "mean_probability": mean}
             print(json.dumps(reply), flush=True)

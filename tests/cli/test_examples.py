@@ -109,10 +109,13 @@ def test_sliding_window_from_raw_logs_to_rollback(
         text=True,
     ) as server:
 
-        def score_requests():
-            print(logs / "hour-0004.tsv", file=server.stdin, flush=True)
+        def score_requests(path=logs / "hour-0004.tsv"):
+            print(path, file=server.stdin, flush=True)
             return json.loads(server.stdout.readline())
 
+        empty_path = logs / "_empty.tsv"
+        empty_path.touch()
+        assert score_requests(empty_path) == {"version": 1, "mean_probability": None}
         first = score_requests()
         assert first["version"] == 1
 

@@ -158,3 +158,16 @@ def test_columns_may_be_integer_positions(shared_client, tmp_path, unique_name):
     hashing = shared_client.get_dataset(unique_name).specification.hashing
     assert (hashing.label_column, hashing.numeric_columns) == ("click", ("count",))
     assert (hashing.categorical_columns,) == hashing.crosses == (("a", "b"),)
+
+
+@pytest.mark.parametrize("feature_count", [None, 10])
+def test_larger_feature_count_does_not_keep_a_partial_file(
+    shared_client, tmp_path, unique_name, feature_count
+):
+    malformed = write_file(tmp_path / "a.svm", "0 1:1\nx 0:1\n")
+    partial = write_file(tmp_path / "b.svm", "1 1:1\n0 5:1\n")
+    shared_client.import_files(unique_name, tmp_path, ReadOptions(None, 2, max_invalid_rows=2))
+    options = ReadOptions(feature_count=feature_count, max_invalid_rows=2)
+    assert shared_client.import_files(unique_name, malformed, options).skipped
+    with pytest.raises(InvalidInputError, match="without 1 rows that exceeded --features 2"):
+        shared_client.import_files(unique_name, partial, options, replace=True)

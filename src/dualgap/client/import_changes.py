@@ -99,6 +99,16 @@ def add_prefixes(
     }
 
 
+def may_have_more_rows(source: SourceDescription, stored: Partition) -> bool:
+    """Return whether rows that were skipped in the same file may be within the new --features."""
+    if source.specification.hashing or not stored.invalid_row_count:
+        return False
+    if source.feature_count:
+        return source.feature_count > stored.feature_count
+    # Release 0.2.0 stored no stated_feature_count.
+    return stored.stated_feature_count > 0 or stored.feature_count > stored.summary.feature_count
+
+
 def plan_changes(
     dataset: Dataset,
     sources: Sequence[Source],

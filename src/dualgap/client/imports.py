@@ -10,7 +10,13 @@ from typing import Any
 from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
-from dualgap.client.import_changes import ImportResult, Source, add_prefixes, plan_changes
+from dualgap.client.import_changes import (
+    ImportResult,
+    Source,
+    add_prefixes,
+    may_have_more_rows,
+    plan_changes,
+)
 from dualgap.client.partition_repair import (
     find_damaged_partitions,
     find_source_indices,
@@ -117,6 +123,23 @@ async def import_sources(
                 f"{max_invalid_rows}; {worst.name} has {worst.invalid_row_count}"
             )
         known = find_known_partitions(descriptions, stored.partitions, negative_sampling_rate)
+        suspects = {
+            index: part
+            for index, part in known.items()
+            if may_have_more_rows(descriptions[index], part)
+        }
+        if indices := [index for index in suspects if index not in cache]:
+            plans = plan_sources(lease, ())
+            writes = (sources[index].write_partition(plans[index]) for index in indices)
+            cache.update(zip(indices, await gather_results(writes), strict=True))
+            return None
+        for index, part in suspects.items():
+            if (row_count := part.invalid_row_count - cache[index].invalid_row_count) > 0:
+                raise InvalidInputError(
+                    f"{descriptions[index].name}: partition {part.name!r} has this file without "
+                    f"{row_count} rows that exceeded --features {part.feature_count}; delete that "
+                    "partition first"
+                )
         has_rows = any(part.summary.row_count for part in (*written, *known.values()))
         if not (has_rows or record):
             raise InvalidInputError(

@@ -44,6 +44,7 @@ class ParseResult(NamedTuple):
     unterminated_byte_count: int
     predecessors: tuple[str, ...]
     portable_identity: str
+    stated_feature_count: int
 
     def complete_partition(self, partition: Partition) -> Partition:
         return replace(partition, **self._asdict())

@@ -110,7 +110,11 @@ def encode_file(
     if inspect_file(path, file.name) != file or revision not in (None, _read_revision(path)):
         raise InvalidInputError(f"{path} was modified during the import")
     yield ParseResult(
-        source.invalid_row_count, file.byte_count * is_unterminated, predecessors, portable_digest
+        source.invalid_row_count,
+        file.byte_count * is_unterminated,
+        predecessors,
+        portable_digest,
+        options.feature_count or 0,
     )
 
 

@@ -40,7 +40,7 @@ class Partition(msgspec.Struct, frozen=True):
     have come from a worker. fingerprint identifies the file that a worker read. volume_id is None
     if a client read the rows. unterminated_byte_count is the size of a file that ended within a
     line. predecessors are the identities that the file had before it grew. portable_identity
-    supplements a rows_identity that depends on the CPU.
+    supplements a rows_identity that depends on the CPU. stated_feature_count is --features, or 0.
     """
 
     identity: str
@@ -57,6 +57,7 @@ class Partition(msgspec.Struct, frozen=True):
     unterminated_byte_count: int = 0
     predecessors: tuple[str, ...] = ()
     portable_identity: str = ""
+    stated_feature_count: int = 0
 
 
 class Dataset(msgspec.Struct, frozen=True):
