@@ -26,6 +26,8 @@ from dualgap.protocol.records import Version
 logger = logging.getLogger(__name__)
 _IDENTITY_FIELDS = ("version", "manifest", "committed_at")
 _OPEN_READERS: "weakref.WeakSet[ModelReader]" = weakref.WeakSet()
+# A child never frees these, because their finalizers would change descriptors that its parent uses.
+_INHERITED_CONNECTIONS: list[tuple[Connection, LoopThread]] = []
 
 
 class ModelReader:
@@ -60,16 +62,15 @@ class ModelReader:
         self.last_error: DualgapError | None = None
         tls_path = None if tls_directory is None else Path(tls_directory).absolute()
         self._create_connection = functools.partial(Connection, cluster, tls_path, retry_timeout)
-        # A child keeps its parent's entry, whose finalizers would change descriptors that both use.
-        self._connections: list[tuple[Connection, LoopThread]] = []
-        self._is_connected = False
-        connection, loop = self._get_connection()
+        self._connection = self._create_connection()
+        self._loop = LoopThread(self._connection.network.close)
+        self._is_inherited = False
         try:
-            download = download_model(connection, model, follow)
-            self._version, self._model = loop.run_coroutine(download)
+            download = download_model(self._connection, model, follow)
+            self._version, self._model = self._loop.run_coroutine(download)
             self._start_polling()
         except BaseException:
-            loop.close()
+            self._loop.close()
             raise
         _OPEN_READERS.add(self)
 
@@ -145,8 +146,9 @@ class ModelReader:
                 with self._connection_lock:
                     if self._stop_event.is_set():
                         raise DualgapError("the reader is closed")
-                    connection, loop = self._get_connection()
-                loop.run_coroutine(self._load_new_version(connection))
+                    if self._is_inherited:
+                        self._replace_connection()
+                self._loop.run_coroutine(self._load_new_version())
                 self.last_error = None
             except Exception as error:
                 self._record_error(error)
@@ -157,17 +159,16 @@ class ModelReader:
         _OPEN_READERS.discard(self)
         with self._connection_lock:
             self._stop_event.set()
-        if self._is_connected:
-            self._get_connection()[1].close()
+        if not self._is_inherited:
+            self._loop.close()
         if self._thread.is_alive():
             self._thread.join()
 
-    def _get_connection(self) -> tuple[Connection, LoopThread]:
-        if not self._is_connected:
-            connection = self._create_connection()
-            self._connections.append((connection, LoopThread(connection.network.close)))
-            self._is_connected = True
-        return self._connections[-1]
+    def _replace_connection(self) -> None:
+        connection = self._create_connection()
+        connection.network.cluster_tag = self._connection.network.cluster_tag
+        self._connection, self._loop = connection, LoopThread(connection.network.close)
+        self._is_inherited = False
 
     def _start_polling(self) -> None:
         self._refresh_lock, self._connection_lock = threading.Lock(), threading.Lock()
@@ -179,7 +180,8 @@ class ModelReader:
 
     def _resume_after_fork(self) -> None:
         """A child has none of its parent's threads, and their locks may be held for ever."""
-        self._is_connected = False
+        self._is_inherited = True
+        _INHERITED_CONNECTIONS.append((self._connection, self._loop))
         try:
             self._start_polling()
         except Exception as error:
@@ -191,9 +193,9 @@ class ModelReader:
         if is_first:
             logger.warning("refresh_failed model=%s error=%r", self._name, str(self.last_error))
 
-    async def _load_new_version(self, connection: Connection) -> None:
-        if self._is_new(await connection.send_read(GetVersion(self._name, self._selector))):
-            version, model = await download_model(connection, self._name, self._selector)
+    async def _load_new_version(self) -> None:
+        if self._is_new(await self._connection.send_read(GetVersion(self._name, self._selector))):
+            version, model = await download_model(self._connection, self._name, self._selector)
             if self._is_new(version):
                 self._version, self._model = version, model
 
