@@ -71,11 +71,19 @@ class DualRepair(NamedTuple):
     lower_share: float = 0.0
 
 
+class IntegerRepair(msgspec.Struct, frozen=True):
+    """The worker that has block_key adds errors to v of these columns of the dense block."""
+
+    block_key: int
+    columns: tuple[int, ...]
+    errors: tuple[float, ...]
+
+
 class DenseParameters(msgspec.Struct, frozen=True):
     """The dense block for one step, as float64 arrays; see dense/block.py.
 
     transform is the matrix T with T'T = 1 / (l2 + rho). drift is in the coordinates T x.
-    direction is that of a REPAIR step.
+    direction and integer_repair are those of a REPAIR step.
     """
 
     weights: bytes = b""
@@ -83,6 +91,7 @@ class DenseParameters(msgspec.Struct, frozen=True):
     drift: bytes = b""
     momentum: float = 0.0
     direction: bytes = b""
+    integer_repair: IntegerRepair | None = None
 
 
 class PassParameters(msgspec.Struct, frozen=True):
@@ -148,7 +157,8 @@ class WorkerReport(msgspec.Struct, frozen=True):
     weight_sum covers all assigned rows. thread_count is the number of threads of a pass over them.
     dense_sums is the exact change of the dense block's sums. dense_matrix is the triangular factor
     of the added rows after STATISTICS, and otherwise that of measures_gram or resets_metric.
-    slope_share is the share of its slopes that the pass added.
+    slope_share is the share of its slopes that the pass added. After a REPAIR step, block_key is
+    that of one of the worker's blocks.
     """
 
     row_count: int
@@ -160,6 +170,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     dense_sums: bytes = b""
     dense_matrix: bytes = b""
     slope_share: float = 1.0
+    block_key: int | None = None
 
 
 class ShardReduction(NamedTuple):

@@ -42,6 +42,7 @@ from dualgap.solver.dense.block import (
     choose_dense_repair,
     create_dense_state,
     decode_matrix,
+    decode_sums,
     decode_vector,
     summarize_block,
 )
@@ -159,7 +160,9 @@ def plan_step(problem: Problem, state: SolverState) -> StepParameters:
     repair = choose_dual_repair(problem, state)
     dense = DenseBlock(problem, state.dense, state.proximal).create_parameters()
     if state.kind == StepKind.REPAIR:
-        dense = replace(dense, direction=state.repair.direction)
+        dense = replace(
+            dense, direction=state.repair.direction, integer_repair=state.repair.integer_repair
+        )
         return StepParameters(state.kind, state.proximal, dense, PassParameters(), repair, True)
     if state.metric.is_inherited:
         return StepParameters(
@@ -249,6 +252,9 @@ def decide_step(
             state, proximal=choice.proximal, passes=choice.passes, controller=choice.controller
         )
     dense = block.apply_step(dense, step)
+    if parameters.dense.integer_repair is not None:
+        # Otherwise choose_dense_repair would cancel one column's error, and restore the others'.
+        dense = replace(dense, subgradient=decode_sums(problem, dense).compute_shared().tobytes())
     step = replace(step, repair=choose_dense_repair(problem, dense))
     state = replace(state, dense=dense)
     if state.kind == StepKind.STATISTICS:
@@ -268,8 +274,15 @@ def decide_step(
         metric, updated = update_metric(problem, state.metric, step_count, objective, dense, factor)
         state = replace(state, metric=metric, dense=updated)
     repair = block.find_repair(dense, factor)
-    if state.kind == StepKind.REPAIR and repair.cost >= _MIN_REPAIR_PROGRESS * state.repair.cost:
+    is_last = parameters.dense.integer_repair is not None
+    has_stalled = is_last or repair.cost >= _MIN_REPAIR_PROGRESS * state.repair.cost
+    if state.kind == StepKind.REPAIR and has_stalled:
         repair = replace(repair, direction=b"")
+        keys = [report.block_key for report in reports if report.block_key is not None]
+        if keys and not is_last:
+            integer_repair = block.find_integer_repair(dense, keys[step_count % len(keys)])
+            if integer_repair is not None:
+                repair = DenseRepair(bytes(8 * problem.dense_count), repair.cost, integer_repair)
         state = replace(state, next_repair_step=step_count + step_count // _REPAIR_INTERVAL_RATIO)
     return Decision(replace(state, repair=repair), step)
 
@@ -283,7 +296,7 @@ def complete_step(
     summary = merge_column_summaries([item for item in summaries if item is not None])
     state = replace(decision.state, kind=StepKind.SOLVE, sparse_summary=summary)
     is_due = state.controller.safeguard.step_count >= state.next_repair_step
-    if state.repair.direction and is_due:
+    if state.repair.direction and (is_due or state.repair.integer_repair is not None):
         row, feature, dense = estimate_next_residuals(problem, state)
         if row + feature < problem.target_gap < row + feature + dense:
             return replace(state, kind=StepKind.REPAIR)

@@ -10,10 +10,12 @@ from dualgap.data.summary import summarize_rows
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.block_scanner import never_expire
 from dualgap.solver.local.fingerprints import compute_decoded_fingerprints
+from dualgap.solver.local.integer_repair import choose_dual_changes
 from dualgap.solver.local.matrix import BlockGroup, BlockSelection
 from dualgap.solver.local.model import ModelPayloads
 from dualgap.solver.local.scans import UNSET_DUAL
 from dualgap.solver.local.worker_solver import StepInput, WorkerSolver
+from dualgap.solver.parameters import IntegerRepair
 from dualgap.solver.problem import create_problem
 from dualgap.solver.shard.state import PARTS, create_shard_state, decode_shard_state
 from dualgap.solver.steps import complete_step, create_solver_state, decide_step, plan_step
@@ -50,4 +52,6 @@ def load_kernels() -> None:
         decision = decide_step(problem, state, parameters, [result.report], [reduction], True)
         shard = shard.apply_step(sums, parameters.proximal, decision.step)
         state = complete_step(problem, decision, [shard.summary])
+    repair, table = IntegerRepair(0, (0,), (0.0,)), solver.matrix.create_table(selection)
+    choose_dual_changes(problem, repair, table, duals, np.random.default_rng(0))
     decode_shard_state(problem, 0, list(map(shard.encode_part, PARTS)))

@@ -66,6 +66,14 @@ def invert_factor(factor: Floats) -> Floats:
     return transform
 
 
+def compute_whitening_transform(factor: Floats) -> Floats:
+    """Like invert_factor, but with a small error in T R' = I instead of R' T = I.
+
+    Only that makes T x accurate for a row x if the columns are linearly dependent.
+    """
+    return np.flip(invert_factor(np.flip(factor).T.copy())).T.copy()
+
+
 def solve_proximal_problem(
     factor: Floats, gradient: Floats, center: Floats, l1: Floats
 ) -> tuple[Floats, Floats]:

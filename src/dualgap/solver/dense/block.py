@@ -6,6 +6,7 @@ with T'T = 1 / (l2 + rho), and ignore its L1 thresholds, which only overestimate
 
 g* needs v_j to an absolute accuracy, which rounds do not reach for large values. A REPAIR step then
 adds slack_i * x_i.direction to each dual, which makes v a subgradient of the penalty at w.
+If rounding the duals leaves too large an error, a last REPAIR step has an IntegerRepair instead.
 """
 
 import functools
@@ -23,7 +24,7 @@ from dualgap.solver.certificate.bounds import (
 )
 from dualgap.solver.dense.algebra import (
     compute_factor,
-    invert_factor,
+    compute_whitening_transform,
     multiply_vector,
     solve_proximal_problem,
 )
@@ -43,6 +44,7 @@ from dualgap.solver.parameters import (
     ColumnSummary,
     DenseParameters,
     DualRepair,
+    IntegerRepair,
     ProximalParameters,
     ShardReduction,
     ShardStep,
@@ -57,6 +59,9 @@ _RIDGE, _MIN_NORM = 2.0**-36, 1e-100
 _MIN_REPAIR_RATIO = 1e-7
 # An error of v_j below this share of its range is due to the rounding of the duals.
 _MAX_ROUNDING_SHARE = 2.0**-40
+# An IntegerRepair covers the columns in which this many units of a dual exceed the tolerance of g*.
+# It requires errors below that size. Its time grows with the fourth power of the column count.
+_MAX_INTEGER_UNITS, _MAX_INTEGER_COLUMN_COUNT = 2.0**20, 64
 
 
 class DenseState(msgspec.Struct, frozen=True):
@@ -79,6 +84,7 @@ class DenseRepair(msgspec.Struct, frozen=True):
 
     direction: bytes = b""
     cost: float = 0.0
+    integer_repair: IntegerRepair | None = None
 
 
 def decode_vector(content: bytes) -> Floats:
@@ -150,7 +156,7 @@ class DenseBlock:
         self._factor = compute_factor(self._rho_root, np.diag(np.sqrt(diagonal) + _MIN_NORM))
 
     def create_parameters(self) -> DenseParameters:
-        transform = invert_factor(self._factor)
+        transform = compute_whitening_transform(self._factor)
         momentum = compute_local_momentum(self.proximal, self.proximal.dense_share)
         drift = self._compute_drift() + momentum * transform @ decode_vector(self.state.change)
         return DenseParameters(self.state.weights, transform.tobytes(), drift.tobytes(), momentum)
@@ -208,7 +214,8 @@ class DenseBlock:
         Without factor there is no direction, and the metric gives the cost.
         """
         shared = decode_sums(self.problem, updated).compute_shared()
-        transform, share = invert_factor(self._factor), self.proximal.dense_share or 1.0
+        transform = compute_whitening_transform(self._factor)
+        share = self.proximal.dense_share or 1.0
         error = transform @ (decode_vector(updated.subgradient) - shared)
         step, direction = share * error, b""
         if factor is not None:
@@ -217,6 +224,19 @@ class DenseBlock:
             step = (inverses * (vectors @ error)) @ vectors
             direction = (transform.T @ step).tobytes()
         return DenseRepair(direction, float(error @ step) / (2 * self.problem.weight_sum))
+
+    def find_integer_repair(self, updated: DenseState, block_key: int) -> IntegerRepair | None:
+        """Return None unless the error of v can be due to the rounding of the duals."""
+        problem = self.problem
+        errors = decode_vector(updated.subgradient) - decode_sums(problem, updated).compute_shared()
+        value_scales = np.array([scales[0] for scales in problem.scales.dense])
+        limits = _MAX_INTEGER_UNITS * problem.scales.dual_unit / value_scales
+        tolerance = problem.l1 / 2 + math.sqrt(problem.l2 * problem.target_gap * problem.weight_sum)
+        largest = np.argsort(-limits, kind="stable")[:_MAX_INTEGER_COLUMN_COUNT]
+        columns = sorted({*range(self.intercept_count), *largest[limits[largest] > tolerance]})
+        if len(columns) == self.intercept_count or (abs(errors) > limits)[columns].any():
+            return None
+        return IntegerRepair(block_key, tuple(map(int, columns)), tuple(errors[columns].tolist()))
 
     def _compute_drift(self) -> Floats:
         target, _ = self._solve_problem(self.sums.compute_shared())

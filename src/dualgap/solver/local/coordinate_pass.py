@@ -98,7 +98,8 @@ class PassSettings(NamedTuple):
 class DenseModel(NamedTuple):
     """transform is that of transform_dense, and slopes is as wide, in the coordinates T x.
 
-    scales has the ProductScales of each column.
+    scales has the ProductScales of each column. Unless dual_changes is empty, it has the step of
+    each row of a repair, in units of dual_unit.
     """
 
     weights: Floats
@@ -106,6 +107,7 @@ class DenseModel(NamedTuple):
     slopes: Floats
     gain: float
     scales: Floats
+    dual_changes: Floats = np.zeros(0)
 
 
 class SparseState(NamedTuple):
@@ -214,6 +216,8 @@ def _take_steps(
             # With this dither, steps below the quantum are rounded without bias.
             dither = ((start + index) * _GOLDEN_RATIO % 1.0 - 0.5) * batch[DUAL_SCALE + index]
             step = slope * compute_dual_slack(loss, dual, label) + dither * settings.quantum
+            if len(model.dual_changes):
+                step = model.dual_changes[start + index] * batch[DUAL_SCALE + index]
         else:
             matching = batch[_MATCHING_MARGIN + index]
             step = compute_coordinate_step(loss, dual, label, matching, local_margin, curvature)

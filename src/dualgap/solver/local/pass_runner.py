@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from dualgap.solver.certificate.row_sums import SUM_COUNT
-from dualgap.solver.kernels.arrays import Flags, Integers, Records, allocate_aligned
+from dualgap.solver.kernels.arrays import Flags, Floats, Integers, Records, allocate_aligned
 from dualgap.solver.kernels.fixed_point import DUAL_LIMB_COUNT
 from dualgap.solver.kernels.vectors import LANE_COUNT
 from dualgap.solver.local.batches import RUN_SHIFT
@@ -50,6 +50,13 @@ def list_runs(first_rows: Integers, run_length: int) -> Integers:
     counts = -(-np.diff(first_rows) // run_length)
     starts = (np.arange(len(counts)) << RUN_SHIFT) - run_length * (np.cumsum(counts) - counts)
     runs: Integers = np.repeat(starts, counts) + run_length * np.arange(counts.sum())
+    return runs
+
+
+def convert_to_runs(table: RowTable, positions: Integers) -> Integers:
+    """Return a run of one row for each position in the duals."""
+    blocks = table.first_rows.searchsorted(positions, "right") - 1
+    runs: Integers = blocks << RUN_SHIFT | positions - table.first_rows[blocks]
     return runs
 
 
@@ -127,14 +134,18 @@ class PassRunner:
         self, is_changed: Flags, share: float, generator: np.random.Generator, clock: Clock
     ) -> None:
         """Most duals of hinge loss stay at a limit, so solving for the others costs little."""
-        positions = np.flatnonzero(is_changed)
         measures = [state.measures.copy() for state in self._states]
-        blocks = self._table.first_rows.searchsorted(positions, "right") - 1
-        runs = blocks << RUN_SHIFT | positions - self._table.first_rows[blocks]
+        runs = convert_to_runs(self._table, np.flatnonzero(is_changed))
         for _ in range(min(_MAX_REVISIT_COUNT, int(share * len(is_changed) / max(1, len(runs))))):
             self.visit_rows(generator.permutation(runs), 1, clock)
         for state, values in zip(self._states, measures, strict=True):
             state.measures[:] = values
+
+    def change_duals(self, runs: Integers, changes: Floats) -> None:
+        """After the pass of a REPAIR step, add changes to the duals of runs of one row."""
+        settings, progress = self._settings._replace(run_length=1), Progress(1.0, 0.0, 1.0, 0.0)
+        states = self._duals, self._model._replace(dual_changes=changes), self._states[0]
+        visit_runs(settings, self._table, runs, progress, False, *states)
 
     def merge_threads(self) -> ThreadState:
         """Add the changes of the private features to shared, and return the other sums."""

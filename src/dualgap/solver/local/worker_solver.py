@@ -16,6 +16,7 @@ from dualgap.solver.local.batches import RowSettings, create_row_settings
 from dualgap.solver.local.block_scanner import NO_WEIGHTS, BlockScanner
 from dualgap.solver.local.coordinate_pass import DenseModel, PassSettings
 from dualgap.solver.local.fingerprints import compute_packed_fingerprints
+from dualgap.solver.local.integer_repair import choose_dual_changes
 from dualgap.solver.local.matrix import BlockGroup, BlockSelection, LocalMatrix, RowTable
 from dualgap.solver.local.model import LocalModel, ModelPayloads
 from dualgap.solver.local.pass_runner import (
@@ -239,6 +240,9 @@ class WorkerSolver:
                 runner.visit_rows(generator.permutation(runs), run_length, clock)
         if passes.revisit_share and clock() < 1:
             runner.revisit_rows(duals != step.duals, passes.revisit_share, generator, clock)
+        repair = parameters.dense.integer_repair
+        if repair is not None and any(item.key == repair.block_key for item in step.selection):
+            runner.change_duals(*choose_dual_changes(problem, repair, table, duals, generator))
         totals, factor = runner.merge_threads(), b""
         if parameters.resets_metric:
             factor = self._create_scanner(step, False).compute_gram_factor().tobytes()
@@ -258,6 +262,7 @@ class WorkerSolver:
             totals.dense_sums.tobytes(),
             factor,
             runner.progress,
+            step.selection[0].key if settings.is_repair else None,
         )
         self._valued_sums = shared.valued_sums
         return StepResult(report, len(step.selection) * (row_count == len(duals)), duals)
