@@ -7,12 +7,14 @@ A member cannot tell whether its disk is current, so each start is one of three 
    etcd can roll back, which the high-water mark detects and repairs.
 3. They have none and the disk is empty: wait, unless all members are new.
 
-A member whose data can never be part of a quorum again discards it. If all do, they form a new
-cluster, which is a rollback to the empty store.
+Disks of different ages can make etcd crash, never elect a leader, or serve different contents. So a
+member discards its data if all members run and none has a quorum, or if its store has diverged. If
+all discard it, they form a new cluster, which is a rollback to the empty store.
 """
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import shutil
 from collections.abc import AsyncIterator, Callable, Sequence
@@ -29,13 +31,14 @@ from dualgap.cluster.etcd_process import (
 from dualgap.cluster.etcd_views import (
     MemberView,
     Views,
+    are_views_equal,
     is_new_cluster,
     is_quorum_lost,
     is_quorum_possible,
 )
 from dualgap.cluster.settings import NodeSettings
 from dualgap.concurrency import gather_results, get_loop_time
-from dualgap.consensus.etcd_gateway import EtcdGateway, Message
+from dualgap.consensus.etcd_gateway import EtcdGateway, EtcdStatusError, Message
 from dualgap.consensus.etcd_store import create_read_transaction
 from dualgap.consensus.metadata import MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError, UnavailableError
@@ -52,6 +55,9 @@ RESTART_DELAY = 0.5
 ELECTION_TIMEOUT = 6.0
 UNHEALTHY_TIMEOUT = 15.0
 SILENCE_TIMEOUT = 10.0
+# How long all members may run without a quorum. If their member lists are equal, the likely cause
+# is a slow disk, which needs no recovery.
+CONFLICT_OUTAGE_TIMEOUT, OUTAGE_TIMEOUT = 12.0, 45.0
 # etcd exits with this status only when the other members report that it was removed.
 REMOVED_EXIT_STATUS = 0
 
@@ -66,6 +72,11 @@ async def supervise_etcd(
     await _Supervisor(settings).run(report_started)
 
 
+def _measure_duration(start_time: float) -> float:
+    """Return the duration of one poll, with a limit that excludes a pause of this process."""
+    return min(get_loop_time() - start_time, 2 * CALL_TIMEOUT + HEALTH_CHECK_INTERVAL)
+
+
 class _Supervisor:
     def __init__(self, settings: EtcdSettings) -> None:
         self._settings = settings
@@ -77,6 +88,10 @@ class _Supervisor:
         )
         del self._other_endpoints[settings.peer_url]
         self._silent_times: dict[str, float] = {}  # Since when each peer has not answered.
+        # The time for which all members have run without a quorum, across restarts of etcd.
+        self._outage_duration = 0.0
+        self._poll_time = get_loop_time()
+        self._store_id: str | None = None
 
     async def run(self, report_started: Callable[[], None]) -> None:
         settings = self._settings
@@ -86,68 +101,89 @@ class _Supervisor:
         try:
             async with self._serve_application(application, {"--ready-port": port}):
                 report_started()
-                while True:
+                for delay in itertools.chain([0.0], itertools.repeat(RESTART_DELAY)):
                     try:
-                        await self._run_member(await self._prepare_start())
+                        await self._run_member(await self._prepare_start(delay))
                     except UnavailableError as error:
                         logger.warning("etcd_rejoin_failed error=%s", error)
-                    await asyncio.sleep(RESTART_DELAY)
         finally:
             await self._gateway.close()
 
     async def _require_ready(self) -> None:
-        if not await self._has_quorum(self._settings.endpoint):
+        if not await self._read_revision(self._settings.endpoint):
             advice = await self._gateway.describe_outage(list(self._other_endpoints.values()))
             raise UnavailableError(f"this etcd member does not vote in a quorum yet; {advice}")
 
-    async def _prepare_start(self) -> list[str]:
+    async def _prepare_start(self, min_delay: float) -> list[str]:
         """Wait until etcd may start, and return the peer URLs of the cluster if it rejoins."""
         settings = self._settings
         has_log = any(settings.etcd_directory.glob("member/wal/*.wal"))
         may_initialize = not has_log and settings.peer_url in settings.initial_peer_urls
-        deadline = get_loop_time() + ELECTION_TIMEOUT
+        start_time = get_loop_time()
         logger.info("etcd_waiting_for_members has_log=%s", has_log)
         async with self._occupy_ports(has_log):
             while True:
-                views = await self._read_views()
-                if has_log and (not is_quorum_possible(views) or get_loop_time() > deadline):
-                    return []
-                if may_initialize and all(map(is_new_cluster, views.values())):
-                    return []
-                if peer_url := await self._find_quorum_member(views):
-                    await self._require_compatible_version(peer_url)
-                    return await self._rejoin_cluster(self._other_endpoints[peer_url])
+                views, peer_url = await self._poll_members()
+                if (duration := get_loop_time() - start_time) >= min_delay:
+                    if peer_url and await self._is_leader_reachable(peer_url, views):
+                        await self._require_compatible_version(peer_url)
+                        return await self._rejoin_cluster(self._other_endpoints[peer_url])
+                    if has_log and (not is_quorum_possible(views) or duration > ELECTION_TIMEOUT):
+                        return []
+                    if may_initialize and all(map(is_new_cluster, views.values())):
+                        self._outage_duration = 0.0
+                        return []
                 await asyncio.sleep(POLL_INTERVAL)
 
     async def _run_member(self, existing_peer_urls: Sequence[str]) -> None:
         """Return when etcd exits, or when it cannot become part of a quorum."""
-        own_url = self._settings.peer_url
         with run_etcd(self._settings, existing_peer_urls) as process:
             logger.info("etcd_started pid=%d is_learner=%s", process.pid, bool(existing_peer_urls))
-            unhealthy_duration = lost_duration = 0.0
-            while (
-                (exit_status := process.poll()) is None
-                and unhealthy_duration < UNHEALTHY_TIMEOUT
-                and lost_duration < ELECTION_TIMEOUT
-            ):
-                start_time, peer_url, is_lost = get_loop_time(), None, False
-                if await self._has_quorum(self._settings.endpoint):
-                    self._silent_times = {}
-                else:
-                    views = await self._read_views()
-                    if peer_url := await self._find_quorum_member(views):
-                        await self._promote_learner(self._other_endpoints[peer_url])
-                    else:
-                        is_lost = is_quorum_lost(own_url, await self._read_view(own_url), views)
-                await asyncio.sleep(POLL_INTERVAL if peer_url else HEALTH_CHECK_INTERVAL)
-                # The limits exclude time during which this process was paused.
-                duration = min(get_loop_time() - start_time, 2 * CALL_TIMEOUT)
-                unhealthy_duration = unhealthy_duration + duration if peer_url else 0.0
-                lost_duration = lost_duration + duration if is_lost else 0.0
-        is_obsolete = exit_status == REMOVED_EXIT_STATUS or lost_duration >= ELECTION_TIMEOUT
-        logger.warning("etcd_restarting exit_status=%s discards_data=%s", exit_status, is_obsolete)
-        if is_obsolete:
+            discard_reason = await self._monitor_member(process.poll)
+            logger.warning("etcd_restarting exit_status=%s", process.poll())
+        if discard_reason:
+            logger.warning("etcd_data_discarded reason=%r", discard_reason)
             self._discard_disk()
+
+    async def _monitor_member(self, get_exit_status: Callable[[], int | None]) -> str | None:
+        """Return when etcd must restart, with the reason if its data must be discarded."""
+        own_url = self._settings.peer_url
+        endpoints = itertools.cycle(self._other_endpoints.values())
+        unhealthy_duration = lost_duration = 0.0
+        peer_revision = 0
+        while (exit_status := get_exit_status()) is None and unhealthy_duration < UNHEALTHY_TIMEOUT:
+            start_time, can_rejoin, is_lost = get_loop_time(), False, False
+            if revision := await self._read_revision(self._settings.endpoint):
+                # Both reads are linearizable, so in one history the later has no smaller revision.
+                if revision < peer_revision:
+                    return f"revision={revision} is below another member's {peer_revision}"
+                self._silent_times, self._outage_duration = {}, 0.0
+                peer_revision = await self._read_revision(next(endpoints))
+                self._poll_time = get_loop_time()
+            else:
+                views, peer_url = await self._poll_members()
+                if peer_url:
+                    await self._promote_learner(self._other_endpoints[peer_url])
+                    can_rejoin = await self._is_leader_reachable(peer_url, views)
+                else:
+                    own_view = await self._read_view(own_url)
+                    is_lost = is_quorum_lost(own_url, own_view, views)
+                    has_conflict = not are_views_equal([own_view, *views.values()])
+                    timeout = CONFLICT_OUTAGE_TIMEOUT if has_conflict else OUTAGE_TIMEOUT
+                    if self._outage_duration > timeout:
+                        return f"all members have run without a quorum for {timeout:g} s"
+            await asyncio.sleep(POLL_INTERVAL if can_rejoin else HEALTH_CHECK_INTERVAL)
+            duration = _measure_duration(start_time)
+            unhealthy_duration = unhealthy_duration + duration if can_rejoin else 0.0
+            lost_duration = lost_duration + duration if is_lost else 0.0
+            if lost_duration >= ELECTION_TIMEOUT:
+                return "too few voters have data"
+        if exit_status == REMOVED_EXIT_STATUS:
+            return "this member was removed"
+        # A negative status is a signal, which does not depend on the data.
+        if exit_status and exit_status > 0 and self._outage_duration > ELECTION_TIMEOUT:
+            return f"etcd exits with status={exit_status}, and no member has a quorum"
+        return None
 
     def _occupy_ports(self, has_log: bool) -> contextlib.AbstractAsyncContextManager[None]:
         """Prove that etcd can listen, and let others tell a waiting member from a stopped one."""
@@ -196,33 +232,67 @@ class _Supervisor:
         return await self._gateway.call_member(endpoint, method, body, CALL_TIMEOUT)
 
     async def _read_view(self, peer_url: str) -> MemberView:
+        return (await self._probe_member(peer_url))[0]
+
+    async def _probe_member(self, peer_url: str) -> tuple[MemberView, bool]:
+        """Return a member's view, and whether its etcd or its supervisor has answered."""
         try:
             view = await self._gateway.read_members(peer_url, CALL_TIMEOUT)
-        except UnavailableError:
-            return None
+        except UnavailableError as error:
+            return None, isinstance(error, EtcdStatusError)
         # etcd would add this member to any cluster, also to another one at a peer's address.
         listed_urls = {url for member in view for url in member["peerURLs"]}
-        return view if listed_urls.issubset(self._settings.peer_urls) else None
+        return (view, True) if listed_urls.issubset(self._settings.peer_urls) else (None, False)
 
-    async def _read_views(self) -> Views:
-        results = await gather_results(map(self._read_view, self._other_endpoints))
-        views, now = dict(zip(self._other_endpoints, results, strict=True)), get_loop_time()
-        silent_urls = [url for url, view in views.items() if view is None]
-        self._silent_times = {url: self._silent_times.get(url, now) for url in silent_urls}
-        return views
+    async def _poll_members(self) -> tuple[Views, str | None]:
+        """Return the views and the peer URL of a member with a quorum, and update the timers."""
+        results = await gather_results(map(self._probe_member, self._other_endpoints))
+        views: Views = {}
+        now = get_loop_time()
+        for url, (view, is_running) in zip(self._other_endpoints, results, strict=True):
+            views[url] = view
+            if is_running:
+                self._silent_times.pop(url, None)
+            elif now - self._silent_times.setdefault(url, now) > SILENCE_TIMEOUT:
+                self._outage_duration = 0.0
+        if peer_url := await self._find_quorum_member(views):
+            self._outage_duration = 0.0
+        elif not self._silent_times:
+            self._outage_duration += _measure_duration(self._poll_time)
+        self._poll_time = get_loop_time()
+        return views, peer_url
 
-    async def _has_quorum(self, endpoint: str) -> bool:
+    async def _read_revision(self, endpoint: str) -> int:
+        """Return the store's revision, which is positive, or 0 if the member has no quorum."""
         try:
-            await self._call_member(endpoint, "kv/txn", create_read_transaction("health"))
+            reply = await self._call_member(endpoint, "kv/txn", create_read_transaction("health"))
         except UnavailableError:
-            return False
-        return True
+            return 0
+        store_id = reply["header"]["cluster_id"]
+        if endpoint == self._settings.endpoint:
+            self._store_id = store_id
+        return int(reply["header"]["revision"]) if self._store_id in (None, store_id) else 0
 
     async def _find_quorum_member(self, views: Views) -> str | None:
-        for peer_url, view in views.items():
-            if view and await self._has_quorum(self._other_endpoints[peer_url]):
-                return peer_url
-        return None
+        """Old disks can form two quorums. The one with the larger revision remains."""
+        urls = [url for url, view in views.items() if view]
+        results = await gather_results(
+            self._read_revision(self._other_endpoints[url]) for url in urls
+        )
+        return urls[results.index(max(results))] if any(results) else None
+
+    async def _is_leader_reachable(self, peer_url: str, views: Views) -> bool:
+        """Only the leader sends the log, so a rejoin without it would only remove voters."""
+        try:
+            endpoint = self._other_endpoints[peer_url]
+            status = await self._call_member(endpoint, "maintenance/status", {})
+        except UnavailableError:
+            return False
+        return any(
+            str(member["id"]) == status.get("leader") and views.get(member["peerURLs"][0])
+            for view in views.values()
+            for member in view or ()
+        )
 
     async def _require_compatible_version(self, peer_url: str) -> None:
         """etcd joins a cluster of its own minor version or the preceding one."""
@@ -245,7 +315,9 @@ class _Supervisor:
         own_url, members = self._settings.peer_url, await self._list_members(endpoint)
         own_member = members.pop(own_url, None)
         for peer_url, silent_time in self._silent_times.items():
-            is_removable = peer_url in members and len(members) > MIN_VOTER_COUNT
+            is_removable = peer_url in members and (
+                len(members) > MIN_VOTER_COUNT or members[peer_url].get("isLearner")
+            )
             if is_removable and get_loop_time() - silent_time > SILENCE_TIMEOUT:
                 await self._remove_member(endpoint, members.pop(peer_url))
         for peer_url, member in members.items():

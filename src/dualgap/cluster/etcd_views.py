@@ -29,6 +29,11 @@ def is_quorum_possible(views: Views) -> bool:
     )
 
 
+def are_views_equal(views: Collection[MemberView]) -> bool:
+    """Return whether the members that have data list the same member ids."""
+    return len({frozenset(member["id"] for member in view) for view in views if view}) <= 1
+
+
 def is_quorum_lost(peer_url: str, own_view: MemberView, views: Views) -> bool:
     """Return whether all members are running, and too many voters of own_view have no data."""
     peer_urls = [peer_url, *(url for url, view in views.items() if view)]

@@ -19,6 +19,10 @@ GATEWAY_HOST = "dualgap.invalid"
 PROBE_TIMEOUT = 0.2
 
 
+class EtcdStatusError(UnavailableError):
+    """The member has answered with a status other than 200."""
+
+
 class EtcdGateway:
     """In replies, 64-bit integers are strings and fields with a zero value are omitted."""
 
@@ -73,7 +77,7 @@ class EtcdGateway:
             ) as response:
                 content = await response.read()
             if response.status != 200:
-                raise UnavailableError(
+                raise EtcdStatusError(
                     f"etcd at {url} returned status={response.status}: "
                     f"{content[:200].decode(errors='replace')}"
                 )
