@@ -15,7 +15,12 @@ from dualgap.errors import UnavailableError
 from dualgap.node.audit_tasks import AuditTasks, list_owners
 from dualgap.node.committed_state import CONCURRENT_SHARD_READS
 from dualgap.node.retries import is_retryable
-from dualgap.node.worker_calls import Worker, create_operation_id, run_operation
+from dualgap.node.worker_calls import (
+    Worker,
+    create_operation_id,
+    run_hedged_operations,
+    run_operation,
+)
 from dualgap.protocol.api import NodeStatus
 from dualgap.protocol.manifest import Manifest
 from dualgap.protocol.records import Version
@@ -55,13 +60,14 @@ class WorkerRunner:
         self._connection = connection
 
     async def sum_losses(self, version: Version) -> float:
-        workers = await self._connection.list_workers()
-        losses = await gather_results(
-            self._run_operation(
-                [*workers[index:], *workers[:index]],
-                SumLosses(create_operation_id(), version, index, len(workers)),
+        connection, delay = self._connection, version.round_deadline_seconds
+        workers = await connection.list_workers()
+        count = len(workers)
+        shares = [SumLosses(create_operation_id(), version, index, count) for index in range(count)]
+        losses: list[float] = await connection.blobs.await_with_servers(
+            run_hedged_operations(
+                connection.network, workers, shares, delay, connection.retry_timeout
             )
-            for index in range(len(workers))
         )
         return math.fsum(losses)
 

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Sequence
 
-from dualgap.concurrency import gather_results
 from dualgap.data.metrics import merge_metric_sums
 from dualgap.data.objective import Loss
 from dualgap.data.specification import FeatureSpecification, require_same_specification
@@ -11,7 +10,7 @@ from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.node.block_groups import SCAN_BATCH_SIZE, batch_blocks, measure_block
 from dualgap.node.committed_state import read_blocks
 from dualgap.node.stored_models import read_weight_index
-from dualgap.node.worker_calls import Worker, create_operation_id, run_operation
+from dualgap.node.worker_calls import Worker, create_operation_id, run_hedged_operations
 from dualgap.protocol.records import Dataset, Version
 from dualgap.protocol.worker_operations import BlockMetrics, EvaluateVersion
 from dualgap.storage.blob_client import BlobClient
@@ -51,13 +50,11 @@ async def evaluate_dataset(
         MIN_SHARE_SIZE_PER_FEATURE * index.feature_count,
         SCAN_BATCH_SIZE,
     )
-    results = await gather_results(
-        run_operation(
-            blobs.network,
-            [*workers[start:], *workers[:start]],
-            EvaluateVersion(create_operation_id(), version, tuple(share), index.class_labels),
-            retry_timeout,
-        )
-        for start, share in enumerate(batch_blocks(blocks, share_size))
+    requests = [
+        EvaluateVersion(create_operation_id(), version, tuple(share), index.class_labels)
+        for share in batch_blocks(blocks, share_size)
+    ]
+    results: list[BlockMetrics] = await run_hedged_operations(
+        blobs.network, workers, requests, version.round_deadline_seconds, retry_timeout
     )
     return BlockMetrics(results[0].metadata, merge_metric_sums(part.sums for part in results))
