@@ -53,6 +53,12 @@ class CollectedError(InvalidInputError):
     http_status = 410
 
 
+class LostRecordError(InvalidInputError):
+    """The latest commit references a record of which every server reports no intact copy."""
+
+    http_status = 410
+
+
 class PermissionDeniedError(InvalidInputError):
     """The caller's credential does not permit the request."""
 

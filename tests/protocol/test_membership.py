@@ -113,3 +113,11 @@ def test_longer_timeout_does_not_revive_an_absent_node(membership):
     membership.absence_seconds *= 2
     send_heartbeats(membership, "a")
     assert list(membership.list_available_nodes("worker")) == ["a"]
+
+
+def test_node_that_fails_after_a_general_outage_is_suspended_alone(membership):
+    for node_id in "abcd":
+        membership.suspend_node(node_id, 30.0)
+    assert list(membership.list_available_nodes("worker")) == list("abcd")
+    membership.suspend_node("a", 30.0)
+    assert list(membership.list_available_nodes("worker")) == list("bcd")

@@ -43,6 +43,8 @@ def run_command(arguments: argparse.Namespace) -> None:
                 describe_dataset(name, dataset.partitions)
                 for name, dataset in client.list_datasets().items()
             ]
+            for name in (item["name"] for item in datasets if not item["partition_count"]):
+                print_message(f"dataset {name!r} is lost: delete it, and import its files again")
             print_records("datasets", datasets, DATASET_COLUMNS, arguments.json)
         elif arguments.action == "show":
             _print_dataset(arguments.name, client.get_dataset(arguments.name), arguments.json)
@@ -82,7 +84,7 @@ def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
 
 def _delete_dataset(client: Client, arguments: argparse.Namespace) -> None:
     result = client.delete_partitions(arguments.name, arguments.partition, arguments.keep_last)
-    if not result.deleted and arguments.keep_last is None:
+    if not (result.deleted or result.is_lost) and arguments.keep_last is None:
         print_message("an earlier command has already deleted these partitions")
     fields = {
         "name": arguments.name,

@@ -7,15 +7,18 @@ from pathlib import PurePath
 from dualgap.client.connection import Connection
 from dualgap.client.imports import find_dataset
 from dualgap.data.locations import sort_naturally
-from dualgap.errors import InvalidInputError, NotFoundError
+from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
 from dualgap.protocol.api import DeleteDataset
 from dualgap.protocol.records import Dataset, Partition
 
 
 @dataclass(frozen=True)
 class DeletionResult:
+    """If is_lost, the dataset was deleted without its record, so its partitions are unknown."""
+
     deleted: tuple[Partition, ...] = ()
     kept: tuple[Partition, ...] = ()
+    is_lost: bool = False
 
 
 async def delete_partitions(
@@ -30,7 +33,13 @@ async def delete_partitions(
 
     async def plan_deletion() -> DeleteDataset:
         nonlocal result
-        dataset = await find_dataset(connection, name)
+        try:
+            dataset = await find_dataset(connection, name)
+        except LostRecordError:
+            if selectors is not None or keep_last is not None:
+                raise
+            result = DeletionResult(is_lost=True)
+            return DeleteDataset(name)
         if dataset is None:  # The leader tells a repeated deletion from an unknown name.
             result = DeletionResult()
             if keep_last is not None:

@@ -226,7 +226,7 @@ async def submit_with_sources(
     except InvalidInputError:
         await delete_if_present(connection, DeleteDataset(dataset))
         raise
-    for name in await connection.send_read(ListDatasets()):
+    for name in await connection.send_read(ListDatasets(prefix)):
         if name.startswith(prefix):
             await delete_if_present(connection, DeleteDataset(name))
     return job

@@ -1,6 +1,7 @@
 """Runs a job's rounds from its last commit until it is certified or reaches max_rounds."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Collection, Sequence
 
@@ -52,10 +53,10 @@ async def create_job_runner(term: Term, job: Job) -> "JobRunner":
     versions = [model.versions[-1] for model in term.writer.root.models.values() if model.versions]
     if versions and not any(group.chain for group in groups):
         newest = max(versions, key=lambda version: version.committed_at)
-        if previous := await find_manifest(term.blobs, newest.manifest):
-            groups = table.inherit_groups(
-                previous[0].groups, await term.read_block_table(previous[1])
-            )
+        with contextlib.suppress(DualgapError):  # This job needs no blob of that version.
+            if previous := await find_manifest(term.blobs, newest.manifest):
+                previous_table = await term.read_block_table(previous[1])
+                groups = table.inherit_groups(previous[0].groups, previous_table)
     return JobRunner(term, job, plan, manifest, table, [group for group in groups if group.chain])
 
 

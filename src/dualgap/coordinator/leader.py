@@ -16,7 +16,6 @@ from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.coordinator.weight_migration import migrate_weights
 from dualgap.errors import UnavailableError
 from dualgap.node.duplicate_nodes import require_stopped_process
-from dualgap.node.leader_link import list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply
 from dualgap.protocol.membership import Member
@@ -40,8 +39,6 @@ LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
-# A leader does not resign earlier than this, which gives all nodes time to find it.
-MIN_TERM_SECONDS = 5.0
 
 
 class Leader:
@@ -133,17 +130,6 @@ class Leader:
     async def _run_maintenance(self) -> None:
         while True:
             await asyncio.sleep(MAINTENANCE_SECONDS)
-            reason, coordinator_count = self._find_resignation_reason(), 0
-            with contextlib.suppress(UnavailableError):
-                if reason:
-                    metadata = self._term.context.metadata
-                    coordinator_count = sum(
-                        node.node_id
-                        not in (self._term.context.node_id, *self._membership.drained_nodes)
-                        for node in await list_registered_nodes(metadata, "coordinator")
-                    )
-            if coordinator_count:
-                raise UnavailableError(f"resigning because {reason}")
             with contextlib.suppress(UnavailableError):
                 await self._operations.run_exclusively(self._operations.archive_jobs)
                 report = self._collector.report
@@ -155,21 +141,6 @@ class Leader:
                     self._file_workers.has_imported_rows,
                 )
                 await self._file_workers.commit_workers()
-
-    def _find_resignation_reason(self) -> str | None:
-        membership = self._membership
-        if membership.time < MIN_TERM_SECONDS:
-            return None
-        if self._term.context.node_id in membership.drained_nodes:
-            return "this coordinator is drained"
-        if membership.is_majority_unreachable("server"):
-            return "most servers are unreachable"
-        has_no_workers = not membership.list_members("worker")
-        if self._jobs.list_active_jobs() and (
-            has_no_workers or membership.is_majority_unreachable("worker")
-        ):
-            return "most workers are unreachable"
-        return None
 
     async def _get_status(self) -> api.ClusterStatus:
         self._update_server_set()

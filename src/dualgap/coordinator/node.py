@@ -14,6 +14,7 @@ from dualgap.consensus.lease import LeaderLease
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
 from dualgap.coordinator.reads import StateReader
+from dualgap.coordinator.resignation import ResignationMonitor
 from dualgap.coordinator.root_writer import RootWriter
 from dualgap.coordinator.term import TICK_SECONDS, BlockTableCache, Term
 from dualgap.errors import DualgapError, UnavailableError
@@ -57,9 +58,10 @@ class Coordinator:
         self._lease = LeaderLease(context.metadata, context.address)
         new_cluster_id = xxh3_64_hexdigest(f"{context.node_id}/{context.incarnation}".encode())
         self._register = RootRegister(context.metadata, self.blobs, new_cluster_id)
-        self.reader = reader = StateReader(self._register, self.blobs)
+        self.reader = reader = StateReader(self._register, self.blobs, context.metadata)
         self._block_tables = BlockTableCache(self.blobs)
         self._leader: Leader | None = None
+        self._resignation = ResignationMonitor(context)
         self._term_start_error = ""
         self._leader_router = Router()
         router = context.router
@@ -193,7 +195,13 @@ class Coordinator:
         self._leader, self._term_start_error = Leader(term), ""
         self._lease.holder_changes.notify_waiters()
         try:
-            await gather_results([self._leader.run_term(), self._maintain_witnesses()])
+            await gather_results(
+                [
+                    self._leader.run_term(),
+                    self._maintain_witnesses(),
+                    self._resignation.monitor_term(term),
+                ]
+            )
         finally:
             self._leader, term.writer.is_fenced = None, True
             term.writer.commits.notify_waiters()

@@ -14,8 +14,14 @@ from dualgap.concurrency import start_shared_task
 from dualgap.coordinator.job_planning import write_initial_manifest
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
-from dualgap.data.specification import merge_specifications
-from dualgap.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from dualgap.data.specification import FeatureSpecification, merge_specifications
+from dualgap.errors import (
+    ConflictError,
+    InvalidInputError,
+    LostRecordError,
+    NotFoundError,
+    UnavailableError,
+)
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.dataset_evaluation import validate_dataset
 from dualgap.protocol import api, transitions
@@ -42,6 +48,8 @@ Result = TypeVar("Result")
 # These limits keep the root, which every round rewrites, small.
 MAX_RECENT_ROUNDS = 64
 MAX_ARCHIVED_JOBS = 500
+# A lost archive may become readable again, so it is replaced only for this many finished jobs.
+MAX_UNARCHIVED_JOBS = 16
 # A dataset also keeps each older selector with which a retry would select another partition.
 RETAINED_SELECTOR_COUNT = 256
 
@@ -145,12 +153,12 @@ class Operations:
         if name not in root.datasets and transitions.was_deleted(root, ("dataset", name)):
             await self._commit_request(request, lambda root: root)
             return
-        dataset = await self._reader.read_dataset(root, name)
-        partitions = tuple(
-            partition
-            for partition in dataset.partitions
-            if request.identities is not None and partition.identity not in request.identities
-        )
+        dataset = Dataset(FeatureSpecification(), ())
+        # The deletion of a whole dataset does not need its record, which may be lost.
+        if request.identities is not None or name not in root.datasets:
+            dataset = await self._reader.read_dataset(root, name)
+        deleted = set(request.identities or ())
+        partitions = tuple(part for part in dataset.partitions if part.identity not in deleted)
         identities = {partition.identity for partition in partitions}
         recent_selectors = set(list(dataset.used_selectors)[-RETAINED_SELECTOR_COUNT:])
         selectors = {
@@ -279,7 +287,12 @@ class Operations:
         finished = tuple(job for job in root.jobs if not job.is_active and not job.recent_rounds)
         if not finished:
             return
-        jobs = await self._reader.read_archived_jobs(root) + finished
+        try:
+            jobs = await self._reader.require_archived_jobs(root) + finished
+        except LostRecordError:
+            if len(finished) < MAX_UNARCHIVED_JOBS:
+                return
+            jobs = finished
         with self._writer.hold_stamp() as stamp:
             digest = await self._put_record(JobArchive(jobs[-MAX_ARCHIVED_JOBS:]), stamp)
 

@@ -1,13 +1,18 @@
 """Linearizable reads, which every coordinator serves without the leader."""
 
+import contextlib
 from typing import Any, TypeVar
 
 import msgspec
 
 from dualgap.concurrency import gather_results
+from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
-from dualgap.errors import NotFoundError, UnavailableError
+from dualgap.coordinator.references import list_references
+from dualgap.data.specification import FeatureSpecification
+from dualgap.errors import LostRecordError, MissingBlobError, NotFoundError, UnavailableError
+from dualgap.node.leader_link import list_registered_nodes
 from dualgap.protocol import transitions
 from dualgap.protocol.api import (
     CountResponses,
@@ -37,7 +42,8 @@ CACHED_RECORD_COUNTS: dict[type, int] = {Root: 4, JobArchive: 2, RoundHistory: 4
 
 
 class StateReader:
-    def __init__(self, register: RootRegister, blobs: BlobClient) -> None:
+    def __init__(self, register: RootRegister, blobs: BlobClient, metadata: MetadataStore) -> None:
+        self._metadata = metadata
         self._register = register
         self._blobs = blobs
         self._prefetches = TaskSet()
@@ -46,14 +52,33 @@ class StateReader:
         }
 
     async def read_record(self, digest: Digest, record_type: type[Record]) -> Record:
-        try:
-            record: Record = await self._records[record_type].get_result(
-                digest, lambda: self._blobs.get_record(digest, record_type, READ_TIMEOUT)
-            )
-        except NotFoundError as error:
-            # The user's model or job may well exist, so this must not become a 404.
-            raise UnavailableError(f"no server has {record_type.__name__} {digest}") from error
+        """Never raises NotFoundError, because the user's model or job may well exist."""
+        with contextlib.suppress(MissingBlobError):
+            return await self._read_cached_record(digest, record_type)
+        message = f"no server has {record_type.__name__} {digest}"
+        if record_type is not Root and await self._is_record_expected(digest, record_type):
+            with contextlib.suppress(MissingBlobError):  # A repair may have been moving it.
+                return await self._read_cached_record(digest, record_type)
+            if await self._is_record_expected(digest, record_type):
+                raise LostRecordError(message)
+        raise UnavailableError(message)
+
+    async def _read_cached_record(self, digest: Digest, record_type: type[Record]) -> Record:
+        record: Record = await self._records[record_type].get_result(
+            digest, lambda: self._blobs.get_record(digest, record_type, READ_TIMEOUT)
+        )
         return record
+
+    async def _is_record_expected(self, digest: Digest, record_type: type[Record]) -> bool:
+        """Return whether the latest root references digest, and this node knows all servers."""
+        root = await self.read_root()
+        references = list_references(root)
+        if record_type is RoundHistory:
+            references |= list_references(JobArchive(await self.read_archived_jobs(root)))
+        registered = await list_registered_nodes(self._metadata, "server")
+        server_ids = {node.node_id for node in registered} | {item[0] for item in root.servers}
+        known_ids = {server.node_id for server in self._blobs.server_set.servers}
+        return digest in references and server_ids <= known_ids
 
     async def read_root_at(self, pointer: RootPointer) -> Root:
         return Root() if pointer.digest is None else await self.read_record(pointer.digest, Root)
@@ -68,9 +93,21 @@ class StateReader:
     async def read_dataset(self, root: Root, name: str) -> Dataset:
         if name not in root.datasets:
             raise NotFoundError(f"dataset {name!r} does not exist")
-        return await self.read_record(root.datasets[name], Dataset)
+        try:
+            return await self.read_record(root.datasets[name], Dataset)
+        except LostRecordError as error:
+            raise LostRecordError(
+                f"dataset {name!r} is lost ({error}): restore the servers' disks, or run "
+                f"`dualgap dataset delete {name}` and import its files again"
+            ) from error
 
     async def read_archived_jobs(self, root: Root) -> tuple[Job, ...]:
+        """Return none if the archive is lost."""
+        with contextlib.suppress(LostRecordError):
+            return await self.require_archived_jobs(root)
+        return ()
+
+    async def require_archived_jobs(self, root: Root) -> tuple[Job, ...]:
         if root.job_archive is None:
             return ()
         return (await self.read_record(root.job_archive, JobArchive)).jobs
@@ -84,12 +121,16 @@ class StateReader:
     async def read_job(self, root: Root, job_id: str) -> Job:
         if job := await self.find_job(root, job_id):
             return job
+        for job in await self.require_archived_jobs(root):  # A lost archive may have had it.
+            if job.options.job_id == job_id:
+                return job
         raise NotFoundError(f"job {job_id!r} does not exist")
 
     async def read_rounds(self, job: Job, after_round: int = 0) -> tuple[RoundRecord, ...]:
         rounds = job.recent_rounds
         if job.history is not None and after_round < job.round_count - len(rounds):
-            rounds = (await self.read_record(job.history, RoundHistory)).rounds + rounds
+            with contextlib.suppress(LostRecordError):
+                rounds = (await self.read_record(job.history, RoundHistory)).rounds + rounds
         return tuple(record for record in rounds if record.round > after_round)
 
     async def get_version(self, request: GetVersion) -> Version:
@@ -107,8 +148,14 @@ class StateReader:
 
     async def list_datasets(self, request: ListDatasets) -> dict[str, Dataset]:
         root = await self.read_root()
-        datasets = await gather_results(self.read_dataset(root, name) for name in root.datasets)
-        return dict(zip(root.datasets, datasets, strict=True))
+
+        async def read_dataset(name: str) -> Dataset:
+            with contextlib.suppress(LostRecordError):
+                return await self.read_dataset(root, name)
+            return Dataset(FeatureSpecification(), ())
+
+        names = [name for name in root.datasets if name.startswith(request.prefix)]
+        return dict(zip(names, await gather_results(map(read_dataset, names)), strict=True))
 
     async def list_jobs(self, request: ListJobs) -> tuple[Job, ...]:
         root = await self.read_root()

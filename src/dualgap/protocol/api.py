@@ -164,7 +164,9 @@ class AddPartitions(Change[None], frozen=True):
 
 
 class ListDatasets(Request[dict[str, Dataset]], frozen=True):
-    pass
+    """List those whose names start with prefix. Only one with a lost record has no partitions."""
+
+    prefix: str = ""
 
 
 class GetDataset(Request[Dataset], frozen=True):

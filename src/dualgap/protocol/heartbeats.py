@@ -25,6 +25,12 @@ class GetIdentity(Request[NodeIdentity], frozen=True):
     """Ask which process answers at an address."""
 
 
+class CountReachableNodes(Request[int], frozen=True):
+    """Ask a coordinator how many of nodes answer its calls."""
+
+    nodes: tuple[NodeIdentity, ...]
+
+
 class NodeLoad(msgspec.Struct, frozen=True):
     free_byte_count: int = 0
     is_writable: bool = True

@@ -98,16 +98,27 @@ class Membership:
     def list_available_nodes(self, role: Role) -> dict[str, NodeIdentity]:
         """Return the nodes that may be given work.
 
-        If most are suspended, the fault was not theirs, and suspensions are ignored.
+        If most are suspended, the fault was not theirs, and their suspensions end. The next node
+        that fails is then suspended alone.
         """
         live = [
             member
             for member in self.list_members(role)
             if self.is_live(member) and member.identity.node_id not in self.drained_nodes
         ]
-        unsuspended = [member for member in live if not self.is_suspended(member)]
-        members = unsuspended if 2 * len(unsuspended) >= len(live) else live
-        return {member.identity.node_id: member.identity for member in members}
+        suspended = list(filter(self.is_suspended, live))
+        if 2 * len(suspended) > len(live):
+            for member in suspended:
+                member.suspended_until = -math.inf
+        return {
+            item.identity.node_id: item.identity for item in live if not self.is_suspended(item)
+        }
+
+    def has_recent_heartbeat(self, node_id: str) -> bool:
+        member = self.members.get(node_id)
+        return (
+            member is not None and member.sent_byte_count is not None and self._is_reachable(member)
+        )
 
     def is_majority_unreachable(self, role: Role) -> bool:
         members = [

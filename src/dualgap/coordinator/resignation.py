@@ -1,0 +1,120 @@
+"""Ends the term of a leader that is drained, or that reaches fewer nodes than a successor would."""
+
+import asyncio
+import contextlib
+import random
+from collections import Counter
+from collections.abc import Sequence
+
+from dualgap.concurrency import gather_results
+from dualgap.coordinator.term import Term
+from dualgap.errors import UnavailableError
+from dualgap.node.context import NodeContext
+from dualgap.node.leader_link import list_registered_nodes
+from dualgap.protocol.api import Role
+from dualgap.protocol.heartbeats import CountReachableNodes, GetIdentity, NodeIdentity
+
+CHECK_INTERVAL = 1.0
+PROBE_TIMEOUT = 0.5
+MAX_PROBED_NODE_COUNT = 16
+MAX_PROBE_FAILURE_COUNT = 3
+# A leader does not resign earlier than this, which gives all nodes time to find it.
+MIN_TERM_SECONDS = 5.0
+# Replaces MIN_TERM_SECONDS if the last resignation did not help, and no better successor is known.
+# Garbage collection needs a term of this length.
+REPEATED_TERM_SECONDS = 60.0
+
+
+class ResignationMonitor:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        # Whether this coordinator has resigned since it last reached most nodes as the leader.
+        self._has_resigned = False
+        self._probe_failure_counts = Counter[Role]()
+        self._random = random.Random(context.node_id)
+        context.router.add_handler(
+            CountReachableNodes, lambda request: self._count_reachable_nodes(request.nodes)
+        )
+
+    async def monitor_term(self, term: Term) -> None:
+        """Raise UnavailableError when the leader must resign."""
+        self._probe_failure_counts.clear()
+        reason = None
+        while reason is None:
+            previous_heads = _list_job_heads(term)
+            await asyncio.sleep(CHECK_INTERVAL)
+            if term.membership.time >= MIN_TERM_SECONDS:
+                with contextlib.suppress(UnavailableError):
+                    reason = await self._find_reason(term, _list_job_heads(term) != previous_heads)
+        self._has_resigned = True
+        raise UnavailableError(f"resigning because {reason}")
+
+    async def _find_reason(self, term: Term, has_progress: bool) -> str | None:
+        is_drained = self._context.node_id in term.membership.drained_nodes
+        if is_drained and await self._count_reachable_nodes(await self._list_successors(term)):
+            return "this coordinator is drained"
+        roles: list[Role] = ["server", "worker"] if _list_job_heads(term) else ["server"]
+        is_healthy = True
+        for role in roles:
+            nodes = self._sample_nodes(term, role)
+            if (count := await self._measure_outage(term, role, nodes, has_progress)) is not None:
+                is_healthy = False
+                if await self._has_better_successor(term, nodes, count):
+                    return f"most {role}s are unreachable"
+        self._has_resigned &= not is_healthy
+        return None
+
+    def _sample_nodes(self, term: Term, role: Role) -> list[NodeIdentity]:
+        nodes = [node for node in term.registry.list_undrained_nodes(role) if node.address]
+        return self._random.sample(nodes, min(len(nodes), MAX_PROBED_NODE_COUNT))
+
+    async def _measure_outage(
+        self, term: Term, role: Role, nodes: list[NodeIdentity], has_progress: bool
+    ) -> int | None:
+        """If most nodes of role are unreachable in either direction, count the others in nodes."""
+        membership = term.membership
+        live_ids = set(filter(membership.has_recent_heartbeat, membership.members))
+        live = [node for node in nodes if node.node_id in live_ids]
+        role_ids = (member.identity.node_id for member in membership.list_members(role))
+        if live_ids.isdisjoint(role_ids) or membership.is_majority_unreachable(role):
+            return len(live)
+        count = len(live) if has_progress else await self._count_reachable_nodes(live)
+        failure_counts = self._probe_failure_counts
+        failure_counts[role] = failure_counts[role] + 1 if 2 * count < len(live) else 0
+        return count if failure_counts[role] >= MAX_PROBE_FAILURE_COUNT else None
+
+    async def _has_better_successor(
+        self, term: Term, nodes: list[NodeIdentity], reachable_count: int
+    ) -> bool:
+        """A successor may be better if it does not answer, or if there are no nodes to probe."""
+
+        async def query_successor(successor: NodeIdentity) -> int | None:
+            with contextlib.suppress(UnavailableError):
+                request, network = CountReachableNodes(tuple(nodes)), self._context.network
+                return await network.call(successor.address, request, 2 * PROBE_TIMEOUT)
+            return None
+
+        may_speculate = not self._has_resigned or term.membership.time > REPEATED_TERM_SECONDS
+        counts = await gather_results(map(query_successor, await self._list_successors(term)))
+        return any(
+            may_speculate if count is None or not nodes else count > reachable_count
+            for count in counts
+        )
+
+    async def _list_successors(self, term: Term) -> list[NodeIdentity]:
+        excluded_ids = (self._context.node_id, *term.membership.drained_nodes)
+        coordinators = await list_registered_nodes(self._context.metadata, "coordinator")
+        return [node for node in coordinators if node.node_id not in excluded_ids]
+
+    async def _count_reachable_nodes(self, nodes: Sequence[NodeIdentity]) -> int:
+        async def probe_node(node: NodeIdentity) -> bool:
+            with contextlib.suppress(UnavailableError):
+                reply = await self._context.network.call(node.address, GetIdentity(), PROBE_TIMEOUT)
+                return reply.node_id == node.node_id
+            return False
+
+        return sum(await gather_results(map(probe_node, nodes)))
+
+
+def _list_job_heads(term: Term) -> list[str]:
+    return [job.head for job in term.writer.root.jobs if job.is_active]
