@@ -162,6 +162,22 @@ def test_members_of_two_histories_with_equal_member_ids_converge(tmp_path):
     asyncio.run(run_test())
 
 
+def test_members_recover_if_a_voter_is_erased_while_a_learner_starts(tmp_path):
+    async def run_test():
+        async with EtcdCluster(tmp_path) as cluster:
+            await wait_for_one_store(cluster)
+            await cluster.kill_members(0)
+            with (tmp_path / "log").open("w") as log_file:
+                cluster.start_members(0, stderr=log_file)
+            async with asyncio.timeout(90):
+                while "etcd_started" not in (tmp_path / "log").read_text():
+                    await asyncio.sleep(0.005)
+            await restart_members(cluster, {1: "empty"})
+            await wait_for_one_store(cluster)
+
+    asyncio.run(run_test())
+
+
 def test_stopped_learner_is_removed_beside_three_voters(tmp_path):
     async def run_test():
         cluster = EtcdCluster(tmp_path, member_count=5)

@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections.abc import Callable
 
-from dualgap.concurrency import gather_results, get_loop_time, start_shared_task
+from dualgap.concurrency import await_with_check, gather_results, get_loop_time, start_shared_task
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import LeaderLink
@@ -33,6 +33,8 @@ from dualgap.worker.shard_exchange import ShardExchange
 
 # An idle worker keeps its rows in memory for this long, which covers retraining every few hours.
 ROW_RETENTION_SECONDS = 12 * 3600.0
+# Loads run one at a time. A preload is cancelled once the load of a job has taken this long.
+MAX_PRELOAD_WAIT_SECONDS = 1.0
 
 
 class Worker:
@@ -51,6 +53,7 @@ class Worker:
         self._tasks = TaskSet()
         self._retention_seconds = ROW_RETENTION_SECONDS if caches_blocks else 0.0
         self._use_time = 0.0
+        self._load_start_times: list[float] = []
         self._load_id: AttemptId = (0, 0)
         self._attempt_id: AttemptId = (0, 0)
         self._attempt: asyncio.Task[WorkerResult | TransferFailure] | None = None
@@ -107,8 +110,16 @@ class Worker:
         return self._use_time
 
     async def _load_blocks(self, request: LoadBlocks) -> LoadReport:
-        """A job's first load lists all its blocks that are in memory, so it releases the others."""
         start_time = await self._start_load()
+        self._load_start_times.append(start_time)
+        try:
+            job = await self._open_job(request)
+            return LoadReport(await job.load_blocks(request), get_loop_time() - start_time)
+        finally:
+            self._load_start_times.remove(start_time)
+
+    async def _open_job(self, request: LoadBlocks) -> WorkerJob:
+        """A job's first load lists all its blocks that are in memory, so it releases the others."""
         async with self._job_lock:
             if self._job is None or self._job.plan != request.plan:
                 if request.attempt_id < self._load_id:
@@ -126,16 +137,25 @@ class Worker:
                     request.plan,
                     request.problem,
                 )
-            self._load_id, job = max(self._load_id, request.attempt_id), self._job
-        return LoadReport(await job.load_blocks(request), get_loop_time() - start_time)
+            self._load_id = max(self._load_id, request.attempt_id)
+            return self._job
 
     async def _preload_blocks(self, request: PreloadBlocks) -> LoadReport:
+        def require_no_waiting_job() -> None:
+            start_time = min(self._load_start_times, default=math.inf)
+            if get_loop_time() - start_time > MAX_PRELOAD_WAIT_SECONDS:
+                raise UnavailableError("the preload was cancelled for the load of a job")
+
         start_time = await self._start_load()
         async with self._job_lock:
             # A job that has no rows here yet has already fixed their layout.
             if self._job is None:
                 await self._store.propose_layout(request.dense_features)
-        byte_count = await self._store.preload_rows(request.blocks)
+        byte_count = await await_with_check(
+            self._store.preload_rows(request.blocks),
+            require_no_waiting_job,
+            MAX_PRELOAD_WAIT_SECONDS / 4,
+        )
         return LoadReport(byte_count, get_loop_time() - start_time)
 
     async def _revise_attempt(self, request: ReviseAttempt) -> None:
