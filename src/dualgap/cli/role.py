@@ -117,6 +117,7 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         peer_ports=arguments.peer_ports,
         ready_port=arguments.ready_port,
         thread_count=arguments.threads or count_cores(),
+        is_insecure=arguments.insecure,
     )
 
 

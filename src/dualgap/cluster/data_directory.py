@@ -2,8 +2,9 @@
 
 import fcntl
 import re
+import stat
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -28,13 +29,27 @@ class _NodeRecord(VersionedRecord):
     member_address: str | None = None
 
 
-def open_lock_file(directory: Path) -> BinaryIO:
+def open_lock_file(directory: Path, name: str = LOCK_FILE) -> BinaryIO:
     """Create directory if necessary, readable only by this user, and open its lock file."""
     try:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        return (directory / LOCK_FILE).open("ab")
+        return (directory / name).open("ab")
     except OSError as error:
         raise InvalidInputError(f"cannot write to {directory}: {error.strerror}") from error
+
+
+def restrict_directory(directory: Path) -> None:
+    """Revoke the access of other users. A volume of another owner may keep that of its group."""
+    mode = directory.stat().st_mode
+    if not mode & stat.S_ISVTX:  # Other programs depend on the mode of a directory such as /tmp.
+        with suppress(OSError):
+            directory.chmod(stat.S_IMODE(mode) & ~(stat.S_IRWXG | stat.S_IRWXO))
+            return
+    if mode & stat.S_IRWXO:
+        raise InvalidInputError(
+            f"all users have access to {directory} (mode={stat.S_IMODE(mode):04o}): use a "
+            "subdirectory of it, or have its owner run `chmod o-rwx` on it"
+        )
 
 
 @contextmanager
@@ -44,6 +59,7 @@ def open_data_directory(settings: NodeSettings) -> Iterator[str]:
     if settings.node_id is not None and not re.fullmatch(_NODE_ID_PATTERN, settings.node_id):
         raise InvalidInputError(f"--node-id {settings.node_id!r} does not match {_NODE_ID_PATTERN}")
     with open_lock_file(directory) as lock_file:
+        restrict_directory(directory)
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:

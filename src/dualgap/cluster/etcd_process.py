@@ -12,12 +12,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from dualgap.cluster.guarded_directory import create_temporary_directory
 from dualgap.cluster.processes import kill_on_parent_exit
 from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.etcd_gateway import GATEWAY_HOST
 from dualgap.consensus.metadata import MAX_VOTER_COUNT, MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError
 from dualgap.transport.addresses import format_address, parse_address
+from dualgap.transport.owner_proxy import run_owner_proxy
 from dualgap.transport.tls import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
 
 # 3.4 is no longer maintained, and is accepted for existing clusters.
@@ -25,6 +27,8 @@ SUPPORTED_MINOR_VERSIONS = range(4, 8)
 _VERSION_ADVICE = "install etcd 3.5 to 3.7 (Debian: etcd-server)"
 # Far enough from the client port for members that share a host.
 READY_PORT_OFFSET = 50
+# etcd requires that the name of a Unix socket has the form HOST:PORT.
+CLIENT_SOCKET, PEER_SOCKET = "client:0", "peer:0"
 
 
 @dataclass(frozen=True)
@@ -92,7 +96,7 @@ class EtcdSettings(NodeSettings):
 def _find_executable() -> str:
     if (path := shutil.which("etcd")) is None:
         raise InvalidInputError(f"etcd is not on PATH: {_VERSION_ADVICE}")
-    return path
+    return os.path.abspath(path)
 
 
 def parse_minor_version(text: str) -> int | None:
@@ -148,6 +152,9 @@ def _build_command(settings: EtcdSettings, existing_peer_urls: Sequence[str]) ->
         "logger": "zap",
         "log-level": "error",
     }
+    if settings.is_owner_only:
+        options["listen-client-urls"] = f"unix://{CLIENT_SOCKET}"
+        options["listen-peer-urls"] = f"unix://{PEER_SOCKET}"
     if settings.tls_directory is not None:
         stage = "experimental-" if read_minor_version() < 6 else ""
         options[f"{stage}peer-skip-client-san-verification"] = "true"
@@ -166,6 +173,24 @@ def _build_environment() -> dict[str, str]:
 
 
 @contextlib.contextmanager
+def _forward_ports(settings: EtcdSettings) -> Iterator[Path | None]:
+    """Listen in place of etcd, which cannot check user ids, and yield its sockets' directory.
+
+    That is not the data directory, because many programs fail to copy a socket.
+    """
+    if not settings.is_owner_only:
+        yield None
+        return
+    host, port = settings.resolve_listen_address()
+    with (
+        create_temporary_directory() as directory,
+        run_owner_proxy(format_address(host, port), directory / CLIENT_SOCKET),
+        run_owner_proxy(format_address(host, settings.peer_port), directory / PEER_SOCKET),
+    ):
+        yield directory
+
+
+@contextlib.contextmanager
 def run_etcd(
     settings: EtcdSettings, existing_peer_urls: Sequence[str]
 ) -> Iterator[subprocess.Popen[bytes]]:
@@ -173,12 +198,16 @@ def run_etcd(
 
     existing_peer_urls are the members of the cluster to join, or empty for any other start.
     """
-    with subprocess.Popen(
-        _build_command(settings, existing_peer_urls),
-        stdin=subprocess.DEVNULL,
-        env=_build_environment(),
-        preexec_fn=functools.partial(kill_on_parent_exit, os.getpid()),
-    ) as process:
+    with (
+        _forward_ports(settings) as socket_directory,
+        subprocess.Popen(
+            _build_command(settings, existing_peer_urls),
+            stdin=subprocess.DEVNULL,
+            cwd=socket_directory,
+            env=_build_environment(),
+            preexec_fn=functools.partial(kill_on_parent_exit, os.getpid()),
+        ) as process,
+    ):
         try:
             yield process
         finally:

@@ -11,18 +11,22 @@ import socket
 import threading
 
 from dualgap.cluster.child_processes import ChildProcess, start_module
-from dualgap.data.locations import AnyLocation
+from dualgap.data.locations import AnyLocation, parse_location
 
 SOCKET_BUFFER_BYTES = 2**22
 
 
 class ForkServer:
-    """Runs parser_process.py from its first use until this process exits."""
+    """Runs parser_process.py from its first use until this process exits.
+
+    A change of os.environ replaces the server, because libraries read variables when they load.
+    """
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._control: socket.socket | None = None
         self._process: ChildProcess | None = None
+        self._environment: dict[str, str] = {}
 
     def start_process(self, sample_path: AnyLocation | None = None) -> socket.socket:
         """Return the control socket, without waiting until the server has loaded its code.
@@ -34,8 +38,12 @@ class ForkServer:
                 self._process.wait()
                 self._control.close()
                 self._control = None
+            if self._control and self._environment != dict(os.environ):
+                self._control.close()  # Its parsers continue until their own sockets close.
+                self._control = None
             if self._control is None:
-                arguments = [] if sample_path is None else [str(sample_path)]
+                self._environment = dict(os.environ)
+                arguments = [] if sample_path is None else [str(parse_location(sample_path))]
                 control, remote = socket.socketpair()
                 with remote, open(os.devnull, "wb") as null_file:
                     streams = remote.fileno(), null_file.fileno(), None
@@ -49,7 +57,7 @@ class ForkServer:
     def fork_parser(self) -> socket.socket:
         connection, remote = socket.socketpair()
         connection.setblocking(False)
-        with remote:
+        with remote, self._lock:
             remote.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
             socket.send_fds(self.start_process(), [b"\0"], [remote.fileno()])
         return connection

@@ -30,9 +30,13 @@ from dualgap.cluster.layout import (
     read_layout,
     write_layout,
 )
-from dualgap.cluster.node_process import load_role, raise_open_file_limit, run_node
+from dualgap.cluster.node_process import load_role, run_node
 from dualgap.cluster.ports import PortReservations
-from dualgap.cluster.process_setup import discard_stream, exclude_unused_modules
+from dualgap.cluster.process_setup import (
+    discard_stream,
+    exclude_unused_modules,
+    raise_open_file_limit,
+)
 from dualgap.cluster.processes import (
     identify_process,
     is_process_running,
@@ -112,7 +116,8 @@ def _create_settings(directory: Path, layout: Layout, nodes: list[NodeEntry]) ->
             metadata_endpoints=endpoints,
             core_count=core_counts[node.role],
             node_id=node.node_id,
-            tls_directory=Path(layout.tls_directory) if layout.tls_directory else None,
+            tls_directory=layout.get_tls_directory(node.role),
+            has_plaintext_metadata=layout.has_plaintext_metadata,
             import_directory=layout.import_directory,
             peer_ports=tuple(member.ports[1] for member in members),
             ready_port=node.ports[-1],

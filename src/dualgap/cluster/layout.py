@@ -3,13 +3,13 @@
 import fcntl
 import math
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import get_args
 
 import msgspec
 
-from dualgap.cluster.data_directory import open_lock_file
+from dualgap.cluster.data_directory import LOCK_FILE, open_lock_file
 from dualgap.cluster.ports import LOOPBACK_HOST
 from dualgap.cluster.processes import ProcessIdentity
 from dualgap.cluster.settings import NodeRole
@@ -23,6 +23,7 @@ from dualgap.data.parallel import count_cores
 from dualgap.errors import ConflictError, InvalidInputError, NotFoundError
 
 LAYOUT_FILE = "cluster.json"
+START_LOCK_FILE = "start-lock"
 LOG_DIRECTORY = "logs"
 METADATA_KINDS = ("sqlite", "etcd")
 MAX_NODES_PER_ROLE = 2000
@@ -42,7 +43,10 @@ class NodeEntry(msgspec.Struct):
 
 
 class Layout(VersionedRecord):
-    """When owner exits, the nodes are killed, and the directory is deleted if is_temporary."""
+    """When owner exits, the nodes are killed, and the directory is deleted if is_temporary.
+
+    has_plaintext_metadata is True if tls_directory was added after etcd had stored http peer URLs.
+    """
 
     metadata: str
     nodes: list[NodeEntry]
@@ -53,6 +57,7 @@ class Layout(VersionedRecord):
     directory_inode: int | None = None
     directory_uri: str | None = None
     thread_count: int | None = None
+    has_plaintext_metadata: bool = False
 
     def list_nodes(self, role: NodeRole) -> list[NodeEntry]:
         return [node for node in self.nodes if node.role == role]
@@ -62,8 +67,12 @@ class Layout(VersionedRecord):
         share = max(1, count_cores() // len(self.list_nodes(role)))
         return self.thread_count or share if role == "worker" else share
 
+    def get_tls_directory(self, role: NodeRole) -> Path | None:
+        is_plaintext = role == "metadata" and self.has_plaintext_metadata
+        return Path(self.tls_directory) if self.tls_directory and not is_plaintext else None
+
     def format_url(self, node: NodeEntry, port_index: int = 0) -> str:
-        scheme = "https" if self.tls_directory else "http"
+        scheme = "https" if self.get_tls_directory(node.role) else "http"
         return f"{scheme}://{LOOPBACK_HOST}:{node.ports[port_index]}"
 
 
@@ -92,10 +101,19 @@ def read_layout(directory: Path) -> Layout:
     return layout
 
 
-@contextmanager
-def lock_layout(directory: Path) -> Iterator[None]:
+def lock_layout(directory: Path) -> AbstractContextManager[None]:
     """Serialize every operation that changes the layout, or starts or kills its processes."""
-    with open_lock_file(directory) as lock_file:
+    return _hold_lock(directory, LOCK_FILE)
+
+
+def lock_start(directory: Path) -> AbstractContextManager[None]:
+    """Serialize whole starts, during which the launcher needs lock_layout."""
+    return _hold_lock(directory, START_LOCK_FILE)
+
+
+@contextmanager
+def _hold_lock(directory: Path, name: str) -> Iterator[None]:
+    with open_lock_file(directory, name) as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         try:
             yield

@@ -12,13 +12,15 @@ from pathlib import Path
 from typing import Self
 
 from dualgap.cluster.child_processes import start_module
-from dualgap.cluster.guarded_directory import create_guarded_directory
+from dualgap.cluster.data_directory import restrict_directory
+from dualgap.cluster.guarded_directory import create_guarded_directory, guard_directory
 from dualgap.cluster.layout import (
     LAYOUT_FILE,
     LOG_DIRECTORY,
     Layout,
     find_layout,
     lock_layout,
+    lock_start,
     plan_layout,
     read_layout,
     write_layout,
@@ -118,6 +120,8 @@ class LocalCluster:
                 {"worker": worker_count, "server": server_count, "coordinator": coordinator_count},
             )
             if tls_directory is not None:
+                if previous is not None and not previous.tls_directory:
+                    layout.has_plaintext_metadata = layout.metadata == "etcd"
                 layout.tls_directory = str(tls_directory.resolve())
             layout.import_directory = import_location or layout.import_directory
             layout.thread_count = thread_count or layout.thread_count
@@ -133,19 +137,23 @@ class LocalCluster:
             guard.close()  # The launcher deletes a temporary directory from now on.
             on_launch()
 
-        with lock_layout(cluster.directory):
-            previous = find_layout(cluster.directory)
-            layout = create_layout(previous)
-            was_running = previous is not None and _retire_layout(previous, layout)
-            write_layout(cluster.directory, layout)
-        try:
-            cluster._launch_nodes([node.node_id for node in layout.nodes], release_guard)
-            cluster.wait_until_ready()
-        except BaseException:
-            guard.close()
-            if not was_running:
-                cluster.stop()
-            raise
+        with lock_start(cluster.directory):
+            restrict_directory(cluster.directory)
+            with lock_layout(cluster.directory):
+                previous = find_layout(cluster.directory)
+                layout = create_layout(previous)
+                was_running = previous is not None and _retire_layout(previous, layout)
+                write_layout(cluster.directory, layout)
+            try:
+                cluster._launch_nodes([node.node_id for node in layout.nodes], release_guard)
+                cluster.wait_until_ready()
+            except BaseException:
+                guard.close()
+                if not was_running:
+                    cluster.stop()
+                    if previous is not None:
+                        cluster._restore_options(previous)
+                raise
         return cluster
 
     def __enter__(self) -> Self:
@@ -250,16 +258,25 @@ class LocalCluster:
         """Kill every node. Nothing needs flushing: acknowledged data is already durable."""
         if not (self.directory / LAYOUT_FILE).exists():
             return
-        with lock_layout(self.directory):
-            layout = read_layout(self.directory)
-            with contextlib.ExitStack() as deletions:
+        with contextlib.ExitStack() as guard:
+            with lock_layout(self.directory), contextlib.ExitStack() as deletions:
+                layout = read_layout(self.directory)
+                if layout.is_temporary:  # The launcher exits with the nodes, and deletes nothing.
+                    guard.enter_context(guard_directory(self.directory))
                 # Releasing the cached pages of the blobs takes as long as the exit of the nodes.
                 for server in layout.list_nodes("server") if layout.is_temporary else ():
                     command = ["rm", "-rf", str(self.directory / server.node_id)]
                     deletions.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
                 kill_process_groups(node.process for node in layout.nodes)
-        if layout.is_temporary:
-            shutil.rmtree(self.directory)
+            if layout.is_temporary:
+                shutil.rmtree(self.directory)
+
+    def _restore_options(self, previous: Layout) -> None:
+        """Undo a failed start. Added servers and etcd members remain, because they may vote."""
+        with lock_layout(self.directory):
+            nodes = [node for node in read_layout(self.directory).nodes if node.role != "worker"]
+            previous.nodes = nodes + previous.list_nodes("worker")
+            write_layout(self.directory, previous)
 
     def _launch_nodes(
         self, node_ids: Iterable[str], on_launch: Callable[[], None] = lambda: None

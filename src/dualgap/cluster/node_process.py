@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import resource
 import signal
 from collections.abc import Awaitable, Callable
 from functools import cache
@@ -13,7 +12,11 @@ import uvloop
 
 from dualgap.cluster.data_directory import open_data_directory
 from dualgap.cluster.logs import configure_logging
-from dualgap.cluster.process_setup import configure_allocator, freeze_new_objects
+from dualgap.cluster.process_setup import (
+    configure_allocator,
+    freeze_new_objects,
+    raise_open_file_limit,
+)
 from dualgap.cluster.settings import NodeSettings
 from dualgap.transport.calls import prepare_decoders
 
@@ -23,13 +26,6 @@ SHUTDOWN_TIMEOUT_SECONDS = 10
 MAX_REUSED_ARRAY_BYTES = 2**30
 MAX_FREE_HEAP_BYTES = 2**30
 RoleFunction = Callable[[NodeSettings, str, Callable[[], None]], Awaitable[None]]
-
-
-def raise_open_file_limit() -> None:
-    """A server holds a connection from every worker, and the usual soft limit is 1,024."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    soft_limit = 10_240 if hard_limit == resource.RLIM_INFINITY else hard_limit
-    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
 @cache

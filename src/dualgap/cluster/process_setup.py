@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import gc
 import os
+import resource
 import sys
 from collections.abc import Iterator
 from typing import TextIO
@@ -26,6 +27,13 @@ def configure_allocator(
         libc.mallopt(M_MMAP_THRESHOLD, max_reused_bytes)
         libc.mallopt(M_TRIM_THRESHOLD, max_free_bytes)
         libc.mallopt(M_ARENA_MAX, arena_count)
+
+
+def raise_open_file_limit() -> None:
+    """A node or client may have a connection to every node, and the usual soft limit is 1,024."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    soft_limit = 10_240 if hard_limit == resource.RLIM_INFINITY else hard_limit
+    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
 def discard_stream(stream: TextIO) -> None:

@@ -2,11 +2,13 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import signal
 import sys
 import time
 from collections.abc import Iterable
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -20,10 +22,19 @@ _PR_SET_PDEATHSIG = 1
 
 
 class ProcessIdentity(msgspec.Struct, frozen=True):
-    """start_ticks counts hundredths of a second from boot, so setting the clock leaves it valid."""
+    """start_ticks counts hundredths of a second from boot, so setting the clock leaves it valid.
+
+    boot_id is None in the layouts of releases before 0.3.0.
+    """
 
     pid: int
     start_ticks: int
+    boot_id: str | None = None
+
+
+@functools.cache
+def _read_boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 def identify_process(pid: int) -> ProcessIdentity | None:
@@ -33,14 +44,18 @@ def identify_process(pid: int) -> ProcessIdentity | None:
         # The main thread becomes a zombie while other threads may still hold the descriptors.
         if process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1:
             return None
-        return ProcessIdentity(pid, round(100 * (process.create_time() - boot_time)))
+        return ProcessIdentity(
+            pid, round(100 * (process.create_time() - boot_time)), _read_boot_id()
+        )
     except psutil.NoSuchProcess:
         return None
 
 
 def is_process_running(process: ProcessIdentity | None) -> bool:
     """A paused process counts as running."""
-    return process is not None and identify_process(process.pid) == process
+    if process is None or (current := identify_process(process.pid)) is None:
+        return False
+    return current.start_ticks == process.start_ticks and process.boot_id in (None, current.boot_id)
 
 
 def kill_process_groups(leaders: Iterable[ProcessIdentity | None]) -> None:

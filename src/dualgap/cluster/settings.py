@@ -1,6 +1,5 @@
 """What a node process is started with."""
 
-import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -19,8 +18,6 @@ NODE_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
     # Arrow's own allocator returns freed pages, and faulting them in is a tenth of an import.
     "ARROW_DEFAULT_MEMORY_POOL": "system",
-    # Nodes trust only the cluster's authorities, and aiohttp would parse the system's bundle.
-    "SSL_CERT_FILE": os.devnull,
 }
 
 
@@ -37,6 +34,7 @@ class NodeSettings:
     peer_ports are the Raft ports of the etcd members, in the order of metadata_endpoints.
     ready_port serves a metadata node's /v1/ready, because etcd has the port of listen.
     caches_blocks is False in a temporary cluster, whose workers share the servers' disk.
+    has_plaintext_metadata is True if tls_directory does not apply to the connections to etcd.
     """
 
     role: NodeRole
@@ -53,6 +51,13 @@ class NodeSettings:
     ready_port: int | None = None
     caches_blocks: bool = True
     thread_count: int = 1
+    is_insecure: bool = False
+    has_plaintext_metadata: bool = False
+
+    @property
+    def is_owner_only(self) -> bool:
+        """Whether the node refuses the other users of its machine."""
+        return self.tls_directory is None and not self.is_insecure
 
 
 def validate_thread_count(thread_count: int | None) -> None:

@@ -50,7 +50,8 @@ async def serve_role(
     tls = load_tls(settings.tls_directory) if settings.tls_directory else None
     async with AsyncExitStack() as stack:
         listening_socket = stack.enter_context(bind_socket(settings.listen))
-        metadata = open_metadata_store(settings.metadata_endpoints, tls.client if tls else None)
+        metadata_tls = tls.client if tls and not settings.has_plaintext_metadata else None
+        metadata = open_metadata_store(settings.metadata_endpoints, metadata_tls)
         stack.push_async_callback(metadata.close)
         network, router = TcpNetwork(tls), Router()
         stack.push_async_callback(network.close)
@@ -73,7 +74,9 @@ async def serve_role(
         check = (CheckReadiness.__name__, msgspec.msgpack.encode(CheckReadiness()), Access.READER)
         add_ready_route(application, lambda: router.dispatch_request(*check))
         create_http_protocol = await stack.enter_async_context(run_application(application))
-        async with open_listener(listening_socket, network, router, create_http_protocol):
+        async with open_listener(
+            listening_socket, network, router, create_http_protocol, settings.is_owner_only
+        ):
             report_ready()
             with TaskSet() as tasks:
                 if tls:

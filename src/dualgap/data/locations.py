@@ -121,7 +121,7 @@ class RemotePath:
         return list(file_system.get_file_info(FileSelector(path)))
 
     def _locate(self) -> tuple[Any, str]:
-        file_system, root = _open_file_system(f"{self.origin}/{self.query}")
+        file_system, root = _open_file_system(self.origin, self.query, tuple(os.environ.items()))
         return file_system, root.rstrip("/") + str(self.path)
 
 
@@ -185,9 +185,15 @@ def sort_naturally(items: Iterable[Item], get_name: Callable[[Item], str]) -> li
     return sorted(items, key=compute_key)
 
 
-@functools.cache
-def _open_file_system(uri: str) -> tuple[Any, str]:
+@functools.lru_cache
+def _open_file_system(
+    origin: str, query: str, environment: tuple[tuple[str, str], ...]
+) -> tuple[Any, str]:
+    """environment is a cache key, because a file system keeps its endpoint and credentials."""
     from pyarrow.fs import FileSystem
 
-    file_system, root = FileSystem.from_uri(uri)
+    try:
+        file_system, root = FileSystem.from_uri(f"{origin}/{query}")
+    except ValueError as error:  # pyarrow quotes the URI.
+        raise InvalidInputError(str(error).replace(query, "")) from None
     return file_system, root

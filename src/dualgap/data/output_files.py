@@ -1,8 +1,10 @@
 """Atomic and durable replacement of files."""
 
 import contextlib
+import functools
 import os
 import secrets
+import stat
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -22,7 +24,7 @@ def open_output(path: Path) -> Iterator[BinaryIO]:
         # Directory listings of partitions skip names that start with a period.
         temporary_path = target.with_name(f".dualgap-{secrets.token_hex(8)}.tmp")
         try:
-            with temporary_path.open("xb") as stream:
+            with _create_replacement(temporary_path, target) as stream:
                 yield stream
                 stream.flush()
                 os.fsync(stream.fileno())
@@ -33,6 +35,24 @@ def open_output(path: Path) -> Iterator[BinaryIO]:
             temporary_path.unlink(missing_ok=True)
     except OSError as error:
         raise InvalidInputError(f"{path}: cannot write: {error.strerror or error}") from error
+
+
+@contextlib.contextmanager
+def _create_replacement(path: Path, target: Path) -> Iterator[BinaryIO]:
+    """Create path with the mode of target if that exists and, where permitted, its ownership."""
+    status = target.stat() if target.exists() else None
+    initial_mode = 0o666 if status is None else 0o600
+    with open(path, "xb", opener=functools.partial(os.open, mode=initial_mode)) as stream:
+        if status is not None:
+            mode = stat.S_IMODE(status.st_mode) & 0o777
+            try:
+                os.fchown(stream.fileno(), -1, status.st_gid)
+            except OSError:  # A different group gets no more access than other users.
+                mode &= ~stat.S_IRWXG | (mode << 3)
+            with contextlib.suppress(OSError):  # Only root may change the owner.
+                os.fchmod(stream.fileno(), mode)
+                os.fchown(stream.fileno(), status.st_uid, -1)
+        yield stream
 
 
 def sync_directory(directory: Path) -> None:

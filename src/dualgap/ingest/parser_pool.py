@@ -14,6 +14,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from dualgap.data.locations import parse_location
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import DualgapError
 from dualgap.ingest.importer import Segment
@@ -105,9 +106,19 @@ class ParserPool:
             except BaseException as error:
                 parser.close()  # A reply may be in flight.
                 if isinstance(error, ConnectionError):
-                    raise DualgapError(f"a parser process exited during {request}") from error
+                    raise DualgapError(
+                        f"a parser process exited during {_format_request(request)}"
+                    ) from error
                 raise
             self._idle_parsers.append(parser)
+
+
+def _format_request(request: Request[Reply]) -> str:
+    """Omit the queries of URIs, which may contain tokens."""
+    assert isinstance(request, ListFiles | DescribeFiles | ParseFile)
+    paths = [request.file.name] if isinstance(request, ParseFile) else request.paths
+    names = ", ".join(str(parse_location(os.fsdecode(path))) for path in paths)
+    return f"{type(request).__name__} of {names}"
 
 
 async def _receive_bytes(connection: socket.socket, byte_count: int) -> memoryview:

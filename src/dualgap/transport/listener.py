@@ -7,18 +7,30 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import cast
 
-from dualgap.errors import InvalidInputError, UnavailableError
+import msgspec
+
+from dualgap.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dualgap.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Router
 from dualgap.transport.connection import Connection, Endpoint
-from dualgap.transport.frames import CANCEL, ERROR, MAGIC, MAX_MESSAGE_SIZE, REQUEST, FrameError
+from dualgap.transport.frames import (
+    CANCEL,
+    ERROR,
+    MAGIC,
+    MAX_MESSAGE_SIZE,
+    REQUEST,
+    FrameError,
+    encode_header,
+)
 from dualgap.transport.messages import encode_error, serve_request_in_parts
+from dualgap.transport.peer_users import find_peer_user_id, is_trusted_user
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import get_peer_access
 
 LISTEN_BACKLOG = 4096
 FIRST_BYTE_TIMEOUT_SECONDS = 60.0
+REFUSAL_TIMEOUT_SECONDS = 10.0
 MAX_READER_MESSAGE_SIZE = 1 << 20
 # Limits per connection. Beyond the first a request is refused; beyond the second the peer is not
 # reading its replies, and is disconnected.
@@ -80,6 +92,32 @@ class _IncomingConnection(Connection):
             self._transport.close()
 
 
+class _RefusedConnection(asyncio.Protocol):
+    """Answers another user's first request with an error, and discards all input unparsed."""
+
+    def __init__(self, user_id: int, is_http: bool) -> None:
+        error = PermissionDeniedError(
+            f"user id {user_id} is refused: without --tls-directory or --insecure, a node serves "
+            "only the user who started it"
+        )
+        if is_http:
+            body = msgspec.json.encode({"error": str(error), "type": type(error).__name__})
+            header = (
+                b"HTTP/1.1 403 Forbidden\r\nContent-Type: application/json\r\n"
+                b"Content-Length: %d\r\nConnection: close\r\n\r\n" % len(body)
+            )
+        else:
+            body = encode_error(error)
+            header = encode_header(ERROR, 0, len(body))
+        self._response = header + body
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        stream = cast(asyncio.Transport, transport)
+        stream.write(self._response)
+        stream.write_eof()  # Closing with unread input would reset the connection.
+        asyncio.get_running_loop().call_later(REFUSAL_TIMEOUT_SECONDS, stream.abort)
+
+
 class _ProtocolDetector(asyncio.Protocol):
     """Replaces itself with the protocol that create_protocol selects for the first bytes."""
 
@@ -132,15 +170,22 @@ async def open_listener(
     network: TcpNetwork,
     router: Router,
     create_http_protocol: Callable[[], asyncio.Protocol] | None = None,
+    is_owner_only: bool = False,
 ) -> AsyncIterator[None]:
-    """Serve router on listening_socket, with the TLS settings and byte counters of network."""
+    """Serve router on listening_socket, with the TLS settings and byte counters of network.
+
+    With is_owner_only, the connections of other users of the machine are refused.
+    """
     tasks = TaskSet()
     connections: weakref.WeakSet[_ProtocolDetector | _IncomingConnection] = weakref.WeakSet()
 
     def create_protocol(
         transport: asyncio.Transport, data: bytes
     ) -> asyncio.Protocol | _IncomingConnection | None:
-        if data[0] != MAGIC[0]:
+        is_http = data[0] != MAGIC[0]
+        if is_owner_only and not is_trusted_user(user_id := find_peer_user_id(transport)):
+            return None if user_id is None else _RefusedConnection(user_id, is_http)
+        if is_http:
             return create_http_protocol() if create_http_protocol and data[:1].isalpha() else None
         connection = _IncomingConnection(network, router, get_peer_access(transport), tasks)
         connections.add(connection)
