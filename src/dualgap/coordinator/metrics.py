@@ -62,7 +62,10 @@ GAUGE_DESCRIPTIONS = {
 
 @dataclass(frozen=True)
 class CommittedState:
-    """jobs is in submission order. last_round belongs to the job that ran most recently."""
+    """last_round belongs to the job that ran most recently.
+
+    The active jobs are in submission order, and so are the jobs of each model.
+    """
 
     root: Root
     jobs: list[Job]
@@ -101,9 +104,9 @@ async def read_if_available(read: Awaitable[Result]) -> tuple[Result | None, str
 
 async def _read_committed_state(reader: StateReader) -> CommittedState:
     root = await reader.read_root()
-    archived_jobs = await reader.read_archived_jobs(root)
-    jobs = sorted(archived_jobs + root.jobs, key=lambda job: job.submitted_at)
-    job = next((job for job in reversed(jobs) if job.round_count), None)
+    jobs = [*await reader.read_archived_jobs(root), *root.jobs]
+    started_jobs = (job for job in reversed(jobs) if job.round_count)
+    job = max(started_jobs, key=lambda job: job.round_sequence, default=None)
     rounds = await reader.read_rounds(job, job.round_count - 2) if job else ()
     # The duration of a commit is stored by the next commit.
     measured = [record for record in rounds if "commit" in record.phase_seconds]
@@ -243,10 +246,13 @@ class SnapshotGauges(Collector):
 
 
 def _find_newest_jobs(state: CommittedState) -> Mapping[str, Job]:
-    """Return each model's newest job, unless the versions that it wrote have been deleted."""
+    """Return each model's newest job, unless the model was deleted after that job ended."""
 
     def is_deleted(job: Job) -> bool:
-        model = transitions.get_model(state.root, job.options.model)
+        model = state.root.models.get(job.options.model)
+        if model is None or model.has_deleted_job:
+            return not job.is_active
+        # Releases before 0.3.0 did not set has_deleted_job.
         return not model.versions and job.first_version < model.next_version
 
     jobs = {job.options.model: job for job in state.jobs}

@@ -37,7 +37,8 @@ async def validate_candidate(term: Term, job: Job) -> None:
             current = candidates.record_holdout_loss(current, loss)
             if head is None:
                 return _publish_best_candidate(root, current, seconds, now)
-            return transitions.replace_job(root, replace(current, head=head))
+            current = replace(current, head=head, elapsed_seconds=seconds)
+            return transitions.replace_job(root, current)
 
         await term.writer.commit_change(end_candidate, stamp)
 

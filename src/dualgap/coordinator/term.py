@@ -102,9 +102,13 @@ class Term:
         return isinstance(error, UnavailableError) and not isinstance(error, InternalError)
 
     def get_elapsed_seconds(self, job: Job) -> float:
-        """Return the time since submission. It excludes time without a leader."""
+        """Return the time since submission, which is never less than the committed one.
+
+        Only the time before this term's first call for job is measured by the wall clock.
+        """
         now = self.context.get_monotonic_time()
-        return now - self.submission_times.setdefault(job.options.job_id, now - job.elapsed_seconds)
+        seconds = max(job.elapsed_seconds, self.context.get_wall_time() - job.submitted_at)
+        return now - self.submission_times.setdefault(job.options.job_id, now - seconds)
 
     async def finish_job(self, job: Job, state: JobState, reason: str) -> None:
         job_id, seconds = job.options.job_id, self.get_elapsed_seconds(job)

@@ -14,8 +14,9 @@ class NodeContext:
     """node_id is stable across restarts, and incarnation is unique to each start.
 
     address is the advertised HOST:PORT, and scheme is "http" or "https". A worker imports files
-    only from import_directory. get_wall_time only labels records for display. get_monotonic_time
-    measures durations, also in threads; the event loop's clock has a resolution of 1 ms.
+    only from import_directory. get_wall_time labels records, and gives a new leader the age of a
+    job. get_monotonic_time measures durations, also in threads; the event loop's clock has a
+    resolution of 1 ms.
     thread_count is the number of threads that the node may compute on. A worker needs fork_parser
     to read the files of import_directory.
     """

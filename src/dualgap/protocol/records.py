@@ -188,6 +188,7 @@ class Job(msgspec.Struct, frozen=True):
 
     options.gap is never None. has_default_gap is true if it was submitted as None.
     partition_digests hashes the identities that each of its datasets had at submission.
+    round_sequence is that of the root before its last round, and orders jobs without a clock.
 
     A job with candidates trains them in turn, and publishes only best_version, at its end. Until
     then it holds its datasets. is_validating means that head is a certified candidate.
@@ -212,6 +213,7 @@ class Job(msgspec.Struct, frozen=True):
     best_version: Version | None = None
     is_validating: bool = False
     partition_digests: dict[str, str] = {}
+    round_sequence: int = 0
 
     @property
     def candidate_index(self) -> int:
@@ -241,14 +243,16 @@ class JobArchive(msgspec.Struct, frozen=True):
 class ModelRecord(msgspec.Struct, frozen=True):
     """versions holds the retained versions in ascending order.
 
-    The other fields answer retries. head_origin is the MODEL:SELECTOR that the last version was
+    Two fields answer retries. head_origin is the MODEL:SELECTOR that the last version was
     promoted from, or "file" if it was loaded. last_unpinned does not retain its version's blobs.
+    has_deleted_job means that the model was deleted after its last job ended.
     """
 
     next_version: int = 1
     versions: tuple[Version, ...] = ()
     head_origin: str = ""
     last_unpinned: Version | None = None
+    has_deleted_job: bool = False
 
 
 class Root(msgspec.Struct, frozen=True):

@@ -170,6 +170,9 @@ def finish_job(
         return root
     if state == "certified" and job.candidate_index < len(job.candidates):
         return replace_job(root, replace(job, is_validating=True))
+    # The model of a job without versions gets a record too, so that it can be deleted.
+    model = job.options.model
+    root = _set_model(root, model, replace(get_model(root, model), has_deleted_job=False))
     job = replace(job, state=state, reason=reason, elapsed_seconds=elapsed_seconds)
     return replace_job(root, replace(job, datasets={}, best_version=None, is_validating=False))
 
@@ -244,6 +247,7 @@ def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: Ro
         state="running",
         head=head,
         round_count=record.round,
+        round_sequence=root.sequence,
         elapsed_seconds=record.elapsed_seconds,
         sent_byte_count=record.sent_byte_count,
         recent_rounds=(*job.recent_rounds, record),
@@ -319,7 +323,7 @@ def delete_model(root: Root, model: str, is_temporary: bool = False) -> Root:
     if pinned := [version.version for version in record.versions if version.pinned]:
         raise ConflictError(f"model {model!r} has the pinned versions {pinned}; unpin them first")
     if not is_temporary:
-        return _set_model(root, model, ModelRecord(record.next_version))
+        return _set_model(root, model, ModelRecord(record.next_version, has_deleted_job=True))
     models = {name: other for name, other in root.models.items() if name != model}
     return record_deletion(replace(root, models=models), ("model", model))
 
@@ -384,5 +388,6 @@ def _store_version(root: Root, version: Version) -> Root:
         version.version + 1,
         tuple(filter(retained.__contains__, versions)),
         last_unpinned=record.last_unpinned,
+        has_deleted_job=record.has_deleted_job,
     )
     return _set_model(root, version.model, record)

@@ -42,6 +42,8 @@ SCRUB_PASS_INTERVAL = 30.0
 # At this interval, the bytes of all deleted blobs are erased, and failed reads are repeated.
 PURGE_INTERVAL = 30.0
 DISK_PROBE_INTERVAL = 1.0
+# A disk without errors is probed after this long without a write.
+IDLE_PROBE_INTERVAL = 5.0
 DRAIN_POLL_SECONDS, DRAIN_TIMEOUT = 0.02, 2.5
 REPLICATION_READ_TIMEOUT = 10.0
 # Large reads and large writes each occupy at most this many disk threads, so that neither kind
@@ -102,7 +104,7 @@ class BlobService:
     async def run(self) -> None:
         await run_disk_operation(self._store.load_index)
         self._index_loaded.set()
-        await gather_results([self._scrub_packs(), self._purge_packs(), self._probe_failed_disk()])
+        await gather_results([self._scrub_packs(), self._purge_packs(), self._monitor_disk()])
 
     async def _scrub_packs(self) -> None:
         while True:
@@ -121,12 +123,14 @@ class BlobService:
             with _log_disk_error("compaction_failed"):
                 await self._store.reclaim_space(min_garbage_share=0)
 
-    async def _probe_failed_disk(self) -> None:
+    async def _monitor_disk(self) -> None:
+        store, start_time = self._store, get_loop_time()
         while True:
             await asyncio.sleep(DISK_PROBE_INTERVAL)
+            is_idle = get_loop_time() > max(start_time, store.last_write_time) + IDLE_PROBE_INTERVAL
             with contextlib.suppress(OSError):
-                if self._store.write_error is not None and self._has_free_space:
-                    await self._store.probe_disk()
+                if (is_idle or store.write_error is not None) and self._has_free_space:
+                    await store.probe_disk()
 
     async def _check_disk(self, request: CheckDisk) -> None:
         if self._store.write_error is not None and self._has_free_space:

@@ -35,6 +35,7 @@ logger = logging.getLogger(__name__)
 
 LARGE_WRITE_SIZE = 1 << 20
 SHARED_PACK_SIZE = 4 << 20
+PROBE_SIZE = 4096
 PACK_NAME_PATTERN = re.compile(r"(\d+)\.pack")
 # These errors say nothing about the stored data.
 RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
@@ -81,6 +82,7 @@ class PackStore:
     def __init__(self, disk: Disk) -> None:
         self.entries: dict[Digest, PackEntry] = {}
         self.write_error: str | None = None
+        self.last_write_time = -math.inf
         self._disk = disk
         self._packs: dict[str, _Pack] = {}
         self._fallbacks: dict[Digest, list[PackEntry]] = {}
@@ -206,11 +208,20 @@ class PackStore:
                 await self.write_blobs(await self.read_blobs([digest]))
 
     async def probe_disk(self) -> None:
-        """Clear write_error if a file as large as that of the failed write can be stored."""
-        name = self._allocate_name()
-        await run_disk_operation(self._write_parts, name, 0, [bytes(self._failed_write_size)])
+        """Update write_error by storing a file. After a failed write, it has that write's size."""
+        name, previous_error = self._allocate_name(), self.write_error
+        size = PROBE_SIZE if previous_error is None else self._failed_write_size
+        self.last_write_time = get_loop_time()
+        try:
+            await run_disk_operation(self._write_parts, name, 0, [bytes(size)])
+        except OSError as error:
+            if self.write_error is None:
+                logger.warning("disk_probe_failed file=%s error=%s", name, error)
+                self.write_error, self._failed_write_size = str(error), size
+            raise
         await run_disk_operation(self._disk.delete_file, name)
-        self.write_error = None
+        if previous_error is not None:
+            self.write_error = None
 
     def list_packs(self) -> list[str]:
         """Return the names of the pack files, oldest first."""
@@ -259,7 +270,7 @@ class PackStore:
             parts += encode_header(digest, stamp, len(content)), content
             written.append((digest, PackEntry(name, end_offset + HEADER_SIZE, len(content), stamp)))
             end_offset += HEADER_SIZE + len(content)
-        pack.is_being_written = True
+        pack.is_being_written, self.last_write_time = True, get_loop_time()
         try:
             await run_disk_operation(self._write_parts, name, pack.size, parts)
         except OSError as error:
