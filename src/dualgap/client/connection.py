@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from dualgap.client.blob_retries import RetryingBlobClient
+from dualgap.cluster.process_setup import raise_open_file_limit
 from dualgap.concurrency import get_loop_time
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.node.changes import commit_planned_change
@@ -65,6 +66,7 @@ class Connection:
         self._addresses = parse_cluster_urls(cluster, has_tls=tls_directory is not None)
         self.address = self._addresses[0]
         self.retry_timeout = retry_timeout
+        raise_open_file_limit()
         self.network = TcpNetwork(load_tls(tls_directory) if tls_directory else None)
         self.blobs = RetryingBlobClient(
             self.network,

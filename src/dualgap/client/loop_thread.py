@@ -6,11 +6,10 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import CancelledError, Future
 from typing import Any, TypeVar
 
-import uvloop
-
 from dualgap.client.daemon_executor import DaemonExecutor
 from dualgap.data.parallel import count_cores
 from dualgap.errors import DualgapError
+from dualgap.transport.event_loop import create_event_loop
 
 Result = TypeVar("Result")
 SPARE_THREAD_COUNT = 8
@@ -21,7 +20,7 @@ class LoopThread:
 
     def __init__(self, release_resources: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self._release_resources = release_resources
-        self._loop = uvloop.new_event_loop()
+        self._loop = create_event_loop()
         self._loop.set_default_executor(DaemonExecutor(count_cores() + SPARE_THREAD_COUNT))
         self._stop_event = asyncio.Event()
         self._lock = threading.Lock()

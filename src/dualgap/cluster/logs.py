@@ -31,13 +31,6 @@ class LogFormatter(logging.Formatter):
         )
 
 
-def _is_informative(record: logging.LogRecord) -> bool:
-    """uvloop logs an error when it writes to a TLS connection that the peer has just reset."""
-    error = record.exc_info[1] if record.exc_info else None
-    is_tls_error = record.name == "asyncio" and "SSL protocol" in str(record.msg)
-    return not (is_tls_error and str(error).endswith("the handler is closed"))
-
-
 def configure_logging(node_id: str, log_path: Path | None = None) -> None:
     """Send this process's logs to standard error, or to log_path and one older file."""
     handler: logging.Handler
@@ -48,7 +41,6 @@ def configure_logging(node_id: str, log_path: Path | None = None) -> None:
             log_path, maxBytes=MAX_LOG_FILE_SIZE, backupCount=1, errors="backslashreplace"
         )
     handler.setFormatter(LogFormatter(node_id))
-    handler.addFilter(_is_informative)
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("dualgap").setLevel(logging.INFO)
     logging.captureWarnings(True)

@@ -8,8 +8,6 @@ from collections.abc import Awaitable, Callable
 from functools import cache
 from pathlib import Path
 
-import uvloop
-
 from dualgap.cluster.data_directory import open_data_directory
 from dualgap.cluster.logs import configure_logging
 from dualgap.cluster.process_setup import (
@@ -19,6 +17,7 @@ from dualgap.cluster.process_setup import (
 )
 from dualgap.cluster.settings import NodeSettings
 from dualgap.transport.calls import prepare_decoders
+from dualgap.transport.event_loop import create_event_loop
 
 logger = logging.getLogger(__name__)
 
@@ -65,7 +64,8 @@ def run_node(
             )
             report_ready()
 
-        uvloop.run(_await_until_signalled(serve_role(settings, node_id, log_start)))
+        with asyncio.Runner(loop_factory=create_event_loop) as runner:
+            runner.run(_await_until_signalled(serve_role(settings, node_id, log_start)))
         logger.info("node_stopped")
 
 

@@ -33,7 +33,8 @@ def raise_open_file_limit() -> None:
     """A node or client may have a connection to every node, and the usual soft limit is 1,024."""
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     soft_limit = 10_240 if hard_limit == resource.RLIM_INFINITY else hard_limit
-    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+    with contextlib.suppress(ValueError):  # The hard limit may exceed fs.nr_open.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
 
 
 def discard_stream(stream: TextIO) -> None:

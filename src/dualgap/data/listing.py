@@ -10,7 +10,12 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from dualgap.data.locations import AnyLocation, Location, parse_location, sort_naturally
-from dualgap.errors import InvalidInputError, InvalidRowError, PermissionDeniedError
+from dualgap.errors import (
+    InvalidInputError,
+    InvalidRowError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 
 PathCheck = Callable[[Location], None]
 
@@ -23,6 +28,12 @@ TABLE_LOGS = {
     "_spark_metadata": "Spark Structured Streaming",
     "metadata": "Apache Iceberg",
 }
+# pyarrow reports the kind of an S3 error only as text. curl's codes 60 and 77 are untrusted
+# certificates and unreadable authorities, which a retry does not repair.
+_OUTAGE_PATTERN = re.compile(
+    r"AWS Error (NETWORK_CONNECTION(?!.*curlCode: (60|77),)|SERVICE_UNAVAILABLE|INTERNAL_FAILURE"
+    r"|SLOW_DOWN|THROTTLING|REQUEST_TIMEOUT|UNKNOWN \(HTTP status (429|50[0234])\))"
+)
 
 
 def list_partition_files(
@@ -106,7 +117,10 @@ def _require_plain_directory(directory: Location) -> None:
 
 @contextlib.contextmanager
 def translate_errors(path: Location) -> Iterator[None]:
-    """Raise InvalidInputError with path for every error of reading or decoding it."""
+    """Raise InvalidInputError with path for every error of reading or decoding it.
+
+    An outage of an object store raises UnavailableError instead.
+    """
     try:
         yield
     except (InvalidRowError, PermissionDeniedError):
@@ -114,7 +128,8 @@ def translate_errors(path: Location) -> Iterator[None]:
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from error
     except OSError as error:
-        raise InvalidInputError(
+        is_outage = not isinstance(path, Path) and _OUTAGE_PATTERN.search(str(error))
+        raise (UnavailableError if is_outage else InvalidInputError)(
             f"{error.filename or path}: cannot read: {error.strerror or error}"
         ) from error
     except (

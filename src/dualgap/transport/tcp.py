@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import ssl
 from typing import cast
 
 from dualgap.errors import (
@@ -65,6 +66,8 @@ class _OutgoingConnection(Connection):
                     raise ConnectionResetError
                 self.connection_made(tls_transport)
         except Exception as error:  # After any failure, the next call must connect again.
+            if tls and isinstance(error, ssl.SSLCertVerificationError):
+                tls.reload_client()  # A renewal of the credentials replaces the authority.
             cause = str(error) or type(error).__name__
             self.fail_calls(UnavailableError(f"cannot connect to {self._address}: {cause}"))
 

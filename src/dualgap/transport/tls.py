@@ -5,6 +5,7 @@ etcd trust only the first, so a client credential can neither impersonate a node
 """
 
 import asyncio
+import contextlib
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,10 +19,17 @@ CERTIFICATE_FILE = "certificate.pem"
 KEY_FILE = "key.pem"
 
 
-@dataclass(frozen=True)
+@dataclass
 class TlsContext:
     client: ssl.SSLContext
     server: ssl.SSLContext
+    directory: Path | None = None
+
+    def reload_client(self) -> None:
+        """Use the current files for later calls, unless they are only partly replaced."""
+        if self.directory is not None:
+            with contextlib.suppress(InvalidInputError):
+                self.client = load_tls(self.directory).client
 
 
 def load_tls(directory: Path) -> TlsContext:
@@ -43,7 +51,7 @@ def load_tls(directory: Path) -> TlsContext:
             f"TLS directory {directory} needs {AUTHORITY_FILE}, {CLIENT_AUTHORITY_FILE}, "
             f"{CERTIFICATE_FILE} and {KEY_FILE} from `dualgap certs`: {error}"
         ) from error
-    return TlsContext(client, server)
+    return TlsContext(client, server, directory.absolute())
 
 
 def get_peer_access(transport: asyncio.BaseTransport) -> Access:
