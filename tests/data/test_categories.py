@@ -136,9 +136,10 @@ def test_released_specification_keeps_its_bytes_and_keys(path):
     assert describe_source(path, ReadOptions(hashing_version=1)).specification == specification
 
 
-def test_released_reader_refuses_a_model_of_hashing_version_2(path):
-    model = create_table_model(path, "label,a\n1,x\n")
-    assert np.load(write_file(path, encode_model(model)))["format_version"] == 2
+@pytest.mark.parametrize(("hashing_version", "format_version"), [(2, 2), (None, 3)])
+def test_released_reader_refuses_a_later_hashing_version(path, hashing_version, format_version):
+    model = create_table_model(path, "label,a\n1,x\n", hashing_version=hashing_version)
+    assert np.load(write_file(path, encode_model(model)))["format_version"] == format_version
     assert decode_model(encode_model(model)).metadata == model.metadata
 
 

@@ -7,6 +7,7 @@ import msgspec
 
 from dualgap.data.specification import (
     DEFAULT_HASH_MODULUS,
+    DEFAULT_HASHING_VERSION,
     FileFormat,
     HashingVersion,
     NumericTransform,
@@ -72,7 +73,8 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         "--hashing-version",
         type=int,
         choices=get_args(HashingVersion),
-        help="1 matches datasets and models of release 0.1.0 (default: the dataset's, or 2)",
+        help="1 matches datasets and models of release 0.1.0, and 2 those of 0.2.0 (default: the "
+        f"dataset's, or {DEFAULT_HASHING_VERSION})",
     )
     tables.add_argument(
         "--numeric-transform",

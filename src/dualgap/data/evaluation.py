@@ -1,12 +1,14 @@
 """Evaluates a model on files, in total and for each value of a column."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.data import metrics
+from dualgap.data.legacy_keys import validate_column_spellings
 from dualgap.data.locations import AnyLocation
 from dualgap.data.metrics import MetricSums, merge_metric_sums, sum_metrics
 from dualgap.data.model_file import Model, ModelMetadata
@@ -46,6 +48,7 @@ def evaluate_files(
             class_labels=metadata.class_labels,
             group_column=group_column,
         )
+        source.validate_columns = partial(validate_column_spellings, model=model)
         for batch in read_batches(source, count_cores()):
             rows = batch.rows
             sums, columns = metrics.sum_sampled_metrics(

@@ -51,7 +51,7 @@ class ModelMetadata(msgspec.Struct, frozen=True):
         if self.specification.vector_column not in (msgspec.UNSET, DEFAULT_VECTOR_COLUMN):
             return 3
         hashing = self.specification.hashing
-        return 2 if self.specification.offset_column or (hashing and hashing.version > 1) else 1
+        return max(2 if self.specification.offset_column else 1, hashing.version if hashing else 1)
 
 
 @dataclass(frozen=True, eq=False)
@@ -69,6 +69,11 @@ class Model:
     def convert_margins(self, margins: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return the positive class's probabilities for the logistic loss, else the margins."""
         return compute_sigmoid(margins) if self.metadata.objective.loss == "logistic" else margins
+
+    @functools.cached_property
+    def weight_density(self) -> float:
+        """The fraction of the weights that are not 0."""
+        return int(np.count_nonzero(self.weights)) / max(1, len(self.weights))
 
     @functools.cached_property
     def penalty(self) -> float:

@@ -3,25 +3,19 @@
 import functools
 import math
 from collections.abc import Callable, Mapping
-from datetime import date, time
-from decimal import Decimal
 from typing import Any, NamedTuple
 
-import numpy as np
-import pyarrow as pa
 from mmh3 import mmh3_32_uintdigest
 
 from dualgap.data.categories import CROSS_SEPARATOR, format_category
-from dualgap.data.formats.cells import MISSING_NUMBERS, convert_numbers, encode_categories
 from dualgap.data.formats.columns import list_crossed_columns, list_used_columns
-from dualgap.data.limits import MAX_MAGNITUDE
+from dualgap.data.legacy_keys import validate_spellings
 from dualgap.data.model_file import Model
-from dualgap.data.specification import FeatureSpecification, HashingVersion
+from dualgap.data.python_cells import convert_number, format_cell
+from dualgap.data.specification import FeatureSpecification
 from dualgap.data.tables import find_keys, get_hashing
 from dualgap.errors import InvalidInputError
 
-# format_category gives their str() the text that it gives their Arrow type.
-PRINTABLE_TYPES = (int, float, Decimal, date, time, np.integer, np.floating, np.bool_)
 BOOLEAN_LENGTH = len("false")
 
 
@@ -43,12 +37,12 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
     layout = _find_layout(specification, tuple(row))
     margin, version = model.intercept, hashing.version
     if name := specification.offset_column:
-        margin += _convert_number(row[layout.offset_key], name)
+        margin += convert_number(row[layout.offset_key], name)
         if math.isnan(margin):
             raise InvalidInputError(f"column {name!r} has no value")
     is_logarithmic = hashing.numeric_transform == "log"
     for name, key, index in layout.numeric:
-        value = _convert_number(row[key], name)
+        value = convert_number(row[key], name)
         if value > 0:
             margin += get_weight(index) * (math.log1p(value) if is_logarithmic else value)
         elif value < 0:
@@ -59,7 +53,9 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
         # Most cells are identifiers, which need no conversion unless they could spell a boolean.
         is_identifier = type(text) is str and text.isascii() and text.isalnum()
         if not (is_identifier and len(text) > BOOLEAN_LENGTH):
-            text = _convert_category(text, name, version)
+            text = format_category(format_cell(text, name, version), version)
+            if version == 1:
+                validate_spellings([text], name, model)
         column_keys[name] = text and f"{name}={text}"
     keys = list(filter(None, map(column_keys.__getitem__, hashing.categorical_columns)))
     for cross in hashing.crosses:
@@ -91,40 +87,3 @@ def _find_layout(specification: FeatureSpecification, row_keys: tuple[Any, ...])
         [(name, keys[name]) for name in categorical],
         keys.get(specification.offset_column or ""),
     )
-
-
-def _convert_number(cell: Any, name: str) -> float:
-    """Return NaN for a missing cell."""
-    if cell is None or (type(cell) is str and not cell):
-        return math.nan
-    try:
-        number = float(cell)
-    except (TypeError, ValueError, OverflowError):
-        if str(cell).lower() in MISSING_NUMBERS:
-            return math.nan
-        number = float(convert_numbers(_create_array(cell, name), name)[0])
-    if number > MAX_MAGNITUDE or number < -MAX_MAGNITUDE:
-        raise InvalidInputError(f"column {name!r} has {number}; the limit is {MAX_MAGNITUDE}")
-    return number
-
-
-def _convert_category(cell: Any, name: str, version: HashingVersion) -> str:
-    if type(cell) is int:
-        return str(cell)
-    if isinstance(cell, str):
-        if version > 1:
-            return format_category(cell.strip())
-        if ".0" not in cell:
-            return cell.strip()
-    elif cell is None or (isinstance(cell, PRINTABLE_TYPES) and cell != cell):
-        return ""
-    elif version > 1 and isinstance(cell, PRINTABLE_TYPES):
-        return format_category(str(cell))
-    return str(encode_categories(_create_array(cell, name), name, version)[0][0])
-
-
-def _create_array(cell: Any, name: str) -> Any:
-    try:
-        return pa.array([cell], from_pandas=True)
-    except (TypeError, ValueError, OverflowError) as error:
-        raise InvalidInputError(f"column {name!r} is invalid: {error}") from error

@@ -1,10 +1,12 @@
 """Applies a model to files, which are read with the model's feature specification."""
 
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.legacy_keys import validate_column_spellings
 from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.model_file import Model
 from dualgap.data.parallel import count_cores
@@ -23,5 +25,6 @@ def predict_files(
         for path in list_partition_files(list_locations(paths), keep_duplicates=True)
     ]
     for source in sources:
+        source.validate_columns = partial(validate_column_spellings, model=model)
         for rows in read_source(source, count_cores()):
             yield model.predict(rows)

@@ -10,8 +10,9 @@ from dualgap.errors import ConflictError, InvalidInputError
 
 FileFormat = Literal["libsvm", "npz", "parquet", "csv"]
 NumericTransform = Literal["identity", "log"]
-HashingVersion = Literal[1, 2]
+HashingVersion = Literal[1, 2, 3]
 
+DEFAULT_HASHING_VERSION: HashingVersion = 3
 DEFAULT_HASH_MODULUS = 2**20
 DEFAULT_VECTOR_COLUMN = "features"
 

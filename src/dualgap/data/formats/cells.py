@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from dualgap.data.categories import TYPED_PARTS, TYPED_TEXT, format_category
+from dualgap.data.categories import CANDIDATE_PARTS, CANDIDATE_PATTERN, format_category
 from dualgap.data.formats.text import quote_text
 from dualgap.data.specification import HashingVersion
 from dualgap.errors import InvalidInputError, InvalidRowError
@@ -23,8 +23,7 @@ def combine_chunks(column: Any) -> Any:
 
 def convert_numbers(cells: Any, name: str, has_decimal_comma: bool = False) -> NDArray[np.float64]:
     """Return the cells as float64, with NaN for each missing cell."""
-    if pa.types.is_dictionary(cells.type):
-        cells = cells.dictionary_decode()
+    cells = _decode_cells(cells)
     if pa.types.is_decimal(cells.type):  # The direct cast is not correctly rounded.
         cells = cells.cast(pa.string())
     try:
@@ -63,8 +62,23 @@ def encode_categories(
     cells: Any, name: str, version: HashingVersion, has_decimal_comma: bool = False
 ) -> tuple[Any, NDArray[np.int32]]:
     """Return the canonical text of the distinct cells, "" if missing, and each cell's position."""
-    if pa.types.is_dictionary(cells.type):  # The dictionary may be far longer than the batch.
-        cells = cells.dictionary_decode()
+    texts, positions = encode_texts(cells, name, version)
+    # Arrow compiles a pattern at every call, so it is used only if the text can match it.
+    content = (texts.buffers()[2] or pa.py_buffer(b"")).to_pybytes().lower()
+    if not content.isascii() or any(part in content for part in CANDIDATE_PARTS):
+        is_candidate = pc.match_substring_regex(texts, CANDIDATE_PATTERN)
+        if version > 1:
+            is_candidate = pc.or_(is_candidate, pc.invert(pc.string_is_ascii(texts)))
+        if is_candidate.true_count:
+            candidates = texts.filter(is_candidate).to_pylist()
+            categories = [format_category(text, version, has_decimal_comma) for text in candidates]
+            texts = pc.replace_with_mask(texts, is_candidate, pa.array(categories, pa.string()))
+    return texts, positions
+
+
+def encode_texts(cells: Any, name: str, version: HashingVersion) -> tuple[Any, NDArray[np.int32]]:
+    """Return the input of format_category for the distinct cells, and each cell's position."""
+    cells = _decode_cells(cells)
     try:
         if pa.types.is_floating(cells.type):
             cells = _format_floats(cells, version)
@@ -82,19 +96,16 @@ def encode_categories(
         ) from None
     except InvalidRowError as error:
         raise InvalidRowError(str(error), int(np.argmax(positions == error.row_index))) from None
-    # Arrow compiles a pattern at every call, so each is used only if the text can match it.
-    content = (categories.buffers()[2] or pa.py_buffer(b"")).to_pybytes().lower()
-    # pandas writes the integer 7 as 7.0 in exactly those files where its column has a missing cell.
-    for separator in ".," if has_decimal_comma else ".":
-        if f"{separator}0".encode() in content:
-            categories = pc.replace_substring_regex(categories, rf"^(-?\d+)[{separator}]0+$", r"\1")
-    if version > 1 and (not content.isascii() or any(part in content for part in TYPED_PARTS)):
-        is_typed = pc.match_substring_regex(categories, f"^(?:{TYPED_TEXT.pattern})$")
-        is_typed = pc.or_(is_typed, pc.invert(pc.string_is_ascii(categories)))
-        if is_typed.true_count:
-            texts = list(map(format_category, categories.filter(is_typed).to_pylist()))
-            categories = pc.replace_with_mask(categories, is_typed, pa.array(texts, pa.string()))
     return categories, positions
+
+
+def _decode_cells(cells: Any) -> Any:
+    """Expand dictionaries, which may be longer than the batch, and views, which lack kernels."""
+    if pa.types.is_dictionary(cells.type):
+        return _decode_cells(cells.dictionary).take(cells.indices)
+    if pa.types.is_string_view(cells.type):
+        return cells.cast(pa.large_string())
+    return cells.cast(pa.large_binary()) if pa.types.is_binary_view(cells.type) else cells
 
 
 def _format_floats(cells: Any, version: HashingVersion) -> Any:
@@ -104,6 +115,8 @@ def _format_floats(cells: Any, version: HashingVersion) -> Any:
         integers = numbers.cast(pa.int64(), safe=False)
         is_integer = pc.equal(integers.cast(pa.float64(), safe=False), numbers)
         text = pc.if_else(is_integer, integers.cast(pa.string()), text)
+    elif version > 2 and pa.types.is_float16(cells.type):  # Arrow prints it as a wider type.
+        text = pa.array(cells.to_numpy(zero_copy_only=False).astype(str))
     return pc.if_else(pc.is_nan(numbers), None, text)
 
 

@@ -164,6 +164,12 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
         return []
     decided = {*list_crossed_columns(hashing), *request.stored_roles.categorical_columns}
     inferred = [name for name in inferred if name not in decided]
+    if names := [name for name in inferred if kinds[name] == "mixed"]:
+        raise InvalidInputError(
+            "these columns have fractions, but mostly text that is not a number: "
+            f"{_list_names(names)}; leave the cells of missing quantities empty, or list the "
+            "columns in --categorical-columns"
+        )
     if not request.options.dataset_specification:
         if names := [name for name in inferred if kinds[name] == "whole_float"]:
             raise InvalidInputError(
@@ -258,7 +264,7 @@ def _apply_options(
     crosses = {tuple(sorted(schema.find_columns(cross, "--cross"))) for cross in options.crosses}
     version = options.hashing_version or defaults.version
     if any(len(cross) < 2 or version == 1 for cross in crosses):
-        raise InvalidInputError("--cross needs two or more columns, and --hashing-version 2")
+        raise InvalidInputError("--cross needs two or more columns, and --hashing-version 2 or 3")
     role_counts = Counter([*targets, *numeric, *categorical, *ignored])
     role_counts.update(name for cross in crosses for name in cross if name in targets)
     if conflicts := sorted(name for name, count in role_counts.items() if name and count > 1):

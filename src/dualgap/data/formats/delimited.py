@@ -14,26 +14,22 @@ from numpy.typing import NDArray
 
 from dualgap.data.formats.cells import combine_chunks, convert_text
 from dualgap.data.formats.columns import ROLE_ADVICE
-from dualgap.data.formats.escaping import convert_escapes, measure_valid_rows
+from dualgap.data.formats.escaping import QUOTE, Quoting, has_quoting
 from dualgap.data.formats.kinds import is_fractional
-from dualgap.data.formats.layout import detect_layout, has_quoting, is_number, split_records
+from dualgap.data.formats.layout import detect_layout, is_number, split_records
 from dualgap.data.formats.source import Batch, Chunks, ReadRequest
-from dualgap.data.formats.stray_quotes import QUOTE, refuse_joined_rows
+from dualgap.data.formats.stray_quotes import refuse_joined_rows
 from dualgap.data.formats.table_source import TableSource
 from dualgap.data.formats.text import (
-    CARRIAGE_RETURN,
-    LINE_FEED,
     count_line_ends,
     create_text_chunk,
     estimate_line_count,
-    find_last_line_end,
     quote_text,
     read_sample,
     read_text_parts,
 )
 from dualgap.data.limits import MAX_TABLE_ROW_BYTE_COUNT
 from dualgap.errors import InvalidInputError, InvalidRowError
-from dualgap.kernels import compile_kernel
 
 CHUNK_BYTE_COUNT = 2**23
 HEADER_PADDING = ' \t"\N{BYTE ORDER MARK}'
@@ -46,6 +42,7 @@ class DelimitedSource(TableSource):
         super().__init__(request)
         self._layout = detect_layout(request)
         self.resolve_columns(self._layout.schema)
+        self._quoting = Quoting(request, self._layout.delimiter)
         self.first_position = self._layout.skipped_line_count + 1
         # Where rows lack labels, a blank row is valid, and skipping it would shift predictions.
         layout = self._layout
@@ -58,18 +55,17 @@ class DelimitedSource(TableSource):
     def read_chunks(self) -> Chunks:
         self._validate_skipped_lines()
         parse = functools.partial(self._parse_chunk, self.check_roles())
-        for text in read_text_parts(
-            self.request.path, CHUNK_BYTE_COUNT, self._layout.skipped_byte_count, self._find_end
-        ):
-            if self.hashing.version > 1 and QUOTE in np.frombuffer(text, np.uint8):
-                text = memoryview(convert_escapes(bytes(text), self._layout.delimiter))
+        path, start = self.request.path, self._layout.skipped_byte_count
+        for text in read_text_parts(path, CHUNK_BYTE_COUNT, start, self._quoting.find_end):
+            if QUOTE in np.frombuffer(text, np.uint8):
+                text = memoryview(self._quoting.convert_escapes(bytes(text)))
             yield create_text_chunk(text, parse, self._list_row_starts)
 
     def _validate_skipped_lines(self) -> None:
         if self._layout.skipped_line_count > 1:
             text = read_sample(self.request.path, self._layout.skipped_byte_count)
             try:
-                self._refuse_joined_rows(convert_escapes(text, self._layout.delimiter))
+                self._refuse_joined_rows(self._quoting.convert_escapes(text))
             except InvalidRowError as error:
                 raise InvalidRowError(
                     str(error), error.row_index - self._layout.skipped_line_count
@@ -81,14 +77,6 @@ class DelimitedSource(TableSource):
             label = self.hashing.label_column
             label_index = names.index(label) if label in names else None
             refuse_joined_rows(np.frombuffer(text, np.uint8), delimiter, len(names), label_index)
-
-    def _find_end(self, text: bytes) -> int:
-        delimiter = self._layout.delimiter
-        if not (has_quoting(delimiter) and QUOTE in text):
-            return find_last_line_end(text)
-        if self.hashing.version > 1 and (length := max(measure_valid_rows(text, delimiter))):
-            return length
-        return _find_last_record_end(np.frombuffer(text, np.uint8), ord(delimiter))
 
     def _list_row_starts(self, lines: list[bytes]) -> Sequence[int]:
         starts = np.ones(len(lines) + 1, bool)
@@ -134,7 +122,7 @@ class DelimitedSource(TableSource):
             pyarrow.csv.read_csv,
             # Blocks that fit in the CPU cache parse twice as fast as a whole chunk.
             read_options=pyarrow.csv.ReadOptions(
-                column_names=names, use_threads=False, block_size=MAX_TABLE_ROW_BYTE_COUNT
+                column_names=names, use_threads=False, block_size=_choose_block_size(chunk)
             ),
             convert_options=pyarrow.csv.ConvertOptions(
                 column_types=dict.fromkeys(names, pa.binary()),
@@ -159,6 +147,14 @@ class DelimitedSource(TableSource):
             )
             table = read_table(pa.BufferReader(chunk), parse_options=parse_options)
         return [combine_chunks(column) for column in table.columns]
+
+
+def _choose_block_size(chunk: memoryview) -> int:
+    """Return a size that splits no CRLF, because pyarrow would drop its LF even within quotes."""
+    size = MAX_TABLE_ROW_BYTE_COUNT
+    while any(bytes(chunk[end - 1 : end + 1]) == b"\r\n" for end in range(size, len(chunk), size)):
+        size += 1
+    return size
 
 
 def _refuse_fractions(cells: Any, name: str) -> None:
@@ -229,23 +225,3 @@ def _refuse_header_rows(arrays: list[Any], header_cells: Sequence[str]) -> None:
                 "Parquet if the row is data",
                 index,
             )
-
-
-@compile_kernel()
-def _find_last_record_end(text: NDArray[np.uint8], delimiter: int) -> int:
-    """Like find_last_line_end, but ignore line endings inside quoted cells."""
-    end = 0
-    is_quoted = False
-    can_open_quote = True  # True at the start of a cell, and after a quote that may be doubled.
-    for position in range(len(text)):
-        byte = text[position]
-        if is_quoted:
-            is_quoted = byte != QUOTE
-        elif byte == QUOTE:
-            is_quoted = can_open_quote
-        elif byte == LINE_FEED or (byte == CARRIAGE_RETURN and position + 1 < len(text)):
-            end = position + 1
-            can_open_quote = True
-        else:
-            can_open_quote = byte == delimiter
-    return end

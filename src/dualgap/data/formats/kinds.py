@@ -7,8 +7,9 @@ from typing import Literal
 
 from dualgap.data.formats.cells import MISSING_NUMBERS
 
-# whole_float is a floating-point type without a fraction in any cell.
-ColumnKind = Literal["real", "whole_float", "integer", "local_date", "empty", "other"]
+# whole_float is a floating-point type without a fraction in any cell. mixed has fractions, but
+# mostly a few other texts, which may stand for missing values.
+ColumnKind = Literal["real", "whole_float", "mixed", "integer", "local_date", "empty", "other"]
 
 NUMBER = re.compile(r"[-+]?(\d[\d.,]*|[.,]\d+)(e[-+]?\d{1,3})?", re.IGNORECASE)
 # Units and digit grouping match too: such a column is refused, not silently read as categories.
@@ -19,6 +20,7 @@ REAL_NUMBER = re.compile(
     re.IGNORECASE,
 )
 MAX_NUMBER_LENGTH = 64
+PLACEHOLDER = re.compile(r"[\W_]+")  # Such as - or ? for a missing value.
 # Dates as spreadsheets save them. 1.2.24 and 2024.1.2 are more likely version numbers.
 MONTH_NAME = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 LOCAL_DATE = re.compile(
@@ -42,7 +44,8 @@ def infer_text_kind(column: Sequence[str]) -> ColumnKind:
     cells = (cell for cell in column if cell.lower() not in MISSING_NUMBERS)
     if LOCAL_DATE.fullmatch(next(cells, "")) and all(map(LOCAL_DATE.fullmatch, cells)):
         return "local_date"
-    number_count = other_count = 0
+    numbers: Counter[str] = Counter()
+    others: Counter[str] = Counter()
     has_fraction = False
     text = "".join(column)
     may_be_real = any(mark in text for mark in ".,-")  # Spares most columns a slow pattern.
@@ -50,9 +53,12 @@ def infer_text_kind(column: Sequence[str]) -> ColumnKind:
         is_real = may_be_real and is_fractional(cell)
         has_fraction |= is_real
         if is_real or NUMBER.fullmatch(cell):
-            number_count += count
+            numbers[cell] = count
         elif cell.lower() not in MISSING_NUMBERS:
-            other_count += count
-    if has_fraction and number_count >= other_count:
+            others[cell] = count
+    if has_fraction and numbers.total() >= others.total():
         return "real"
-    return "other" if other_count else "integer" if number_count else "empty"
+    word_count = sum(not PLACEHOLDER.fullmatch(cell) for cell in others)
+    if has_fraction and len(numbers) > word_count:
+        return "mixed"
+    return "other" if word_count else "integer" if numbers else "empty"

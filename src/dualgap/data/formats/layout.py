@@ -15,7 +15,7 @@ from dualgap.data.formats.columns import (
     normalize_name,
     validate_column_count,
 )
-from dualgap.data.formats.escaping import convert_escapes
+from dualgap.data.formats.escaping import Quoting, has_quoting
 from dualgap.data.formats.kinds import NUMBER, ColumnKind, infer_text_kind
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import read_sample
@@ -56,14 +56,6 @@ class TextLayout:
     skipped_byte_count: int
 
 
-def has_quoting(delimiter: str) -> bool:
-    """Return whether quotes can enclose delimiters and line endings.
-
-    Raw TSV logs contain unbalanced quotes, which would otherwise join rows without an error.
-    """
-    return delimiter != "\t"
-
-
 def split_records(
     lines: Iterable[bytes], delimiter: str, blank_cell_count: int | None = None
 ) -> Iterator[Record]:
@@ -92,9 +84,7 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     if len(sample) == SAMPLE_BYTE_COUNT:
         lines.pop()  # It may be incomplete.
     delimiter = request.options.delimiter or _detect_delimiter(lines, request.path.name)
-    text = b"".join(lines)
-    if request.hashing_version > 1:
-        text = convert_escapes(text, delimiter)
+    text = Quoting(request, delimiter).convert_escapes(b"".join(lines))
     all_records = split_records(text.splitlines(keepends=True), delimiter)
     records = list(itertools.islice(all_records, KIND_SAMPLE_ROW_COUNT))
     if not records:

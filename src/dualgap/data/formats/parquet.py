@@ -207,12 +207,15 @@ class TableParquetSource(TableSource, ParquetSource):
         column_type, options = self._fields[name].type, self.request.options
         if pa.types.is_dictionary(column_type):
             column_type = column_type.value_type
-        if pa.types.is_decimal(column_type):
-            return "real" if column_type.scale > 0 else "integer"
-        if not (pa.types.is_floating(column_type) and self.request.infers_roles):
-            return "integer" if pa.types.is_integer(column_type) else "other"
+        is_decimal = pa.types.is_decimal(column_type)
+        if pa.types.is_integer(column_type) or (is_decimal and column_type.scale <= 0):
+            return "integer"
+        if not ((is_decimal or pa.types.is_floating(column_type)) and self.request.infers_roles):
+            return "other"
         if name in options.fractional_columns:
             return "real"
+        if is_decimal:
+            return "real" if any(map(_has_decimal_fraction, self._scan_column(name))) else "integer"
         kind: ColumnKind = "empty"  # A flag of 0 and 1 is the same feature in either role.
         for cells in self._scan_column(name):
             numbers = convert_numbers(cells, name)
@@ -221,6 +224,11 @@ class TableParquetSource(TableSource, ParquetSource):
             if ((numbers < 0) | (numbers > 1)).any():
                 kind = "whole_float"
         return kind
+
+
+def _has_decimal_fraction(cells: Any) -> bool:
+    """Compare exactly, because float64 drops the fraction of a large decimal."""
+    return any(cell != int(cell) for cell in cells.unique().drop_null().to_pylist())
 
 
 class SparseParquetSource(ParquetSource, IndexedSource):

@@ -1,7 +1,7 @@
 """The interface between readers.py and the file formats."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -13,6 +13,7 @@ from dualgap.data.locations import Location
 from dualgap.data.normalization import find_out_of_range, find_row, normalize_rows
 from dualgap.data.rows import Rows
 from dualgap.data.specification import (
+    DEFAULT_HASHING_VERSION,
     ColumnHashing,
     FeatureSpecification,
     HashingVersion,
@@ -55,7 +56,8 @@ class ReadRequest:
     @property
     def hashing_version(self) -> HashingVersion:
         hashing = self.known_specification.hashing
-        return self.options.hashing_version or (hashing.version if hashing else 2)
+        default_version = hashing.version if hashing else DEFAULT_HASHING_VERSION
+        return self.options.hashing_version or default_version
 
     @property
     def infers_roles(self) -> bool:
@@ -115,6 +117,8 @@ class Source(ABC):
         # The used Hive columns of a table, or the columns that were chosen for sparse rows.
         self.row_parameters: dict[str, str] = {}
         self.invalid_row_count = 0
+        # A table passes it the Arrow arrays of each batch, keyed by normalized name.
+        self.validate_columns: Callable[[Mapping[str, Any]], None] = lambda columns: None
 
     @abstractmethod
     def estimate_row_count(self) -> int: ...

@@ -3,12 +3,13 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.formats.escaping import QUOTE
 from dualgap.data.formats.layout import is_number
 from dualgap.data.formats.text import CARRIAGE_RETURN, LINE_FEED, count_line_ends
 from dualgap.errors import InvalidRowError
 from dualgap.kernels import compile_kernel
 
-QUOTE, SPACE, TAB = b'" \t'
+SPACE, TAB = b" \t"
 # A well-formed cell is refused if it spans this many lines, and each is a complete row. Lines of
 # free text can have the right number of delimiters by chance, but hardly a label as well.
 MIN_LABELED_LINE_COUNT, MIN_UNLABELED_LINE_COUNT = 4, 16

@@ -42,6 +42,7 @@ class TableSource(Source):
         row_count = len(next(iter(columns.values())))
         constants = {name: pa.repeat(text, row_count) for name, text in self.row_parameters.items()}
         columns = {**columns, **constants}
+        self.validate_columns(columns)
         labels, weights = np.zeros(row_count), None
         if self.request.needs_labels:
             name = self.hashing.label_column
