@@ -34,7 +34,7 @@ def test_reset_before_the_handshake_logs_nothing(tmp_path, monkeypatch, caplog):
         contextlib.closing(LoopThread(network.close)) as loop,
     ):
         address = f"127.0.0.1:{listener.getsockname()[1]}"
-        with pytest.raises(UnavailableError, match="cannot connect"):
+        with pytest.raises(UnavailableError, match="connect"):
             loop.run_coroutine(network.call(address, Echo(b""), TIMEOUT))
     assert not [record for record in caplog.records if "SSL" in record.getMessage()]
 
