@@ -11,7 +11,7 @@ import pytest
 from dualgap import Client, LocalCluster, ModelReader
 from dualgap.client import downloads
 from dualgap.cluster.certificates import create_certificates
-from dualgap.errors import ConflictError, UnavailableError
+from dualgap.errors import ConflictError, PermissionDeniedError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.weights import WeightIndex
 from dualgap.transport.calls import Access
@@ -52,7 +52,7 @@ def test_reader_credential_reads_weights_and_no_other_blob(tmp_path):
         index = await blobs.get_record(version.weights, WeightIndex, TIMEOUT)
         assert await blobs.get_blob(index.parts[0], TIMEOUT)
         for digest in (version.manifest, block_list):
-            with pytest.raises(UnavailableError):
+            with pytest.raises(PermissionDeniedError, match="access=READER"):
                 await blobs.get_blob(digest, TIMEOUT)
         await network.close()
 

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time, run_disk_operation
-from dualgap.errors import DiskFullError, InvalidInputError, UnavailableError
+from dualgap.errors import DiskFullError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
@@ -215,9 +215,13 @@ class BlobService:
         digests = list(dict.fromkeys(digest for digest, _, _ in request.extents))
         await self._store.recover_blobs(digests)
         headers = await self._store.read_extents([(digest, 0, HEADER_SIZE) for digest in digests])
-        if not all(header is None or is_weight_blob(header) for header in headers):
-            # The header may be corrupt, so the caller must try the other replicas.
-            raise UnavailableError("the credential has access=READER, which reads only weights")
+        for digest, header in zip(digests, headers, strict=True):
+            if header is not None and not is_weight_blob(header):
+                if not await self._store.read_blobs([digest]):  # Another replica may be intact.
+                    raise UnavailableError(f"server {self._node_id} cannot read blob {digest}")
+                raise PermissionDeniedError(
+                    "the credential has access=READER, which reads only weights"
+                )
         # A blob that arrives after this check must remain absent from the reply.
         absent = {digest for digest, header in zip(digests, headers, strict=True) if header is None}
         extents = [("", 0, 0) if extent[0] in absent else extent for extent in request.extents]
