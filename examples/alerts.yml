@@ -41,12 +41,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 of version reads on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: DualgapMetadataNodeAbsent
+        expr: max without (instance) (dualgap_nodes{role="metadata", state="absent"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} metadata nodes do not answer. Restart them before the quorum is lost."
       - alert: DualgapServerAbsent
         expr: max without (instance) (dualgap_nodes{role="server", state="absent"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers send no heartbeat. Restart or drain them."
+      - alert: DualgapWorkerAbsent
+        expr: max without (instance) (dualgap_nodes{role="worker", state="absent"}) > 0
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value }} workers send no heartbeat. Restart or drain them."
       - alert: DualgapWorkersAbsent
         expr: |
           sum without (instance, state) (dualgap_nodes{role="worker", state="absent"})
@@ -81,7 +93,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} servers refuse new blobs. Delete datasets or add servers."
+          summary: "{{ $value }} servers refuse new blobs. Check their disks, delete datasets or add servers."
 
   - name: dualgap-training
     rules:

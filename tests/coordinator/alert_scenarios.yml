@@ -13,7 +13,14 @@ tests:
       - {series: 'dualgap_version_reads_total{instance="b",result="refused"}', values: 0x20}
       - {series: 'dualgap_job_commit_age_seconds{instance="a",model="queued"}', values: 900+60x40}
       - {series: 'dualgap_job_commit_age_seconds{instance="a",model="running"}', values: 0x19 0+60x20}
+      - {series: 'dualgap_nodes{instance="a",role="metadata",state="absent"}', values: 0x9 1x10}
     alert_rule_test:
+      - {alertname: DualgapMetadataNodeAbsent, eval_time: 9m, exp_alerts: []}
+      - alertname: DualgapMetadataNodeAbsent
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, role: metadata, state: absent}
+            exp_annotations: {summary: "1 metadata nodes do not answer. Restart them before the quorum is lost."}
       - {alertname: DualgapNoLeader, eval_time: 5m, exp_alerts: []}
       - alertname: DualgapNoLeader
         eval_time: 15m

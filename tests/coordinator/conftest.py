@@ -1,8 +1,11 @@
-"""A cluster with a leader, a follower and a certified model."""
+"""A cluster with a leader, a follower and a certified model, and a browser."""
 
 import itertools
+import re
+import shutil
 
 import pytest
+from playwright.sync_api import expect, sync_playwright
 
 from dualgap import Client, LocalCluster
 from tests.coordinator.helpers import (
@@ -15,6 +18,7 @@ from tests.helpers import wait_until
 
 # Equal jobs would store equal weights, which one job's versions would retain for the other.
 PENALTY_FACTORS = itertools.count(2)
+TIMEOUT_MILLISECONDS = 120_000
 
 
 @pytest.fixture(scope="package")
@@ -40,6 +44,32 @@ def url(cluster, client, certified_version):
     leader_id = client.get_status().leader
     coordinators = [node for node in cluster.nodes if node.role == "coordinator"]
     return next(node.url for node in coordinators if node.node_id != leader_id)
+
+
+@pytest.fixture
+def page():
+    """Fails the test after a script error or a violation of the Content-Security-Policy.
+
+    Playwright runs an event loop in this thread, so it must not outlive the test.
+    """
+    if shutil.which("chromium") is None:
+        pytest.skip("chromium is not installed")
+    errors = []
+
+    def record_violation(message):
+        if re.search("Content.Security.Policy|Trusted|attribute", message.text):
+            errors.append(message.text)
+
+    expect.set_options(timeout=TIMEOUT_MILLISECONDS)
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = browser.new_page()
+        page.set_default_timeout(TIMEOUT_MILLISECONDS)
+        page.on("pageerror", lambda error: errors.append(error.message))
+        page.on("console", record_violation)
+        yield page
+        browser.close()
+    assert errors == []
 
 
 @pytest.fixture

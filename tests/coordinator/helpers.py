@@ -51,6 +51,10 @@ def get_json(url, expected_status=200):
     return send_request("GET", url).parse_json(expected_status)
 
 
+def get_figure(page, name):
+    return page.locator(f"#job dt:text-is('{name}') + dd")
+
+
 def parse_metrics(content):
     """Return the values by (name, *label values), with labels in alphabetical order."""
     return {

@@ -4,10 +4,11 @@ import json
 import math
 import re
 import shutil
+from itertools import accumulate
 from urllib.parse import urlencode
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from dualgap import Client, LocalCluster
 from dualgap.protocol.views import estimate_seconds_left
@@ -17,40 +18,16 @@ from tests.coordinator.helpers import (
     CERTIFIED_MODEL,
     DATASET,
     ENDLESS_JOB_FIELDS,
+    get_figure,
     get_json,
     send_request,
     train_certified_model,
 )
 
-TIMEOUT_MILLISECONDS = 120_000
 MARKUP = "<img src=x><b>text</b>"
 pytestmark = pytest.mark.skipif(
     shutil.which("chromium") is None, reason="chromium is not installed"
 )
-
-
-@pytest.fixture
-def page():
-    """Fails the test after a script error or a violation of the Content-Security-Policy.
-
-    Playwright runs an event loop in this thread, so it must not outlive the test.
-    """
-    errors = []
-
-    def record_violation(message):
-        if re.search("Content.Security.Policy|Trusted|attribute", message.text):
-            errors.append(message.text)
-
-    expect.set_options(timeout=TIMEOUT_MILLISECONDS)
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page()
-        page.set_default_timeout(TIMEOUT_MILLISECONDS)
-        page.on("pageerror", lambda error: errors.append(error.message))
-        page.on("console", record_violation)
-        yield page
-        browser.close()
-    assert errors == []
 
 
 def test_the_charts_show_the_history_of_the_selected_job(page, url):
@@ -83,10 +60,6 @@ def test_the_charts_show_the_history_of_the_selected_job(page, url):
 def start_endless_job(url, job_id):
     body = {"id": job_id, "model": CERTIFIED_MODEL, **ENDLESS_JOB_FIELDS}
     send_request("POST", f"{url}/v1/jobs", body).parse_json()
-
-
-def get_figure(page, name):
-    return page.locator(f"#job dt:text-is('{name}') + dd")
 
 
 def test_the_job_names_its_inputs_and_the_served_version(page, url, certified_version):
@@ -285,7 +258,9 @@ def test_an_unknown_job_is_named(page, url):
 
 def test_the_time_left_extrapolates_the_gap_history(url, running_job):
     job = get_json(f"{url}/dashboard/state?job={running_job}")["job"]
-    versions = [(item["elapsed_seconds"], item["version"]) for item in job["round_history"]]
+    rounds, phases = job["round_history"], ("workers", "sum", "step", "fsync", "commit")
+    durations = (sum(item["phase_seconds"].get(name, 0) for name in phases) for item in rounds)
+    versions = zip(accumulate(durations), (item["version"] for item in rounds), strict=True)
     gaps = [(seconds, item["gap"]) for seconds, item in versions if item and item["gap"]]
     best_gaps = [
         (seconds, min(gap for time, gap in gaps if time <= seconds)) for seconds, _ in gaps

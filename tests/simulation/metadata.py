@@ -67,6 +67,9 @@ class MetadataClient:
     async def delete_value(self, key):
         await self.put_value(key, None)
 
+    async def probe_members(self):
+        return {}
+
     async def close(self):
         pass
 

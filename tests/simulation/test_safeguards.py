@@ -107,9 +107,9 @@ def serve_read_from_deposed_leader(monkeypatch):
     """A coordinator that considers itself the leader reads from memory between its commits."""
     writers, create_leader, read_root = {}, Leader.__init__, StateReader.read_root
 
-    def record_writer(instance, term):
+    def record_writer(instance, term, *arguments):
         writers[term.reader] = term.writer
-        create_leader(instance, term)
+        create_leader(instance, term, *arguments)
 
     async def read_local_root(reader):
         writer = writers.get(reader)

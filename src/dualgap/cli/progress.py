@@ -2,15 +2,20 @@
 
 import math
 import sys
+from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
+
+from msgspec.structs import replace
 
 from dualgap.client.client import ProgressCallback
 from dualgap.cluster.process_setup import discard_stream
 from dualgap.protocol.api import JobStatus
-from dualgap.protocol.views import estimate_seconds_left
+from dualgap.protocol.records import RoundRecord
+from dualgap.protocol.views import estimate_job_seconds_left
 
 STALL_REPORT_POLL_COUNT = 5
+RETAINED_ROUND_COUNT = 500
 
 
 class JobProgress:
@@ -18,8 +23,8 @@ class JobProgress:
 
     def __init__(self) -> None:
         self.completed_fraction = 0.0
-        self._gaps: list[tuple[float, float]] = []
-        self._evaluated_manifest = ""
+        self._rounds = deque[RoundRecord](maxlen=RETAINED_ROUND_COUNT)
+        self._gap_range: tuple[float, float] | None = None
         self._candidate_index = 0
         self._included_workers = 0
         self.idle_poll_count = 0
@@ -30,14 +35,15 @@ class JobProgress:
         if status.rounds:
             self._included_workers = status.rounds[-1].included_workers
         if job.is_active and job.candidate_index != self._candidate_index:
-            self._candidate_index, self._gaps = job.candidate_index, []
+            self._candidate_index, self._gap_range = job.candidate_index, None
         gap_text = "-"
         if version is not None and version.gap is not None:
             gap_text = f"{version.gap:.2e}"
-            if version.manifest != self._evaluated_manifest:
-                self._evaluated_manifest = version.manifest
-                self._add_gap(job.elapsed_seconds, version.gap, job.target_gap)
-        seconds_left = estimate_seconds_left(self._gaps, job.target_gap)
+            self._add_gap(version.gap, job.target_gap)
+        # A round is received only once, and the last one of a status has no gap yet.
+        last_rounds = [replace(record, version=version) for record in status.rounds[-1:]]
+        self._rounds.extend([*status.rounds[:-1], *last_rounds])
+        seconds_left = estimate_job_seconds_left(job, self._rounds, job.elapsed_seconds)
         parts = [
             f"round {job.round_count:>3}",
             f"gap {gap_text:>8}",
@@ -51,10 +57,10 @@ class JobProgress:
             parts.append(_explain_wait(status))
         return "  ".join(parts).rstrip()
 
-    def _add_gap(self, elapsed_seconds: float, gap: float, target_gap: float) -> None:
-        best_gap = min(gap, self._gaps[-1][1]) if self._gaps else gap
-        self._gaps.append((elapsed_seconds, best_gap))
-        first_gap = self._gaps[0][1]
+    def _add_gap(self, gap: float, target_gap: float) -> None:
+        first_gap, best_gap = self._gap_range or (gap, gap)
+        best_gap = min(best_gap, gap)
+        self._gap_range = first_gap, best_gap
         if best_gap <= target_gap:
             self.completed_fraction = 1.0
         else:

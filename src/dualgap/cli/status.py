@@ -26,11 +26,16 @@ def run_command(arguments: argparse.Namespace) -> None:
         "missing_blobs": status.missing_blob_count,
     }
     nodes = list(map(_describe_node, status.nodes))
+    metadata_nodes: list[dict[str, object]] = [
+        {"role": "metadata", "state": get_node_state(node), "address": node.address}
+        for node in status.metadata_nodes
+    ]
     jobs = list(map(describe_job, status.active_jobs))
     if arguments.json:
-        print_json({**fields, "nodes": nodes, "jobs": jobs})
+        print_json({**fields, "nodes": nodes, "metadata_nodes": metadata_nodes, "jobs": jobs})
         return
     print_record({**fields, "active_jobs": len(jobs)}, is_json=False)
+    nodes += [dict.fromkeys(NODE_COLUMNS) | node for node in metadata_nodes]
     for records, columns in ((nodes, NODE_COLUMNS), (jobs, JOB_COLUMNS)):
         if records:
             print()
@@ -38,6 +43,7 @@ def run_command(arguments: argparse.Namespace) -> None:
 
 
 def _describe_node(node: NodeStatus) -> dict[str, object]:
+    has_disk_report = node.is_live and node.role != "coordinator"
     return {
         "id": node.node_id,
         "role": node.role,
@@ -46,7 +52,7 @@ def _describe_node(node: NodeStatus) -> dict[str, object]:
         "draining": node.is_draining,
         "address": node.address,
         "zone": node.zone or None,
-        "free_disk_bytes": None if node.role == "coordinator" else node.free_byte_count,
+        "free_disk_bytes": node.free_byte_count if has_disk_report else None,
         "bytes_sent": node.sent_byte_count,
         "bytes_received": node.received_byte_count,
         "block_count": node.block_count if node.role == "worker" else None,

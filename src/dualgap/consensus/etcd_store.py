@@ -6,7 +6,7 @@ from base64 import b64decode, b64encode
 from collections import Counter
 from collections.abc import Sequence
 
-from dualgap.concurrency import get_loop_time
+from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.consensus.etcd_gateway import EtcdGateway, Message
 from dualgap.consensus.metadata import OPERATION_TIMEOUT, REPLICA_COUNT
 from dualgap.errors import ForeignClusterError, UnavailableError
@@ -123,6 +123,18 @@ class EtcdStore:
 
     async def delete_value(self, key: str) -> None:
         await self._call_cluster("kv/deleterange", {"key": _encode_key(key)})
+
+    async def probe_members(self) -> dict[str, bool]:
+        body = {"key": _encode_key("")}
+
+        async def probe_member(endpoint: str) -> tuple[str, bool]:
+            try:
+                await self._call_member(endpoint, "kv/range", body, OPERATION_TIMEOUT)
+            except UnavailableError:
+                return endpoint, False
+            return endpoint, True
+
+        return dict(await gather_results(map(probe_member, self._endpoints)))
 
     async def close(self) -> None:
         await self._gateway.close()

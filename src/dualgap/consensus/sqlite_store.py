@@ -99,6 +99,9 @@ class SqliteStore:
     async def delete_value(self, key: str) -> None:
         await self._run_write("delete_value", key)
 
+    async def probe_members(self) -> dict[str, bool]:
+        return {}
+
     async def close(self) -> None:
         async with self._read_lock, self._write_lock:
             await run_blocking(self._writer.close)

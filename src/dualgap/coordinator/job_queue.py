@@ -17,12 +17,15 @@ logger = logging.getLogger(__name__)
 POLL_SECONDS = 0.25
 # A job that commits nothing is suspended this long after one with a higher priority was submitted.
 SUSPENSION_TIMEOUT = 30.0
+# The error that ended a stage is reported for this long, because the retry may be progressing.
+STAGE_ERROR_SECONDS = 10.0
 
 
 class JobQueue:
     def __init__(self, term: Term) -> None:
         self.runner: JobRunner | None = None
         self._term = term
+        self._stage_error: tuple[Job, str, float] | None = None
 
     def list_active_jobs(self) -> tuple[Job, ...]:
         """Return the jobs in the order in which they run."""
@@ -48,10 +51,18 @@ class JobQueue:
         rounds = await reader.read_rounds(job, request.after_round)
         runner = self.runner
         if runner is None or runner.job.options != job.options or not job.is_active:
-            return JobStatus(job, rounds)
+            return JobStatus(job, rounds, last_error=self._find_stage_error(job))
         pool = runner.workers
         last_error = pool.last_error if pool.workers else "no worker is available"
         return JobStatus(job, rounds, pool.scheduler.count_unowned_blocks(), last_error)
+
+    def _find_stage_error(self, job: Job) -> str | None:
+        """Return why the start or the validation of job has just failed."""
+        if self._stage_error is None:
+            return None
+        failed_job, message, error_time = self._stage_error
+        is_recent = get_loop_time() - error_time < STAGE_ERROR_SECONDS
+        return message if is_recent and failed_job == job else None
 
     async def _supervise_job(self, job: Job) -> None:
         """Run one stage of job: until a commit ends the stage, or suspends the job."""
@@ -90,6 +101,7 @@ class JobQueue:
             await self.runner.run_job()
         except DualgapError as error:
             if self._term.is_error_transient(error):
+                self._stage_error = job, str(error), get_loop_time()
                 logger.warning("job_start_delayed job=%s error=%r", job.options.job_id, str(error))
             else:
                 await self._fail_job(job, str(error))

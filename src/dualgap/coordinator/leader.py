@@ -10,6 +10,7 @@ from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.coordinator.file_workers import FileWorkers
 from dualgap.coordinator.garbage_collector import GarbageCollector
 from dualgap.coordinator.job_queue import JobQueue
+from dualgap.coordinator.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.preloader import Preloader
 from dualgap.coordinator.term import TICK_SECONDS, Term
@@ -20,6 +21,7 @@ from dualgap.protocol import api
 from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply
 from dualgap.protocol.membership import Member
 from dualgap.scheduling.throughput import SLOW_SHARE
+from dualgap.storage.maintenance import MaintenanceReport
 from dualgap.transport.calls import Access, Request
 
 _CHANGE_HANDLERS: dict[type[Request[Any]], Callable[[Operations, Any], Awaitable[Any]]] = {
@@ -42,8 +44,9 @@ MAINTENANCE_SECONDS = 1.0
 
 
 class Leader:
-    def __init__(self, term: Term) -> None:
+    def __init__(self, term: Term, metadata_monitor: MetadataMonitor) -> None:
         self._term = term
+        self._metadata_monitor = metadata_monitor
         self._membership = term.membership
         self._jobs = JobQueue(term)
         self._collector = GarbageCollector(term)
@@ -148,15 +151,26 @@ class Leader:
         if report is not None and not report.under_replicated_count:
             await self._term.registry.release_disks(are_blobs_moved=True)
         members = self._term.registry.list_known_nodes()
+        jobs = self._jobs.list_active_jobs()
         return api.ClusterStatus(
             leader=self._term.context.node_id,
             nodes=tuple(self._get_node_status(members[node_id]) for node_id in sorted(members)),
             server_set=self._server_set,
             under_replicated_blob_count=report.under_replicated_count if report else None,
             missing_blob_count=report.missing_count if report else None,
-            stored_byte_count=report.stored_byte_count if report else None,
-            active_jobs=self._jobs.list_active_jobs(),
+            stored_byte_count=self._get_stored_byte_count(report) if report else None,
+            active_jobs=jobs,
+            metadata_nodes=self._metadata_monitor.nodes,
+            job_elapsed_seconds={
+                job.options.job_id: self._term.get_elapsed_seconds(job) for job in jobs
+            },
         )
+
+    def _get_stored_byte_count(self, report: MaintenanceReport) -> int | None:
+        servers = self._server_set.servers
+        has_all_servers = report.has_all_listings and all(server.is_live for server in servers)
+        is_known = has_all_servers or not report.under_replicated_count
+        return report.stored_byte_count if is_known else None
 
     def _get_node_status(self, member: Member) -> api.NodeStatus:
         identity, runner = member.identity, self._jobs.runner
@@ -175,4 +189,5 @@ class Leader:
             received_byte_count=member.received_byte_count,
             block_count=len(owned_blocks.get(identity.node_id, ())),
             is_slow=shares.get(identity.node_id, 1.0) < SLOW_SHARE,
+            is_writable=member.load.is_writable,
         )

@@ -19,15 +19,13 @@ from dualgap.coordinator.reads import StateReader
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.protocol import api, transitions
 from dualgap.protocol.records import Job, JobState, Root, RoundRecord, Version
-from dualgap.protocol.views import NodeState, get_node_state
+from dualgap.protocol.views import LEADER_PHASES, NodeState, get_node_state
 
 Result = TypeVar("Result")
 # Below Prometheus's default scrape timeout of 10 s, so that a paused leader fails no scrape.
 SNAPSHOT_TIMEOUT = 3.0
 MAX_MODEL_LABEL_COUNT = 200
 READ_SECONDS_BUCKETS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0)
-# These add up to a round. All other phases are medians over the workers, within "workers".
-LEADER_PHASES = ("assign", "workers", "sum", "step", "fsync", "commit")
 GAUGE_DESCRIPTIONS = {
     "is_leader": "1 if this coordinator is the leader.",
     "leader_reachable": "1 if a leader answered this coordinator.",
@@ -81,6 +79,12 @@ class Snapshot:
     wall_time: float
     status_error: str = ""
     state_error: str = ""
+
+    def get_age_seconds(self, job: Job) -> float:
+        """Return the time since submission, if possible by the clock that times the rounds."""
+        leader_seconds = self.status.job_elapsed_seconds if self.status else {}
+        seconds = leader_seconds.get(job.options.job_id, self.wall_time - job.submitted_at)
+        return max(seconds, job.elapsed_seconds)
 
 
 async def read_snapshot(coordinator: Coordinator) -> Snapshot:
@@ -160,12 +164,13 @@ class SnapshotGauges(Collector):
             name: GaugeMetricFamily(f"dualgap_{name}", description)
             for name, description in GAUGE_DESCRIPTIONS.items()
         }
-        self._wall_time = snapshot.wall_time
+        self._snapshot = snapshot
         self._add_sample("is_leader", is_leader)
         self._add_sample("leader_reachable", snapshot.status is not None)
         self._add_sample("state_readable", snapshot.state is not None)
         if snapshot.status is not None:
             self._add_nodes(snapshot.status.nodes)
+            self._add_metadata_nodes(snapshot.status.metadata_nodes)
             self._add_storage(snapshot.status)
         if snapshot.state is not None:
             self._add_state(snapshot.state)
@@ -189,6 +194,11 @@ class SnapshotGauges(Collector):
         for node in nodes:
             if node.role == "server" and node.is_live:
                 self._add_sample("server_free_disk_bytes", node.free_byte_count, node=node.node_id)
+
+    def _add_metadata_nodes(self, nodes: tuple[api.MetadataNodeStatus, ...]) -> None:
+        if states := list(map(get_node_state, nodes)):
+            for state in get_args(NodeState):
+                self._add_sample("nodes", states.count(state), role="metadata", state=state)
 
     def _add_storage(self, status: api.ClusterStatus) -> None:
         servers = [server for server in status.server_set.servers if server.is_live]
@@ -217,7 +227,7 @@ class SnapshotGauges(Collector):
         if versions := transitions.get_model(root, model).versions:
             self._add_sample("model_latest_version", versions[-1].version, model=model)
         if version := transitions.find_certified_version(root, model):
-            age_seconds = max(0.0, self._wall_time - version.committed_at)
+            age_seconds = max(0.0, self._snapshot.wall_time - version.committed_at)
             self._add_sample("model_certified_version", version.version, model=model)
             self._add_sample("model_certified_gap", version.gap, model=model)
             self._add_sample("model_certified_age_seconds", age_seconds, model=model)
@@ -232,7 +242,7 @@ class SnapshotGauges(Collector):
         self._add_sample("job_elapsed_seconds", job.elapsed_seconds, model=model)
         self._add_sample("job_sent_bytes", job.sent_byte_count, model=model)
         if job.is_active:
-            age_seconds = max(0.0, self._wall_time - job.submitted_at - job.elapsed_seconds)
+            age_seconds = self._snapshot.get_age_seconds(job) - job.elapsed_seconds
             self._add_sample("job_commit_age_seconds", age_seconds, model=model)
 
     def _add_round(self, record: RoundRecord) -> None:

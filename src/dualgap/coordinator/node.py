@@ -13,6 +13,7 @@ from dualgap.concurrency import await_with_check, gather_results, get_loop_time
 from dualgap.consensus.lease import LeaderLease
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
+from dualgap.coordinator.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.reads import StateReader
 from dualgap.coordinator.resignation import ResignationMonitor
 from dualgap.coordinator.root_writer import RootWriter
@@ -61,6 +62,7 @@ class Coordinator:
         self.reader = reader = StateReader(self._register, self.blobs, context.metadata)
         self._block_tables = BlockTableCache(self.blobs)
         self._leader: Leader | None = None
+        self._metadata_monitor = MetadataMonitor(context.metadata)
         self._resignation = ResignationMonitor(context)
         self._term_start_error = ""
         self._leader_router = Router()
@@ -89,7 +91,14 @@ class Coordinator:
         return self._leader.list_worker_addresses() if self._leader else []
 
     async def run(self) -> None:
-        await gather_results([self._link.run(), self._run_elections(), self._prefetch_tables()])
+        await gather_results(
+            [
+                self._link.run(),
+                self._run_elections(),
+                self._prefetch_tables(),
+                self._metadata_monitor.run(),
+            ]
+        )
 
     async def get_cluster_tag(self) -> str:
         """Return the complete tag, which needs a quorum only while this node does not know it."""
@@ -192,7 +201,7 @@ class Coordinator:
                     raise
                 await asyncio.sleep(TICK_SECONDS)
         logger.info("term_started epoch=%d", term.writer.root.epoch)
-        self._leader, self._term_start_error = Leader(term), ""
+        self._leader, self._term_start_error = Leader(term, self._metadata_monitor), ""
         self._lease.holder_changes.notify_waiters()
         try:
             await gather_results(

@@ -65,6 +65,14 @@ class NodeStatus(msgspec.Struct, frozen=True):
     received_byte_count: int
     block_count: int
     is_slow: bool = False
+    is_writable: bool = True
+
+
+class MetadataNodeStatus(msgspec.Struct, frozen=True):
+    """One of the leader's etcd endpoints. It is live if it answered its last probe."""
+
+    address: str
+    is_live: bool
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -72,7 +80,10 @@ class ClusterStatus(msgspec.Struct, frozen=True):
 
     They are None from any change of the servers (restart, loss, drain) until the next scan.
     An under_replicated_blob_count of 0 was also confirmed during the request: the scanned server
-    processes and all witnesses answered.
+    processes and all witnesses answered. stored_byte_count is also None while replicas may be on a
+    server that does not answer.
+
+    job_elapsed_seconds has the time since the submission of each active job, by job id.
     """
 
     leader: str
@@ -82,6 +93,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     missing_blob_count: int | None
     stored_byte_count: int | None
     active_jobs: tuple[Job, ...]
+    metadata_nodes: tuple[MetadataNodeStatus, ...] = ()
+    job_elapsed_seconds: dict[str, float] = {}
 
 
 class GetStatus(Request[ClusterStatus], frozen=True):

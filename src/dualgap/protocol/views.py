@@ -7,22 +7,28 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import asdict
 
-from dualgap.protocol.api import JobStatus, NodeStatus
+from dualgap.protocol.api import JobStatus, MetadataNodeStatus, NodeStatus
 from dualgap.protocol.records import Job, RoundRecord
 
-NodeState = Literal["available", "suspended", "draining", "absent"]
+NodeState = Literal["available", "suspended", "unwritable", "draining", "absent"]
+# These add up to a round. All other phases are medians over the workers, within "workers".
+LEADER_PHASES = ("assign", "workers", "sum", "step", "fsync", "commit")
 # The time left is extrapolated from the convergence rate over this many gaps.
 RATE_WINDOW = 10
 # An estimate above this multiple of the elapsed time only shows that the gap is flat.
 MAX_EXTRAPOLATION_FACTOR = 1000
 
 
-def get_node_state(node: NodeStatus) -> NodeState:
+def get_node_state(node: NodeStatus | MetadataNodeStatus) -> NodeState:
     """A drained node is expected to stop, so it never counts as absent."""
+    if isinstance(node, MetadataNodeStatus):
+        return "available" if node.is_live else "absent"
     if node.is_draining:
         return "draining"
     if not node.is_live:
         return "absent"
+    if not node.is_writable:
+        return "unwritable"
     return "suspended" if node.is_suspended else "available"
 
 
@@ -72,6 +78,32 @@ def estimate_seconds_left(gaps: Sequence[tuple[float, float]], target_gap: float
         return None
     seconds = (end_seconds - start_seconds) * math.log(end_gap / target_gap, start_gap / end_gap)
     return seconds if seconds < MAX_EXTRAPOLATION_FACTOR * end_seconds else None
+
+
+def estimate_job_seconds_left(
+    job: Job, rounds: Sequence[RoundRecord], elapsed_seconds: float
+) -> float | None:
+    """Return the time until job, or its current candidate, is certified or reaches a limit.
+
+    The rate excludes suspensions, outages and the loading of rows.
+    """
+    if job.state != "running" or job.is_validating:
+        return None
+    start_round = sum(candidate.rounds or 0 for candidate in job.candidates)
+    records = [record for record in rounds if record.round > start_round]
+    gaps, train_seconds, best_gap = [], 0.0, math.inf
+    for record in records:
+        phases = record.phase_seconds
+        train_seconds += sum(phases.get(name, 0.0) for name in LEADER_PHASES if name != "assign")
+        if record.version is not None and record.version.gap is not None:
+            best_gap = min(best_gap, record.version.gap)
+            gaps.append((train_seconds, best_gap))
+    if (seconds := estimate_seconds_left(gaps, job.target_gap)) is None:
+        return None
+    remaining_round_count = job.options.max_rounds - (job.round_count - start_round)
+    round_limit_seconds = remaining_round_count * train_seconds / len(records)
+    timeout_seconds = (job.options.timeout or math.inf) - elapsed_seconds
+    return max(0.0, min(seconds, round_limit_seconds, timeout_seconds))
 
 
 def describe_job_status(status: JobStatus) -> dict[str, Any]:

@@ -47,8 +47,8 @@ function createPlaceholder(area, text) {
   return createLabel((area.left + area.right) / 2, area.bottom / 2, "middle", text);
 }
 
-/** Mark and describe the record nearest to the pointer, or describe the last one without a pointer. */
-function renderChart(name, area, children, positions, describeRecord) {
+/** Mark and describe the record nearest to the pointer, and otherwise show summary or the last record. */
+function renderChart(name, area, children, positions, describeRecord, summary) {
   const chart = document.getElementById(`${name}-chart`);
   const renderDetail = () => {
     const pointerX = pointerPositions.get(name);
@@ -59,7 +59,8 @@ function renderChart(name, area, children, positions, describeRecord) {
     const x = positions[index];
     const cursor = pointerX === undefined || index < 0 ? [] : [{ x1: x, x2: x, y1: area.top, y2: area.bottom }];
     updateChildren(`${name}-cursor`, cursor.map((attributes) => createSvgElement("line", attributes)));
-    updateChildren(`${name}-detail`, index < 0 ? [] : [describeRecord(index)]);
+    const hasSummary = summary && pointerX === undefined;
+    updateChildren(`${name}-detail`, index < 0 ? [] : [hasSummary ? summary : describeRecord(index)]);
   };
   chart.onpointermove = chart.onpointerdown = (event) => {
     pointerPositions.set(name, event.clientX - chart.getBoundingClientRect().left);
@@ -73,10 +74,13 @@ function renderChart(name, area, children, positions, describeRecord) {
   renderDetail();
 }
 
+function describeBounds({ gap, primal, dual }) {
+  return `gap ${formatGap(gap)}\nprimal ${primal.toPrecision(7)}, dual ${dual.toPrecision(7)}`;
+}
+
 function describeVersion({ round, version, elapsed_seconds: seconds }) {
-  const bounds = `primal ${version.primal.toPrecision(7)}, dual ${version.dual.toPrecision(7)}`;
   const number = version.version ? `, version ${version.version}` : ""; // 0 is an unpublished candidate.
-  return `Round ${round} at ${formatSeconds(seconds)}${number}: gap ${formatGap(version.gap)}\n${bounds}`;
+  return `Round ${round} at ${formatSeconds(seconds)}${number}: ${describeBounds(version)}`;
 }
 
 function describeRound(record, leaderPhases) {
@@ -96,7 +100,7 @@ function sumPhases(record, phases) {
   return phases.reduce((total, phase) => total + (record.phase_seconds[phase] ?? 0), 0);
 }
 
-export function renderGapChart(rounds, targetGap) {
+export function renderGapChart(rounds, targetGap, selectedVersion) {
   const area = getPlotArea("gap-chart");
   const records = rounds.filter((record) => record.version?.gap != null);
   if (!records.length) {
@@ -119,6 +123,7 @@ export function renderGapChart(rounds, targetGap) {
   ]);
   const markers = (points.length > MAX_MARKER_COUNT ? [] : points).map(([cx, cy]) =>
     createSvgElement("circle", { cx, cy, r: 2.5 }));
+  const summary = selectedVersion && `Published version ${selectedVersion.version}: ${describeBounds(selectedVersion)}`;
   const targetY = scaleY(targetExponent);
   renderChart("gap", area, [
     ...exponentTicks.flatMap((tick) => createGridLine(area, scaleY(tick), `1e${tick}`)),
@@ -129,7 +134,7 @@ export function renderGapChart(rounds, targetGap) {
     createLabel(area.left + 6, targetY - 6, "start", `target ${formatGap(targetGap)}`, "target"),
     createSvgElement("polyline", { points: points.join(" "), class: "curve" }),
     ...markers,
-  ], points.map(([x]) => x), (index) => describeVersion(records[index]));
+  ], points.map(([x]) => x), (index) => describeVersion(records[index]), summary);
 }
 
 export function renderPhaseChart(rounds, phases) {

@@ -5,7 +5,7 @@ from typing import Literal, get_args
 
 import msgspec
 
-from dualgap.coordinator.metrics import Snapshot
+from dualgap.coordinator.metrics import SNAPSHOT_TIMEOUT, Snapshot
 from dualgap.protocol import api
 from dualgap.protocol.records import Job
 from dualgap.protocol.views import get_node_state
@@ -48,16 +48,22 @@ def assess_health(snapshot: Snapshot, progress: api.JobStatus | None) -> Health:
     jobs = snapshot.state.jobs if snapshot.state else []
     if job := find_current_job(jobs):
         error = progress and progress.last_error
-        commit_times = [
-            item.submitted_at + item.elapsed_seconds for item in jobs if item.round_count
-        ]
-        idle_seconds = snapshot.wall_time - max([job.submitted_at, *commit_times])
+        idle_seconds = _compute_idle_seconds(snapshot, job, jobs)
         if idle_seconds > _compute_stall_seconds(job, progress or api.JobStatus(job, ())):
             stalled_job = job.options.job_id
             outages.append(f"Job {stalled_job} is stalled" + (f": {error}" if error else ""))
     return Health(
         "outage" if outages else "degraded" if faults else "healthy", outages + faults, stalled_job
     )
+
+
+def _compute_idle_seconds(snapshot: Snapshot, job: Job, jobs: Sequence[Job]) -> float:
+    """Return the time since the last commit of job, or of another job that it has waited for."""
+    now = job.submitted_at + snapshot.get_age_seconds(job)
+    started_jobs = (item for item in jobs if item.round_count or item is job)
+    ages = (now - item.submitted_at - item.elapsed_seconds for item in started_jobs)
+    # A commit after the snapshot was dated by a clock that was ahead.
+    return min(age for age in ages if age > -SNAPSHOT_TIMEOUT)
 
 
 def _compute_stall_seconds(job: Job, progress: api.JobStatus) -> float:
@@ -73,6 +79,10 @@ def _list_outages(status: api.ClusterStatus) -> Iterator[str]:
     yield from (
         f"No {role} is available" for role in ("server", "worker") if role not in live_roles
     )
+    server_set = status.server_set
+    writable_count = sum(server.is_live and server.is_writable for server in server_set.servers)
+    if "server" in live_roles and writable_count < server_set.majority_count:
+        yield "Too few servers accept writes"
     if status.missing_blob_count:
         yield f"Blobs without a reachable replica: {status.missing_blob_count}"
 
@@ -84,6 +94,9 @@ def _list_faults(status: api.ClusterStatus) -> Iterator[str]:
             if ids := [node.node_id for node in nodes if get_node_state(node) == state]:
                 names = f": {', '.join(ids)}" if len(ids) <= MAX_NAMED_NODE_COUNT else ""
                 yield f"{len(ids)} of {len(nodes)} {role}s {state}{names}"
+    if addresses := [node.address for node in status.metadata_nodes if not node.is_live]:
+        node_count = len(status.metadata_nodes)
+        yield f"{len(addresses)} of {node_count} metadata nodes absent: {', '.join(addresses)}"
     for server in status.server_set.servers:
         if server.is_live and not server.is_writable:
             yield f"{server.node_id} refuses new blobs"

@@ -7,18 +7,26 @@ import {
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 8000;
+// After this long without a response, the page no longer presents the last state as current.
+const STALE_TIMEOUT_MS = 1500;
 
 const digests = {};
 const sections = { phases: [], active_jobs: [], finished_jobs: [], models: [] };
 // The last results of reads that need a quorum. time is the coordinator's, in Unix seconds.
-let committed = { time: null, job: null, rounds: [], stalledJobId: null };
+let committed = { time: null, job: null, rounds: [], stalledJobId: null, jobAges: new Map() };
 let leaderTime = null;
+let isOutage = false;
 // The coordinator's clock minus the browser's, which dates the page while no response arrives.
 let clockOffset = 0;
 let pendingRefresh = Promise.resolve();
 
 function getPinnedJobId() {
   return new URLSearchParams(location.hash.slice(1)).get("job") ?? "";
+}
+
+function createUnansweredState(level, cause) {
+  const time = Date.now() / 1000 + clockOffset;
+  return { time, has_leader: false, has_quorum: false, health: { level, causes: [cause] }, sections: {} };
 }
 
 /** Return the coordinator's state, or one that says why it did not answer. */
@@ -38,9 +46,7 @@ async function fetchState(pinnedId) {
     clockOffset = body.time - Date.now() / 1000;
     return body;
   } catch (error) {
-    const causes = [`This coordinator does not answer: ${error.message}`];
-    const time = Date.now() / 1000 + clockOffset;
-    return { time, has_leader: false, has_quorum: false, health: { level: "outage", causes }, sections: {} };
+    return createUnansweredState("outage", `This coordinator does not answer: ${error.message}`);
   }
 }
 
@@ -55,21 +61,31 @@ function storeState({ time, job, health, ...state }) {
   const knownRounds = job?.id === committed.job?.id ? committed.rounds : [];
   const firstNewRound = newRounds[0]?.round ?? Infinity;
   const rounds = knownRounds.filter(({ round }) => round < firstNewRound).concat(newRounds);
-  committed = { time, job, rounds, stalledJobId: health.stalled_job };
+  committed = { time, job, rounds, stalledJobId: health.stalled_job, jobAges: new Map(Object.entries(state.job_ages)) };
 }
 
 function renderCharts() {
-  renderGapChart(committed.rounds, committed.job?.options.gap);
+  renderGapChart(committed.rounds, committed.job?.options.gap, committed.job?.selected_version);
   renderPhaseChart(committed.rounds, sections.phases);
+}
+
+function renderAvailability(state) {
+  renderHealth(state.health, state.time);
+  renderStaleness("needs-leader", leaderTime, state.time, state.has_leader);
+  renderStaleness("needs-quorum", committed.time, state.time, state.has_quorum);
 }
 
 async function refreshPage() {
   const pinnedId = getPinnedJobId();
+  const staleTimer = setTimeout(() => {
+    // During an outage, responses are slow, and its causes must stay visible.
+    if (!isOutage) renderAvailability(createUnansweredState("unknown", "Waiting for this coordinator"));
+  }, STALE_TIMEOUT_MS);
   const state = await fetchState(pinnedId);
+  clearTimeout(staleTimer);
+  isOutage = state.health.level === "outage";
   storeState(state);
-  renderHealth(state.health, state.time);
-  renderStaleness("needs-leader", leaderTime, state.time, state.has_leader);
-  renderStaleness("needs-quorum", committed.time, state.time, state.has_quorum);
+  renderAvailability(state);
   if (state.sections.cluster) renderCluster(sections.cluster);
   if (state.sections.workers) renderWorkers(sections.workers);
   if (committed.time === null) return;

@@ -8,7 +8,7 @@ import {
 const NAMED_WORKER_STATES = ["slow", "suspended", "draining", "absent"];
 const WORKER_STATES = ["training", "idle", ...NAMED_WORKER_STATES];
 const DENSE_WORKER_COUNT = 150;
-const HEALTH_LABELS = { healthy: "Healthy", degraded: "Degraded", outage: "Outage" };
+const HEALTH_LABELS = { healthy: "Healthy", degraded: "Degraded", outage: "Outage", unknown: "Unknown" };
 const compareIds = new Intl.Collator("en", { numeric: true }).compare;
 
 function createStateLabel(state) {
@@ -49,8 +49,14 @@ function createJobState(job, { stalledJobId }) {
   return createStateLabel(job.id === stalledJobId ? "stalled" : job.state);
 }
 
-function formatJobTime(job, { time }) {
-  return formatSeconds(isActive(job) ? Math.max(0, time - job.submitted_at) : job.train_seconds);
+function formatJobTime(job, { jobAges }) {
+  const seconds = isActive(job) ? jobAges.get(job.id) : job.train_seconds;
+  return seconds == null ? null : formatSeconds(seconds);
+}
+
+function formatTimeLeft(job) {
+  if (job.seconds_left == null) return null;
+  return formatSeconds(job.seconds_left) + (job.candidates.length ? " for this penalty" : "");
 }
 
 function formatPenalties(options) {
@@ -61,7 +67,7 @@ function formatPenalties(options) {
 }
 
 export function renderJob(committed, pinnedId, models) {
-  const { job, time, stalledJobId } = committed;
+  const { job, stalledJobId } = committed;
   document.getElementById("follow-link").hidden = !pinnedId;
   updateChildren("job-title", [job ? `Job ${job.id}` : "Job"]);
   if (!job) {
@@ -80,8 +86,8 @@ export function renderJob(committed, pinnedId, models) {
     Target: formatGap(job.options.gap),
     Rounds: job.rounds,
     Time: formatJobTime(job, committed),
-    "Time left": isProgressing && job.seconds_left != null ? formatSeconds(job.seconds_left) : null,
-    "Last round": job.rounds ? formatAge(time - job.submitted_at - job.train_seconds) : null,
+    "Time left": isProgressing ? formatTimeLeft(job) : null,
+    "Last round": job.round_age_seconds == null ? null : formatAge(job.round_age_seconds),
     Sent: formatBytes(job.bytes_sent),
   }));
   updateChildren("job-options", createFigures({
@@ -150,7 +156,7 @@ export function renderModels(models, currentTime) {
 }
 
 export function renderCluster(cluster) {
-  const rows = cluster.nodes.map((node) => [node.id, [
+  const rows = cluster.nodes.map((node) => [node.id ?? node.address, [
     node.id,
     node.id === cluster.leader ? "leader" : node.role,
     createStateLabel(node.state),
@@ -161,10 +167,10 @@ export function renderCluster(cluster) {
   const createCount = (count, label, state) =>
     createElement("span", { class: count ? `state ${state}` : "" }, `${count} ${label}`);
   const summary = [
-    `${formatBytes(cluster.stored_bytes)} of blobs, `,
+    `${cluster.stored_bytes === null ? "Unknown size" : formatBytes(cluster.stored_bytes)} of blobs, `,
     createCount(cluster.under_replicated_blobs, "under-replicated", "suspended"),
     ", ",
     createCount(cluster.missing_blobs, "missing", "failed"),
   ];
-  updateChildren("storage", cluster.stored_bytes === null ? ["No storage scan yet"] : summary);
+  updateChildren("storage", cluster.missing_blobs === null ? ["No storage scan yet"] : summary);
 }

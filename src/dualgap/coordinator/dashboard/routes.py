@@ -1,6 +1,5 @@
 """Serves the dashboard's files, and the sections of its state that have changed."""
 
-import itertools
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -10,15 +9,15 @@ import msgspec
 from aiohttp import web
 
 from dualgap.coordinator.dashboard.health import Health, assess_health, find_current_job
-from dualgap.coordinator.metrics import LEADER_PHASES, Snapshot, read_if_available, read_snapshot
+from dualgap.coordinator.metrics import Snapshot, read_if_available, read_snapshot
 from dualgap.coordinator.node import Coordinator
 from dualgap.protocol import api, transitions
 from dualgap.protocol.records import Root
 from dualgap.protocol.views import (
+    LEADER_PHASES,
     describe_job,
-    estimate_seconds_left,
+    estimate_job_seconds_left,
     get_node_state,
-    list_gap_history,
 )
 from dualgap.storage.digests import compute_digest
 from dualgap.transport.calls import Access
@@ -53,12 +52,16 @@ def add_dashboard_routes(application: web.Application, coordinator: Coordinator)
             if request.query.get(name) != digest:
                 changed_sections[name] = {"digest": digest, "content": msgspec.Raw(encoded)}
         health, job = await _read_health_and_job(coordinator, snapshot, request.query)
+        active_jobs = snapshot.state.root.jobs if snapshot.state else ()
         state = {
             "time": snapshot.wall_time,
             "has_leader": snapshot.status is not None,
             "has_quorum": snapshot.state is not None,
             "health": health,
             "job": job,
+            "job_ages": {
+                item.options.job_id: snapshot.get_age_seconds(item) for item in active_jobs
+            },
             "sections": changed_sections,
         }
         return web.json_response(body=msgspec.json.encode(state))
@@ -98,17 +101,17 @@ async def _read_health_and_job(
     if job is None:
         return health, None
     rounds, _ = await read_if_available(coordinator.reader.read_rounds(job))
-    start_round = max((candidate.rounds or 0 for candidate in job.candidates), default=0)
-    history = list_gap_history([record for record in rounds or () if record.round > start_round])
-    best_gaps = itertools.accumulate((entry["gap"] for entry in history), min)
-    gaps = [(entry["seconds"], gap) for entry, gap in zip(history, best_gaps, strict=True)]
+    rounds, age_seconds = rounds or (), snapshot.get_age_seconds(job)
+    has_selection = job.candidates and job.state == "certified"
     known_round = query.get("after_round", "")[:18]
     is_known = query.get("known_job") == job.options.job_id and known_round.isdecimal()
     after_round = int(known_round) if is_known else 0
     progress = progress if progress and job is current else api.JobStatus(job, ())
     return health, describe_job(job) | {
-        "round_history": [record for record in rounds or () if record.round > after_round],
-        "seconds_left": estimate_seconds_left(gaps, job.target_gap),
+        "round_history": [record for record in rounds if record.round > after_round],
+        "seconds_left": estimate_job_seconds_left(job, rounds, age_seconds),
+        "round_age_seconds": age_seconds - rounds[-1].elapsed_seconds if rounds else None,
+        "selected_version": job.evaluated_version if has_selection else None,
         "unloaded_blocks": progress.unloaded_block_count,
         "last_error": progress.last_error,
     }
@@ -150,6 +153,10 @@ def _describe_cluster(status: api.ClusterStatus) -> dict[str, Any]:
             }
             for node in status.nodes
             if node.role != "worker"
+        ]
+        + [
+            {"role": "metadata", "state": get_node_state(node), "address": node.address}
+            for node in status.metadata_nodes
         ],
     }
 
