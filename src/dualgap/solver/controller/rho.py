@@ -21,6 +21,8 @@ _PENALTY_EXPONENT, _MIN_PENALTY_RATIO = 0.5, 1e-3
 # The cycle of hessian_share, relative to its peak.
 _CYCLE = 1.0, 0.087, 0.0
 _ERROR_EXPONENT, _RESIDUAL_EXPONENT, _MAX_PEAK = 0.68, 0.58, 2.5
+# A full peak requires that F fell by this factor in a cycle, or is this multiple of the movements.
+_FULL_PEAK_DECREASE, _FULL_PEAK_RATIO = 16.0, 8.0
 # F is steady if it falls to more than this share in a cycle.
 _FROZEN_SHARE = 0.75
 # A descent starts at this hessian_share, falls by this factor per step, and ends below this.
@@ -31,6 +33,9 @@ _MAX_DECREASE, _MAX_INCREASE, _GAIN_HALF_LIFE, _MIN_GAIN = 0.7, 0.15, 50.0, 0.3
 # Beyond this imbalance rho_scale is far off, and has an additional gain that no stall reduces.
 _MAX_IMBALANCE, _EXCESS_GAIN = 2.5, 0.15
 _DIVERGENCE_INCREASE = 0.6
+# log(rho_scale) also falls by up to this much while F is below its share of the target gap. That
+# decrease is halved at this row_curvature.
+_SURPLUS_DECREASE, _SURPLUS_CURVATURE = 0.2, 40.0
 
 
 class Descent(NamedTuple):
@@ -78,16 +83,24 @@ def choose_descent(
 
 
 def choose_hessian_share(
-    problem: Problem, step_count: int, min_error: float, signals: Signals
+    problem: Problem, last: Descent, step_count: int, min_error: float, signals: Signals
 ) -> float:
-    """The peak falls with the error, but rises if F is large while the weights hardly move."""
-    tuning = Tuning(problem)
+    """The peak falls with the error, but rises if F is large while the weights hardly move.
+
+    If the workers' rows differ, a peak also causes an error, which must not sustain the next one.
+    """
+    tuning, row, phase = Tuning(problem), signals.residuals.row, (step_count - 1) % len(_CYCLE)
     # The first F is that of duals which were derived from the model.
-    if step_count > 1 and signals.residuals.row < tuning.residual_share * problem.target_gap:
+    if step_count > 1 and row < tuning.residual_share * problem.target_gap:
         return 0.0  # A peak reduces only F, and delays R by a step.
     peak: float = tuning.peak_share * (min_error / problem.constant_loss) ** _ERROR_EXPONENT
-    peak *= (1 + signals.residuals.row / signals.movement) ** _RESIDUAL_EXPONENT
-    return min(peak, _MAX_PEAK) * _CYCLE[(step_count - 1) % len(_CYCLE)]
+    peak *= (1 + row / signals.movement) ** _RESIDUAL_EXPONENT
+    peak = min(peak, _MAX_PEAK) * _CYCLE[phase]
+    if phase == 0 and step_count > 1 + len(_CYCLE) and last.row_residual:
+        ratio = row / (_FULL_PEAK_RATIO * (signals.movement + signals.dual_movement))
+        decrease = math.log(last.row_residual / row, _FULL_PEAK_DECREASE)
+        peak *= min(1.0, max(ratio * ratio, decrease))
+    return peak
 
 
 def compute_scale_change(
@@ -110,4 +123,9 @@ def compute_scale_change(
     change *= max(_MIN_GAIN, safeguard.acceleration)
     # Held slack stops the weights, which is no reason for a larger rho.
     excess = min(_MAX_IMBALANCE * (1 - hold_share), max(-_MAX_IMBALANCE, imbalance - bounded))
+    # R then remains from a drift between collinear features, whose speed is inverse to rho.
+    row, feature, _ = signals.residuals
+    surplus = tuning.residual_share * min(problem.target_gap, feature) / row
+    damping = 1 + (signals.row_curvature / _SURPLUS_CURVATURE) ** 2
+    change -= _SURPLUS_DECREASE * min(1.0, math.log(max(1.0, surplus))) / damping
     return gain * signals.processed_share * (change + _EXCESS_GAIN * excess)

@@ -95,9 +95,10 @@ def update_controller(
     min_error = min(controller.min_error, math.inf if controller.descent.share else error)
     error += signals.dual_movement
     descent = rho.choose_descent(problem, controller.descent, step, min_error, signals)
+    share = rho.choose_hessian_share(problem, controller.descent, step, min_error, signals)
     controller = Controller(
         controller.rho_scale * math.exp(0.0 if controller.descent.share else change),
-        descent.share or rho.choose_hessian_share(problem, step, min_error, signals),
+        descent.share or share,
         descent,
         min_error,
         signals.margin_norm,
