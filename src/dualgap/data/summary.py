@@ -22,7 +22,7 @@ if TYPE_CHECKING:  # Messages contain summaries, and importing them must not imp
     from dualgap.data.rows import Rows
 
 MAX_LABEL_COUNT = 3
-MAX_LISTED_COLUMN_COUNT = 256
+MAX_LISTED_COLUMN_COUNT, MAX_LARGE_COLUMN_COUNT = 256, 512
 MIN_LARGE_VALUE = 64.0
 _SAMPLE_ROW_COUNT = 64
 _MIN_VALUED_DENSITY, _MIN_BINARY_DENSITY = 0.1, 0.95
@@ -206,7 +206,7 @@ def _select_large_columns(
 ) -> tuple[tuple[tuple[int, float], ...], float]:
     """Return large_columns and max_unlisted_value. columns may repeat a feature."""
     maxima = dict(sorted(columns))
-    omitted_values = sorted(maxima.values(), reverse=True)[MAX_LISTED_COLUMN_COUNT:]
+    omitted_values = sorted(maxima.values(), reverse=True)[MAX_LARGE_COLUMN_COUNT:]
     limit = max([max_unlisted_value, *omitted_values])
     return tuple(column for column in maxima.items() if column[1] > limit), limit
 

@@ -11,7 +11,14 @@ from typing import Literal, get_args
 import msgspec
 
 from dualgap.data.objective import Objective
-from dualgap.data.summary import MAX_LISTED_COLUMN_COUNT, RowSummary, get_residuals, get_square_sum
+from dualgap.data.summary import (
+    MAX_LARGE_COLUMN_COUNT,
+    MAX_LISTED_COLUMN_COUNT,
+    MIN_LARGE_VALUE,
+    RowSummary,
+    get_residuals,
+    get_square_sum,
+)
 from dualgap.errors import InvalidInputError
 from dualgap.solver.constant_model import fit_constant_model
 from dualgap.solver.kernels.fixed_point import (
@@ -37,6 +44,9 @@ _MAX_COARSENESS = 64.0
 # The dense block costs its size squared per row, so only long rows may exceed this size.
 _MIN_DENSE_CAPACITY = 32
 _MIN_MAX_WEIGHT = 1e-30
+# Larger values slow a sparse column. To hold all such columns, the block grows to up to this many
+# products in a pass.
+_MAX_SPARSE_VALUE, _MAX_DENSE_PRODUCT_COUNT = 1024.0, 2**30
 
 
 class Scales(msgspec.Struct, frozen=True):
@@ -92,6 +102,16 @@ class Problem(msgspec.Struct, frozen=True):
         return self.objective.fit_intercept + len(self.dense_features)
 
     @property
+    def has_large_values(self) -> bool:
+        scale = min((scales[0] for scales in self.scales.dense), default=1.0)
+        return scale * HEADROOM * MIN_LARGE_VALUE < 1 or self.has_large_sparse_values
+
+    @property
+    def has_large_sparse_values(self) -> bool:
+        """Tell whether the dense block lacks the capacity for columns with very large values."""
+        return self.scales.squares.value_scale * (HEADROOM * _MAX_SPARSE_VALUE) ** 2 < 1
+
+    @property
     def starting_margin_shift(self) -> float:
         """Without an intercept, cold duals still fit the mean label, as columns usually can."""
         if self.is_warm or self.objective.fit_intercept or self.objective.loss == "hinge":
@@ -122,7 +142,13 @@ def choose_dense_features(summary: RowSummary) -> tuple[int, ...]:
         square_sums[column.feature] = max(get_square_sum(column), square_sums.get(column[0], 0))
     row_length = summary.nonzero_count // max(1, summary.row_count)
     capacity = min(MAX_LISTED_COLUMN_COUNT, max(_MIN_DENSE_CAPACITY, 2 * row_length))
-    return tuple(sorted(sorted(square_sums, key=square_sums.__getitem__)[-capacity:]))
+    features, maxima = sorted(square_sums, key=square_sums.__getitem__), dict(summary.large_columns)
+    affordable_count = math.isqrt(_MAX_DENSE_PRODUCT_COUNT // max(1, summary.row_count))
+    max_capacity = min(MAX_LARGE_COLUMN_COUNT, max(capacity, 2 * row_length, affordable_count))
+    is_required = [maxima.get(feature, 0) > _MAX_SPARSE_VALUE for feature in features]
+    if any(is_required[:-capacity]) and not any(is_required[:-max_capacity]):
+        capacity = max_capacity
+    return tuple(sorted(features[-capacity:]))
 
 
 def find_class_labels(objective: Objective, summary: RowSummary) -> tuple[float, float] | None:

@@ -199,6 +199,11 @@ def estimate_gap(problem: Problem, state: SolverState, row_sums: Sequence[float]
     return row_sums[REPAIRED_RESIDUAL] / row_sums[WEIGHT_SUM] + feature_residual
 
 
+def estimate_objective(problem: Problem, state: SolverState, row_sums: Floats) -> float:
+    penalty = summarize_model(problem, state)[0].penalty / problem.weight_sum
+    return float(row_sums[LOSS_SUM] / row_sums[WEIGHT_SUM]) + penalty
+
+
 def compute_absent_share(
     problem: Problem, parameters: StepParameters, reports: Sequence[WorkerReport]
 ) -> float:
@@ -269,8 +274,7 @@ def decide_step(
             factor = compute_factor(*matrices)
     step_count = state.controller.safeguard.step_count
     if factor is not None and state.metric.is_due(problem, state.controller.safeguard):
-        penalty = summarize_model(problem, state)[0].penalty / problem.weight_sum
-        objective = float(row_sums[LOSS_SUM] / row_sums[WEIGHT_SUM]) + penalty
+        objective = estimate_objective(problem, state, row_sums)
         metric, updated = update_metric(problem, state.metric, step_count, objective, dense, factor)
         state = replace(state, metric=metric, dense=updated)
     repair = block.find_repair(dense, factor)
@@ -362,4 +366,5 @@ def _create_signals(
         absent_share,
         columns.margin_norm,
         columns.slack_cost / problem.weight_sum if problem.l1 and not conjugate else math.inf,
+        estimate_objective(problem, state, row_sums) if row_count == problem.row_count else None,
     )

@@ -33,6 +33,8 @@ _MAX_DECREASE, _MAX_INCREASE, _GAIN_HALF_LIFE, _MIN_GAIN = 0.7, 0.15, 50.0, 0.3
 # Beyond this imbalance rho_scale is far off, and has an additional gain that no stall reduces.
 _MAX_IMBALANCE, _EXCESS_GAIN = 2.5, 0.15
 _DIVERGENCE_INCREASE = 0.6
+# An overshoot raises the objective by these shares of F and of constant_loss, after three stalls.
+_OVERSHOOT_SHARE, _OVERSHOOT_LOSS_SHARE, _MAX_OVERSHOOT_ACCELERATION = 0.25, 1e-4, 0.4
 # log(rho_scale) also falls by up to this much while F is below its share of the target gap. That
 # decrease is halved at this row_curvature.
 _SURPLUS_DECREASE, _SURPLUS_CURVATURE = 0.2, 40.0
@@ -57,6 +59,18 @@ def choose_first_scale(
     ratio = _MIN_PENALTY_RATIO + (problem.l2 + convert_l1(problem)) ** power / row_scale
     scale: float = row_scale * ratio**_PENALTY_EXPONENT
     return scale * (tuning.warm_rho if is_warm else tuning.cold_rho)
+
+
+def compute_min_share(problem: Problem, rho_scale: float) -> float:
+    """Return the lower limit of hessian_share, which is rho_j / H_j of a column of ones.
+
+    The first term of rho_j / H_j falls with a column's unit, and the second does not. Without the
+    limit, a sparse column of large values would have far too small a rho_j for its dual steps.
+    """
+    if problem.method != "anchored" or not problem.has_large_sparse_values:
+        return 0.0
+    power = Tuning(problem).rho_exponent - 1
+    return rho_scale * math.pow(problem.curvature * problem.weight_sum, power)
 
 
 def choose_descent(
@@ -101,6 +115,20 @@ def choose_hessian_share(
         decrease = math.log(last.row_residual / row, _FULL_PEAK_DECREASE)
         peak *= min(1.0, max(ratio * ratio, decrease))
     return peak
+
+
+def has_overshot(
+    problem: Problem, safeguard: Safeguard, row_residual: float, objective_increase: float
+) -> bool:
+    """Tell whether a damped job's F is due to weights that are worse than earlier ones.
+
+    Such weights move more as rho falls, so balancing the movements would drive rho to 0.
+    """
+    max_increase = max(
+        _OVERSHOOT_LOSS_SHARE * problem.constant_loss, _OVERSHOOT_SHARE * row_residual
+    )
+    is_damped = safeguard.acceleration < _MAX_OVERSHOOT_ACCELERATION
+    return is_damped and objective_increase > max_increase
 
 
 def compute_scale_change(

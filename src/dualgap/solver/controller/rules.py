@@ -17,6 +17,7 @@ from dualgap.solver.controller.precision import (
 from dualgap.solver.controller.safeguard import Safeguard, observe_progress
 from dualgap.solver.controller.signals import Signals
 from dualgap.solver.controller.tuning import Tuning
+from dualgap.solver.kernels.fixed_point import EPSILON
 from dualgap.solver.parameters import AnchorRule, PassParameters, ProximalParameters, ShardReduction
 from dualgap.solver.problem import Problem
 
@@ -45,6 +46,7 @@ class Controller(msgspec.Struct, frozen=True):
     local_momentum: float = 0.0
     precision: Precision = Precision()
     safeguard: Safeguard = Safeguard()
+    min_objective: float = math.inf
 
 
 class Choice(NamedTuple):
@@ -64,6 +66,7 @@ def plan_statistics(problem: Problem) -> Choice:
         curvature=problem.curvature,
         rho_scale=1.0,
         rho_exponent=Tuning(problem).rho_exponent,
+        hessian_share=rho.compute_min_share(problem, 1.0),
     )
     passes = PassParameters(choose_starting_quantum(problem))
     return Choice(Controller(), AnchorRule(), proximal, passes)
@@ -90,10 +93,17 @@ def update_controller(
     cost = max(signals.slack_cost, row / _MAX_HOLD_RESIDUAL_RATIO)
     hold_share = min(1.0, _SLACK_SHARE * problem.target_gap / cost) ** _HOLD_EXPONENT
     change = rho.compute_scale_change(problem, safeguard, signals, hold_share)
+    min_objective = controller.min_objective
+    if signals.objective is not None:
+        min_objective = min(min_objective, signals.objective)
+        if rho.has_overshot(problem, safeguard, row, signals.objective - min_objective):
+            change = max(0.0, change)
     step = safeguard.step_count
     # A descent suppresses F and the movement only while it lasts.
     min_error = min(controller.min_error, math.inf if controller.descent.share else error)
-    error += signals.dual_movement
+    # The rounding error of F must not stop the refinement of the grids.
+    error = max(0.0, row - EPSILON * problem.constant_loss)
+    error += signals.movement + signals.dual_movement
     descent = rho.choose_descent(problem, controller.descent, step, min_error, signals)
     share = rho.choose_hessian_share(problem, controller.descent, step, min_error, signals)
     controller = Controller(
@@ -105,6 +115,7 @@ def update_controller(
         _choose_local_momentum(problem, controller, safeguard, signals),
         refine_precision(problem, controller.precision, gap, error, signals.rounding_residual),
         safeguard,
+        min_objective,
     )
     return _choose_settings(problem, controller, hold_share, thread_count)
 
@@ -140,6 +151,8 @@ def _choose_settings(
         weight_resolution=weight_resolution, drift_resolution=drift_resolution
     )
     quantum = convert_quantum(problem, controller.precision.quantum)
+    if problem.has_large_sparse_values:
+        quantum = 1  # No REPAIR step removes the rounding errors of those columns.
     if problem.method == "anchored":
         return _choose_anchored_settings(problem, controller, hold_share, proximal, quantum)
     # |w|_1 <= constant_loss / l1, so this l2 moves the optimum by less than the target gap.
@@ -173,7 +186,7 @@ def _choose_anchored_settings(
     proximal = proximal._replace(
         l1_margin=margin / controller.margin_norm if controller.margin_norm else 0.0,
         rho_scale=controller.rho_scale,
-        hessian_share=hessian_share,
+        hessian_share=hessian_share + rho.compute_min_share(problem, controller.rho_scale),
         dense_share=tuning.dense_rho * dense_scale + _DENSE_PEAK_SHARE * hessian_share,
         gain_factor=1 + acceleration * (gain - 1),
         gain_damping=tuning.gain_damping,

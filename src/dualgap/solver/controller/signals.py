@@ -16,7 +16,8 @@ class Signals(NamedTuple):
 
     row_curvature is the mean curvature of a row's step relative to that of its loss, per pass.
     processed_share is the share of all rows that took a step. slack_cost is infinite unless the
-    bound scales the duals. See PassMeasures, ShardReduction and ShardStep for the other fields.
+    bound scales the duals. objective is that of the base, if all rows took a step.
+    See PassMeasures, ShardReduction and ShardStep for the other fields.
     """
 
     residuals: Residuals
@@ -28,3 +29,4 @@ class Signals(NamedTuple):
     absent_share: float
     margin_norm: float
     slack_cost: float
+    objective: float | None

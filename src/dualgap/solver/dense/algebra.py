@@ -4,6 +4,8 @@ A Gram matrix would square the condition number, and lose the difference of two 
 metric is therefore kept as a factor R, and stands for R'R.
 """
 
+import math
+
 import numpy as np
 
 from dualgap.kernels import compile_kernel
@@ -11,6 +13,9 @@ from dualgap.solver.kernels.arrays import Floats
 from dualgap.solver.kernels.vectors import sum_products
 
 _ITERATIONS_PER_COLUMN = 10
+# Each iteration needs a factorization, so a larger block activates all violated columns at once,
+# and takes a whole step through changes of sign if that lowers the objective.
+_MAX_SINGLE_PIVOT_SIZE = 257
 
 
 @compile_kernel(_nrt=False)
@@ -84,6 +89,7 @@ def solve_proximal_problem(
     transposed = factor.T.copy()
     norms = np.sqrt(sum(row * row for row in factor))
     weights, signs, is_active = center.copy(), np.sign(center), (center != 0) | (l1 == 0)
+    has_block_pivots = len(center) > _MAX_SINGLE_PIVOT_SIZE
 
     def compute_residual() -> Floats:
         return gradient - multiply_vector(transposed, multiply_vector(factor, weights - center))
@@ -93,6 +99,16 @@ def solve_proximal_problem(
         product = multiply_vector(transform, (compute_residual() - l1 * signs)[is_active])
         step[is_active] = multiply_vector(transform.T.copy(), product)
         is_crossing = (l1 > 0) & (signs * (weights + step) < 0)
+        if has_block_pivots and is_crossing.any():
+            terms = l1 * (abs(weights + step) - abs(weights)) - compute_residual() * step
+            if math.fsum([*terms, *multiply_vector(factor, step) ** 2 / 2]) < 0:
+                weights += step
+                signs = np.sign(weights)
+                continue
+            is_added = is_active & (l1 > 0) & (weights == 0)
+            if 0 < (is_added & is_crossing).sum() < is_added.sum():
+                is_active &= ~(is_added & is_crossing)
+                continue
         if is_crossing.any():
             shares = np.divide(weights, -step, out=np.ones(len(step)), where=is_crossing)
             index = shares.argmin()
@@ -106,6 +122,7 @@ def solve_proximal_problem(
         violations = np.where(is_active, 0.0, (abs(residual) - l1) / norms)
         if violations[index := violations.argmax()] <= 0:
             break
-        is_active[index], signs[index] = True, np.sign(residual[index])
+        added = violations > 0 if has_block_pivots else index
+        is_active[added], signs[added] = True, np.sign(residual[added])
     subgradient = np.where(weights != 0, l1 * np.sign(weights), compute_residual().clip(-l1, l1))
     return weights + 0.0, subgradient

@@ -1,4 +1,4 @@
-"""Adapts the dense block's metric to the present curvature of the logistic loss.
+"""Adapts the dense block's metric to the present curvature of a classification loss.
 
 The statistics give every row the curvature of the constant model. Rows with a large margin have
 almost none, so separable rows or a sentinel of one class make that metric far too large.
@@ -18,6 +18,8 @@ from dualgap.solver.problem import Problem
 
 # A measurement scans all rows, so jobs that certify within a few steps omit it.
 _FIRST_STEP, _INTERVAL = 6, 2
+# With hinge loss only the rows on the margin count. They settle late, and keep changing.
+_FIRST_HINGE_STEP, _MAX_HINGE_INTERVAL = 40, 10
 # The share of the old metric that an update keeps, unless the objective exceeds this multiple of
 # its minimum. Such a model has overshot, and its curvature says little about the solution's.
 _KEPT_SHARE, _MAX_OBJECTIVE_RATIO = 0.03, 1.005
@@ -37,7 +39,9 @@ class MetricSchedule(msgspec.Struct, frozen=True):
 
     def is_due(self, problem: Problem, safeguard: Safeguard) -> bool:
         """The fallback needs a constant metric, and textbook CoCoA+ has none."""
-        is_variable = (problem.objective.loss, problem.method) == ("logistic", "anchored")
+        is_variable = problem.objective.loss != "squared" and problem.method == "anchored"
+        if problem.objective.loss == "hinge":
+            is_variable &= problem.has_large_values and safeguard.step_count >= _FIRST_HINGE_STEP
         is_variable &= bool(problem.dense_features) and safeguard.step_share == 1
         return is_variable and safeguard.step_count >= self.next_step
 
@@ -56,6 +60,7 @@ def update_metric(
     updated = compute_factor(kept, math.sqrt((1 - _KEPT_SHARE) / problem.curvature) * slack_factor)
     old, new = abs(np.diag(factor)), abs(np.diag(updated))
     has_changed = (np.maximum(old, new) > _MIN_CHANGE_RATIO * np.minimum(old, new)).any()
-    next_step = step_count + (_INTERVAL if has_changed else step_count)
+    max_interval = _MAX_HINGE_INTERVAL if problem.objective.loss == "hinge" else step_count
+    next_step = step_count + (_INTERVAL if has_changed else max_interval)
     schedule = MetricSchedule(next_step, min(objective, schedule.min_objective))
     return schedule, replace(state, factor=updated.tobytes())
