@@ -3,8 +3,6 @@
 import functools
 import io
 import math
-import zipfile
-import zlib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -148,6 +146,9 @@ def _write_sparse_parquet(stream: BinaryIO, model: Model) -> None:
 def _read_model(stream: BinaryIO, source: str) -> Model:
     try:
         with np.lib.npyio.NpzFile(stream, allow_pickle=False) as arrays:
+            # NumPy stops before the CRC check if a corrupt header shortens an array.
+            if arrays.zip is not None and (name := arrays.zip.testzip()):
+                raise ValueError(f"{name} is corrupt")
             version = int(arrays["format_version"])
             if version not in FORMAT_VERSIONS:
                 raise FormatVersionError(
@@ -160,8 +161,8 @@ def _read_model(stream: BinaryIO, source: str) -> Model:
             raise ValueError("weights is not a float64 vector")
         if not (np.isfinite(weights).all() and math.isfinite(intercept)):
             raise ValueError("a weight or the intercept is not finite")
-    except FormatVersionError:
+    except (FormatVersionError, MemoryError):
         raise
-    except (zipfile.BadZipFile, zlib.error, EOFError, KeyError, TypeError, ValueError) as error:
+    except Exception as error:  # zipfile and NumPy raise many types for corrupt bytes.
         raise InvalidInputError(f"{source} is not a valid model.npz: {error}") from error
     return Model(weights, intercept, metadata)
