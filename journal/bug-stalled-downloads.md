@@ -9,6 +9,8 @@
 **Fix.** A download has the same TCP timeout as binary calls. It counts time without progress, so a slow link is
 unaffected.
 
-**Tests.** `test_stalled_download_ends_its_handler`.
+The timeout alone closed the connection, but the error's traceback kept the file until a garbage collection.
+
+**Tests.** `test_stalled_download_releases_its_file`.
 
 **Cost.** A reader that accepts nothing for 60 s must download again.

@@ -5,6 +5,7 @@ import contextlib
 import resource
 import shutil
 import socket
+import weakref
 from types import SimpleNamespace
 
 import pytest
@@ -57,12 +58,13 @@ async def test_caller_loads_a_renewed_credential(tmp_path):
 
 
 @run_on_uvloop
-async def test_stalled_download_ends_its_handler(monkeypatch):
-    handler = asyncio.get_running_loop().create_future()
+async def test_stalled_download_releases_its_file(monkeypatch):
+    released = asyncio.Event()
 
     async def get_file(model, selector):
-        handler.set_result(asyncio.current_task())
-        return bytes(2**27), "digest"
+        content = memoryview(bytes(2**27))
+        weakref.finalize(content, released.set)
+        return content, "digest"
 
     monkeypatch.setattr(server_http, "STALL_TIMEOUT_SECONDS", 1, raising=False)
     application = create_application("localhost:1")
@@ -79,7 +81,7 @@ async def test_stalled_download_ends_its_handler(monkeypatch):
             reader.sendall(
                 b"GET /v1/models/m/versions/1/weights HTTP/1.1\r\nHost: localhost\r\n\r\n"
             )
-            assert (await asyncio.wait([await handler], timeout=30))[0]
+            assert await asyncio.wait_for(released.wait(), 30)
 
 
 def test_client_raises_its_soft_descriptor_limit():

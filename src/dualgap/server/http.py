@@ -29,6 +29,7 @@ def add_routes(application: web.Application, server: Server) -> None:
             await response.prepare(request)
             for offset in range(0, len(content), CHUNK_BYTES):
                 await response.write(content[offset : offset + CHUNK_BYTES])
+        del content  # A ConnectionError keeps this frame in a reference cycle.
         return response
 
     application.router.add_get(
