@@ -12,7 +12,7 @@ a weight for every feature.
 build a file unless it has 24 bytes per feature. The job itself stays valid, because a client reads the sparse weights.
 Free memory is still not used, since it excludes the node's own cached rows and changes at any time.
 
-**Test.** `test_memory_limit_is_the_smallest_of_all_cgroups` in `tests/cluster/test_machine_resources.py`, on copies of
+**Test.** `test_memory_limit_is_the_smallest_of_all_cgroups` in `tests/cluster/test_machine_resources.py`, on mocks of
 the kernel's files, and `test_server_refuses_a_model_file_that_exceeds_its_memory` in
 `tests/node/test_memory_limits.py`.
 

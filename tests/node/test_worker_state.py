@@ -6,6 +6,7 @@ It recomputes every version from the original rows, and compares its bounds with
 import asyncio
 import contextlib
 import itertools
+import weakref
 from unittest import mock
 
 import numpy as np
@@ -135,6 +136,16 @@ def test_promises_hold_with_random_preloads_beside_other_faults(seed):
     simulation.run_scenario(inject_faults)
 
 
+def test_job_does_not_wait_for_a_preload():
+    async def start_endless_preload(worker):
+        with mock.patch.object(worker._block_cache, "get_ranges", lambda *_: asyncio.sleep(1e6)):
+            request = PreloadBlocks(list_blocks("p2"), JOB_LAYOUT)
+            asyncio.get_running_loop().create_task(worker._preload_blocks(request))
+            await asyncio.sleep(1)
+
+    assert run_job(start_endless_preload) == []
+
+
 def test_preload_does_not_change_the_layout_of_a_starting_job():
     async def preload_when_load_ends(worker):
         async with worker._store._load_lock:
@@ -185,6 +196,20 @@ def test_exception_in_any_step_gives_no_false_gap(monkeypatch, module, name, cal
     fail_after_call(monkeypatch, module, name, call_index, on_failure := mock.Mock())
     assert run_job() in ([], ["MemoryError()"])
     on_failure.assert_called_once()
+
+
+def test_discarded_rows_are_freed_before_they_are_read_again(monkeypatch):
+    matrices, counts, create_matrix = weakref.WeakSet(), [], matrix.LocalMatrix
+
+    def record_matrix(*arguments):
+        matrices.add(result := create_matrix(*arguments))
+        counts.append(len(matrices))
+        return result
+
+    monkeypatch.setattr(worker_solver, "LocalMatrix", record_matrix)
+    fail_after_call(monkeypatch, model, "_merge_keys", 1)
+    run_job()
+    assert counts == [1, 1]
 
 
 @pytest.mark.parametrize("has_failure", [False, True])

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import traceback
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import accumulate, pairwise
 from typing import Concatenate, ParamSpec, TypeVar
@@ -88,12 +89,17 @@ class RowStore:
         Unless function returns, the solver and its rows are discarded. A cancellation does not
         interrupt function, but it hides an exception.
         """
-        solver = self._solver = self._solver or WorkerSolver(self.dense_features, self.threads)
-        has_returned = False
+        self._solver = self._solver or WorkerSolver(self.dense_features, self.threads)
+        # An exception outlives this call, so none of its frames may keep the solver in memory.
+        solvers, has_returned = [self._solver], False
 
         def call_function() -> Result:
             nonlocal has_returned
-            result = function(solver, *args, **kwargs)
+            try:
+                result = function(solvers.pop(), *args, **kwargs)
+            except Exception as error:
+                error.add_note("".join(traceback.format_tb(error.__traceback__)))
+                raise error.with_traceback(None) from None
             has_returned = True
             return result
 
