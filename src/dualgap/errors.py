@@ -53,12 +53,6 @@ class CollectedError(InvalidInputError):
     http_status = 410
 
 
-class LostRecordError(InvalidInputError):
-    """The latest commit references a record of which every server reports no intact copy."""
-
-    http_status = 410
-
-
 class PermissionDeniedError(InvalidInputError):
     """The caller's credential does not permit the request."""
 
@@ -111,6 +105,13 @@ class InternalError(UnavailableError):
 
     exit_status = 1
     http_status = 500
+
+
+class LostRecordError(InvalidInputError, UnavailableError):
+    """No server has an intact copy of a committed record. A retry needs a restored disk."""
+
+    exit_status = 2
+    http_status = 410
 
 
 class UnknownRequestError(InvalidInputError, UnavailableError):

@@ -8,7 +8,13 @@ from msgspec.structs import replace
 from dualgap.coordinator.node_registry import NodeRegistry
 from dualgap.coordinator.reads import StateReader
 from dualgap.coordinator.root_writer import RootWriter
-from dualgap.errors import DualgapError, InternalError, MissingBlobError, UnavailableError
+from dualgap.errors import (
+    DualgapError,
+    InternalError,
+    LostRecordError,
+    MissingBlobError,
+    UnavailableError,
+)
 from dualgap.node.committed_state import read_plan_blocks
 from dualgap.node.context import NodeContext
 from dualgap.protocol import transitions
@@ -99,7 +105,9 @@ class Term:
         """A missing blob may be on a server that a new leader does not know yet."""
         if isinstance(error, MissingBlobError):
             return self.membership.time < SERVER_DISCOVERY_SECONDS
-        return isinstance(error, UnavailableError) and not isinstance(error, InternalError)
+        return isinstance(error, UnavailableError) and not isinstance(
+            error, InternalError | LostRecordError
+        )
 
     def get_elapsed_seconds(self, job: Job) -> float:
         """Return the time since submission, which is never less than the committed one.

@@ -5,7 +5,13 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from dualgap.concurrency import get_loop_time
-from dualgap.errors import DiskFullError, ExpiredStampError, RetryTimeoutError, UnavailableError
+from dualgap.errors import (
+    DiskFullError,
+    ExpiredStampError,
+    LostRecordError,
+    RetryTimeoutError,
+    UnavailableError,
+)
 
 Result = TypeVar("Result")
 MIN_BACKOFF_SECONDS = 0.02
@@ -14,7 +20,9 @@ MAX_BACKOFF_SECONDS = 0.3
 
 def is_retryable(error: BaseException | None) -> bool:
     """Return whether the same request may soon succeed, at this node or at another."""
-    is_final = isinstance(error, DiskFullError | ExpiredStampError | RetryTimeoutError)
+    is_final = isinstance(
+        error, DiskFullError | LostRecordError | ExpiredStampError | RetryTimeoutError
+    )
     return isinstance(error, UnavailableError) and not is_final
 
 
