@@ -13,6 +13,11 @@ supervisor counts as running. It discards its data after 6 s if etcd crashes, 12
 otherwise. Each health check also reads another member's revision and then its own. Both reads are linearizable, so a
 smaller own revision proves two histories, and that member discards its data and joins the larger revision.
 
+These timeouts alone passed 60 runs of the sweep, but in 1 of 18 runs without any old disk the members discarded their data
+without end. A learner that had not received the log looked like a member of a new cluster, and its id crashed each cluster
+that the others formed. A new cluster therefore requires the member ids that etcd derives from the peer URLs. A member
+that has discarded its data also waits until it has seen every other one empty, so that a crashing log cannot spread.
+
 **Test.** `tests/consensus/test_etcd_old_disks.py`, on etcd 3.4 and 3.5. `ETCD_SWEEP_SEEDS=0:100` extends its random sweep.
 
 **Rejected.** Counting voters by member id alone: a member without a quorum does not report its own id, and that rule

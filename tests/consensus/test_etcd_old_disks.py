@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 
+from dualgap.cluster.etcd_views import can_initialize_with
 from dualgap.consensus.etcd_gateway import EtcdGateway
 from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.errors import UnavailableError
@@ -174,6 +175,21 @@ def test_members_recover_if_a_voter_is_erased_while_a_learner_starts(tmp_path):
                     await asyncio.sleep(0.005)
             await restart_members(cluster, {1: "empty"})
             await wait_for_one_store(cluster)
+
+    asyncio.run(run_test())
+
+
+def test_only_the_initial_member_ids_permit_an_initialization(tmp_path):
+    async def read_view_without_log(cluster):
+        await wait_for_one_store(cluster)
+        members = (await call_member(cluster, 0, "cluster/member/list", {}))["members"]
+        return [{"id": int(member["ID"]), "peerURLs": member["peerURLs"]} for member in members]
+
+    async def run_test():
+        async with EtcdCluster(tmp_path) as cluster:
+            assert can_initialize_with(await read_view_without_log(cluster))
+            await restart_members(cluster, {0: "own"})
+            assert not can_initialize_with(await read_view_without_log(cluster))
 
     asyncio.run(run_test())
 

@@ -32,6 +32,7 @@ from dualgap.cluster.etcd_views import (
     MemberView,
     Views,
     are_views_equal,
+    can_initialize_with,
     is_new_cluster,
     is_quorum_lost,
     is_quorum_possible,
@@ -51,6 +52,8 @@ CALL_TIMEOUT = 2.0
 POLL_INTERVAL = 0.1
 HEALTH_CHECK_INTERVAL = 1.0
 RESTART_DELAY = 0.5
+# A member that has discarded its data stays empty until the next poll of every other member.
+INITIALIZATION_DELAY = CALL_TIMEOUT + RESTART_DELAY
 # A majority of running members elects a leader within 2 s, or within 4 s after a split vote.
 ELECTION_TIMEOUT = 6.0
 UNHEALTHY_TIMEOUT = 15.0
@@ -101,9 +104,9 @@ class _Supervisor:
         try:
             async with self._serve_application(application, {"--ready-port": port}):
                 report_started()
-                for delay in itertools.chain([0.0], itertools.repeat(RESTART_DELAY)):
+                for start_index in itertools.count():
                     try:
-                        await self._run_member(await self._prepare_start(delay))
+                        await self._run_member(await self._prepare_start(start_index > 0))
                     except UnavailableError as error:
                         logger.warning("etcd_rejoin_failed error=%s", error)
         finally:
@@ -114,23 +117,35 @@ class _Supervisor:
             advice = await self._gateway.describe_outage(list(self._other_endpoints.values()))
             raise UnavailableError(f"this etcd member does not vote in a quorum yet; {advice}")
 
-    async def _prepare_start(self, min_delay: float) -> list[str]:
-        """Wait until etcd may start, and return the peer URLs of the cluster if it rejoins."""
+    async def _prepare_start(self, is_restart: bool) -> list[str]:
+        """Wait until etcd may start, and return the peer URLs of the cluster if it rejoins.
+
+        A log whose first entries crash etcd looks new, and would spread to each new cluster. So a
+        restart initializes one only after it has seen every other member without data.
+        """
         settings = self._settings
         has_log = any(settings.etcd_directory.glob("member/wal/*.wal"))
         may_initialize = not has_log and settings.peer_url in settings.initial_peer_urls
         start_time = get_loop_time()
+        uncleared_urls = set(self._other_endpoints if is_restart else ())
         logger.info("etcd_waiting_for_members has_log=%s", has_log)
         async with self._occupy_ports(has_log):
             while True:
                 views, peer_url = await self._poll_members()
-                if (duration := get_loop_time() - start_time) >= min_delay:
+                duration = get_loop_time() - start_time
+                uncleared_urls = {url for url in uncleared_urls if views[url] != []}
+                is_cleared = not uncleared_urls and duration >= is_restart * INITIALIZATION_DELAY
+                if duration >= is_restart * RESTART_DELAY:
                     if peer_url and await self._is_leader_reachable(peer_url, views):
                         await self._require_compatible_version(peer_url)
                         return await self._rejoin_cluster(self._other_endpoints[peer_url])
                     if has_log and (not is_quorum_possible(views) or duration > ELECTION_TIMEOUT):
                         return []
-                    if may_initialize and all(map(is_new_cluster, views.values())):
+                    if (
+                        may_initialize
+                        and is_cleared
+                        and all(map(can_initialize_with, views.values()))
+                    ):
                         self._outage_duration = 0.0
                         return []
                 await asyncio.sleep(POLL_INTERVAL)
@@ -275,7 +290,7 @@ class _Supervisor:
 
     async def _find_quorum_member(self, views: Views) -> str | None:
         """Old disks can form two quorums. The one with the larger revision remains."""
-        urls = [url for url, view in views.items() if view]
+        urls = [url for url, view in views.items() if view and not is_new_cluster(view)]
         results = await gather_results(
             self._read_revision(self._other_endpoints[url]) for url in urls
         )

@@ -1,5 +1,6 @@
 """What the member lists of etcd's members imply. These functions perform no I/O."""
 
+import hashlib
 from collections.abc import Collection
 
 from dualgap.consensus.etcd_gateway import Message
@@ -8,11 +9,26 @@ from dualgap.consensus.etcd_gateway import Message
 MemberView = list[Message] | None
 # The views of the other members, by peer URL.
 Views = dict[str, MemberView]
+# etcd's default --initial-cluster-token.
+CLUSTER_TOKEN = "etcd-cluster"
 
 
 def is_new_cluster(view: MemberView) -> bool:
     """A member publishes its client URLs through the log, so a new cluster has none."""
     return view is not None and not any(member.get("clientURLs") for member in view)
+
+
+def can_initialize_with(view: MemberView) -> bool:
+    """A learner without the log looks new too, but its unknown id would crash the new members."""
+    return is_new_cluster(view) and all(
+        member["id"] == _compute_initial_id(member["peerURLs"][0]) for member in view or ()
+    )
+
+
+def _compute_initial_id(peer_url: str) -> int:
+    """Return the id that etcd gives to a member of a new cluster."""
+    digest = hashlib.sha1(f"{peer_url}{CLUSTER_TOKEN}".encode(), usedforsecurity=False).digest()
+    return int.from_bytes(digest[:8])
 
 
 def _has_majority(view: MemberView, peer_urls: Collection[str]) -> bool:
