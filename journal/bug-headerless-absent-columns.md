@@ -7,11 +7,13 @@ error's advice shifted every column.
 
 **Cause.** The kinds of the columns were not shifted with their names, and the column count always included the weight.
 
-**Fix.** The layout lists the absent columns, and assigns kinds by name. If one column is absent without `--no-label`,
-`predict` takes it for the weight only if the label column has class labels or placeholders.
+**Fix.** The layout assigns kinds by name. A file with too few columns is ambiguous, so it is refused, and the advice for a model
+with weights is to keep their column.
+
+A first fix took one absent column for the weight if the label column had class labels. A file that lacked a feature was then scored
+wrongly with status 0, where 0.2.0 had refused it, so that was undone.
 
 **Test.** `test_absent_label_does_not_shift_the_check_of_dates`,
-`test_headerless_file_is_scored_without_its_weight_column`.
+`test_headerless_file_without_its_weight_or_a_feature_is_refused`.
 
-**Cost.** For a headerless model with weights, the column count no longer reveals a file that has its weights but lacks
-one other column.
+**Cost.** None.

@@ -13,7 +13,6 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
-from dualgap.data.evaluation import evaluate_files
 from dualgap.data.formats import delimited
 from dualgap.data.readers import describe_source
 from dualgap.data.scoring import predict_files
@@ -167,15 +166,14 @@ def test_absent_label_does_not_shift_the_check_of_dates(path):
         predict_content(path, "1/2/2024,x\n", model, is_label_absent=True)
 
 
-def test_headerless_file_is_scored_without_its_weight_column(path):
-    model = create_table_model(path, "1,1,a,x\n0,1,b,y\n", weight_column="1")
-    expected_metrics = evaluate_files([path], model)
+@pytest.mark.parametrize("content", ["1,7,x\n0,8,y\n", "1,1,x\n0,1,y\n"])
+def test_headerless_file_without_its_weight_or_a_feature_is_refused(path, content):
+    model = create_table_model(path, "1,1,7,x\n0,1,8,y\n", weight_column="1")
     expected = predict_content(path, path.read_text(), model)
-    assert predict_content(path, "a,x\nb,y\n", model, is_label_absent=True) == expected
-    assert predict_content(path, "1,a,x\n0,b,y\n", model) == expected
-    assert evaluate_files([path], model) == expected_metrics
-    with pytest.raises(InvalidInputError, match="one fewer than in the training files"):
-        predict_content(path, "3,a,x\n2,b,y\n", model)
+    assert predict_content(path, "5,7,x\n5,8,y\n", model, is_label_absent=True) == expected
+    with pytest.raises(InvalidInputError, match="keep the weight column") as error:
+        predict_content(path, content, model)
+    assert "--no-label" not in str(error.value)
 
 
 @pytest.mark.parametrize(

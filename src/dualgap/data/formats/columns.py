@@ -208,9 +208,15 @@ def _require_same_layout(schema: TableSchema, model_hashing: ColumnHashing) -> N
     """Positions identify the same columns only in files with the same number of columns."""
     count, expected_count = schema.positional_column_count, model_hashing.positional_column_count
     if count and expected_count and count != expected_count:
+        remedy = "For a file without its label column, use predict --no-label"
+        if model_hashing.weight_column:
+            remedy = (
+                "Without a header, an absent column cannot be identified, so keep the weight "
+                "column, with any weights. An absent label column must be declared; see --help"
+            )
         raise InvalidInputError(
             f"found {count} columns including the label; the model's feature specification has "
-            f"{expected_count}. For a file without its label column, use predict --no-label"
+            f"{expected_count}. {remedy}"
         )
 
 

@@ -49,7 +49,7 @@ class TextLayout:
 
     delimiter: str
     schema: TableSchema
-    stored_names: Sequence[str]  # The names of schema, without absent label and weight columns.
+    stored_names: Sequence[str]  # The names of schema, without an absent label column.
     complete_names: Sequence[str]  # The columns that have no empty cell in the first rows.
     header_cells: Sequence[str]
     skipped_line_count: int
@@ -114,35 +114,14 @@ def detect_layout(request: ReadRequest) -> TextLayout:
 def _create_positional_layout(
     delimiter: str, records: Sequence[Record], cell_count: int, request: ReadRequest
 ) -> TextLayout:
-    absent_names = _list_absent_names(records, cell_count, request)
+    label = request.model_hashing.label_column if request.model_hashing else ""
+    absent_names = [label] if request.options.is_label_absent and label.isdigit() else []
     names = [str(position) for position in range(cell_count + len(absent_names))]
     stored_names = [name for name in names if name not in absent_names][:cell_count]
     kinds = dict(zip(stored_names, _infer_kinds(records, cell_count), strict=True))
     schema = TableSchema(names, [kinds.get(name, "other") for name in names], False)
     complete_names = _list_complete_names(records, stored_names)
     return TextLayout(delimiter, schema, stored_names, complete_names, (), 0, 0)
-
-
-def _list_absent_names(
-    records: Sequence[Record], cell_count: int, request: ReadRequest
-) -> list[str]:
-    """Return the label and weight columns of the training files that a file to score omits."""
-    if not (hashing := request.model_hashing):
-        return []
-    label, weight = hashing.label_column, hashing.weight_column or ""
-    names = [label] if request.options.is_label_absent and label.isdigit() else []
-    if not weight.isdigit() or cell_count + len(names) + 1 != hashing.positional_column_count:
-        return names
-    if label.isdigit() and not (names or request.needs_labels):
-        # The absent column could also be the label.
-        cells = _list_columns(records, cell_count)[int(label) - (int(weight) < int(label))]
-        if not all(map(_is_class_label, cells)):
-            raise InvalidInputError(
-                f"found {cell_count} columns, one fewer than in the training files; for a file "
-                "without its label column, use predict --no-label, and otherwise remove the label "
-                "column too, or restore the weight column"
-            )
-    return [*names, weight]
 
 
 def _is_class_label(cell: str) -> bool:
