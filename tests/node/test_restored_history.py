@@ -292,3 +292,32 @@ def test_server_without_an_intact_cluster_file_refuses_a_copy_of_etcd(
         assert not operator.refusals
 
     operator.run_steps(use_copied_store)
+
+
+@pytest.mark.parametrize(
+    "added_count",
+    [
+        2,
+        pytest.param(
+            3,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="empty nodes cannot know the old cluster"
+            ),
+        ),
+    ],
+)
+def test_empty_servers_that_start_first_after_a_loss_of_etcd_keep_the_history(added_count):
+    operator = Operator(3, 3)
+    cluster, originals = operator.cluster, operator.machines
+    added = [Machine(cluster, "server", 3 + index) for index in range(added_count)]
+
+    async def lose_metadata():
+        await operator.start_machines(originals)
+        await operator.commit_drains(True)
+        await operator.stop_machines(originals)
+        cluster.metadata.revisions = [{}]
+        await operator.start_machines(added + [item for item in originals if item.role != "server"])
+        await operator.start_machines(operator.servers)
+        assert not operator.refusals and await operator.is_worker_drained()
+
+    operator.run_steps(lose_metadata)
