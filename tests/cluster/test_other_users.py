@@ -78,13 +78,17 @@ def test_existing_cluster_directory_becomes_private(tmp_path):
         assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o700
 
 
-def test_existing_data_directory_becomes_private(tmp_path):
-    tmp_path.chmod(0o755)
+@pytest.mark.parametrize("mode", [0o755, 0o1777], ids=oct)
+def test_existing_data_directory_becomes_private(tmp_path, mode):
+    tmp_path.chmod(mode)
     with open_data_directory(NodeSettings("server", tmp_path, "localhost:1", "localhost:1", (), 1)):
         assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o700
 
 
+@requires_root
 def test_shared_directory_is_refused_and_keeps_its_mode(tmp_path):
+    (tmp_path / "foreign").touch()
+    os.chown(tmp_path / "foreign", OTHER_USER_ID, -1)
     tmp_path.chmod(0o1777)
     with pytest.raises(InvalidInputError, match="use a subdirectory"):
         LocalCluster.start(tmp_path, 1).stop()

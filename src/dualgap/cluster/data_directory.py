@@ -1,6 +1,7 @@
 """A data directory belongs to one node, and to one process at a time."""
 
 import fcntl
+import os
 import re
 import stat
 from collections.abc import Iterator
@@ -18,6 +19,7 @@ from dualgap.errors import ConflictError, InvalidInputError
 
 NODE_FILE = "node.json"
 LOCK_FILE = "lock"
+_SYSTEM_DIRECTORIES = "/tmp", "/var/tmp", "/dev/shm", "/run/lock"
 _NODE_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
 
 
@@ -38,12 +40,19 @@ def open_lock_file(directory: Path, name: str = LOCK_FILE) -> BinaryIO:
         raise InvalidInputError(f"cannot write to {directory}: {error.strerror}") from error
 
 
+def _is_shared_directory(directory: Path) -> bool:
+    """A new tmpfs has the same mode as /tmp, but no other program depends on it."""
+    return str(directory.resolve()) in _SYSTEM_DIRECTORIES or any(
+        path.lstat().st_uid != os.geteuid() for path in directory.iterdir()
+    )
+
+
 def restrict_directory(directory: Path) -> None:
     """Revoke the access of other users. A volume of another owner may keep that of its group."""
     mode = directory.stat().st_mode
-    if not mode & stat.S_ISVTX:  # Other programs depend on the mode of a directory such as /tmp.
-        with suppress(OSError):
-            directory.chmod(stat.S_IMODE(mode) & ~(stat.S_IRWXG | stat.S_IRWXO))
+    with suppress(OSError):
+        if not (mode & stat.S_ISVTX and _is_shared_directory(directory)):
+            directory.chmod(0o700)
             return
     if mode & stat.S_IRWXO:
         raise InvalidInputError(
