@@ -116,6 +116,17 @@ def test_abandoned_request_has_no_effect_after_a_later_change(
     assert read_state() == expected
 
 
+def test_replacement_keeps_a_concurrently_imported_file_of_its_directory(
+    shared_client, paths, tmp_path, unique_name
+):
+    hidden = Path(paths[2]).rename(tmp_path / ".hidden")
+    with run_before(
+        api.AddPartitions, lambda: shared_client.import_files(unique_name, hidden.rename(paths[2]))
+    ):
+        shared_client.import_files(unique_name, tmp_path, replace=True)
+    assert sorted(list_names(shared_client, unique_name)) == ["part-0", "part-1", "part-2"]
+
+
 def test_keep_last_applies_to_the_result_of_a_concurrent_replacement(
     shared_client, run_command, paths, unique_name
 ):

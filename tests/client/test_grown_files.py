@@ -19,7 +19,8 @@ LINES = format_rows(1000).splitlines(keepends=True)
 
 
 def write_lines(path, row_count):
-    path.write_bytes(b"".join(LINES[:row_count]))
+    content = b"".join(LINES[:row_count])
+    path.write_bytes(gzip.compress(content) if path.suffix == ".gz" else content)
     return path
 
 
@@ -60,7 +61,74 @@ def test_file_that_grew_before_its_rotation(import_files, tmp_path):
     assert import_files() == [700, 1000]
 
 
-def test_partition_without_a_digest_of_its_rows(import_files, tmp_path):
+@pytest.mark.parametrize(
+    ("name", "rotated_name"),
+    [
+        ("log.gz", "log.1.gz"),
+        ("log.1", "log.2.gz"),
+        ("log.9.gz", "log.10.gz"),
+        ("log.svm", "log-2026-01-31.svm"),
+        ("log.1.svm", "log.2.svm.gz"),
+    ],
+)
+def test_rotation_may_change_a_suffix(import_files, tmp_path, name, rotated_name):
+    import_files(write_lines(tmp_path / name, 600))
+    (tmp_path / name).unlink()
+    assert import_files(write_lines(tmp_path / rotated_name, 1000)) == [1000]
+
+
+@pytest.mark.parametrize("rotated_name", ["log.1", "log.1.gz"])
+def test_rotated_file_that_ended_within_a_line(import_files, tmp_path, rotated_name):
+    (tmp_path / "log").write_bytes(b"".join(LINES[:600])[:-3])
+    write_rows(tmp_path / "log.1", 20)
+    import_files()
+    (tmp_path / "log.1").rename(tmp_path / "log.2")
+    write_lines(tmp_path / rotated_name, 1000)
+    write_rows(tmp_path / "log", 10)
+    assert import_files() == [20, 10, 1000]
+
+
+@pytest.mark.parametrize("path", [".", "site-2"])
+def test_file_that_still_exists_was_not_rotated(import_files, tmp_path, path):
+    import_files(write_lines(tmp_path / "site", 1))
+    write_lines(tmp_path / "site-2", 2)
+    assert import_files(tmp_path / path) == import_files(replace=True) == [1, 2]
+
+
+@pytest.mark.parametrize("replace", [False, True])
+@pytest.mark.parametrize("grown_name", ["a", "b"])
+def test_one_of_two_identical_files_grows(import_files, tmp_path, grown_name, replace):
+    import_files([write_lines(tmp_path / name, 5) for name in "ab"])
+    write_lines(tmp_path / grown_name, 9)
+    assert import_files(replace=replace) == import_files(replace=replace) == [5, 9]
+
+
+@pytest.mark.parametrize("replace", [False, True])
+def test_copies_of_different_lengths_count_once(disks, replace):
+    for row_counts in ((500, 490), (700, 690), (700, 695), (700, 800), (900, 900)):
+        for node_id, row_count in zip("ab", row_counts, strict=True):
+            write_lines(disks / node_id / "logs/log", row_count)
+        assert disks.import_files(replace=replace) == [max(row_counts)]
+
+
+def test_lagging_copy_does_not_replace_a_lost_file(disks):
+    write_lines(disks / "a/logs/log", 700)
+    write_lines(disks / "b/logs/log", 690)
+    disks.import_files()
+    disks.replace_disk("a")
+    assert disks.import_files() == [700]
+    write_lines(disks / "b/logs/log", 800)
+    assert disks.import_files() == [800]
+
+
+def test_equal_first_row_on_another_worker_is_no_copy(disks):
+    write_lines(disks / "a/logs/part-0", 700)
+    write_lines(disks / "b/logs/part-0", 1)
+    assert disks.import_files() == [1, 700]
+
+
+@pytest.mark.parametrize("name", ["log", "log.1.gz"])
+def test_partition_without_a_digest_of_its_rows(import_files, tmp_path, name):
     async def write_like_first_release(*arguments):
         return structs.replace(await write_partition(*arguments), rows_identity="")
 
@@ -68,7 +136,7 @@ def test_partition_without_a_digest_of_its_rows(import_files, tmp_path):
         patch.setattr(local_sources, "write_partition", write_like_first_release)
         import_files(write_lines(tmp_path / "log", 600))
     assert import_files(write_rows(tmp_path / "log", 700)) == [600, 700]
-    assert import_files(write_lines(tmp_path / "log", 1000)) == [700, 1000]
+    assert import_files(write_lines(tmp_path / name, 1000)) == [700, 1000]
 
 
 def test_reused_name_adds_a_partition(import_files, tmp_path):

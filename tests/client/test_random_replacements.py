@@ -23,7 +23,8 @@ PERMANENT_CONTENT = 1
 
 
 class FileModel:
-    def __init__(self, disks, seed):
+    def __init__(self, disks, seed, path, restore_weight):
+        self.path, self.restore_weight = path, restore_weight
         self.disks, self.random = disks, random.Random(seed)
         self.counter = itertools.count(PERMANENT_CONTENT + 1)
         self.files = {}  # The content of each path. A truncated file has no entry.
@@ -53,6 +54,7 @@ class FileModel:
             self.lose_disk: 0.7,
             self.take_snapshot: 2,
             self.revert_disk: 1,
+            self.restore_directory: self.restore_weight,
         }
         (operation,) = self.random.choices(list(operations), operations.values())
         node_id = self.random.choice(NODE_IDS)
@@ -153,6 +155,18 @@ class FileModel:
                 if content:
                     self.set_content(path, content)
 
+    def restore_directory(self, node_id, _):
+        """The marker stays, logs/ is replaced by a backup, and the owner writes another file."""
+        if node_id in self.snapshots:
+            marker, logs = self.disks / node_id / MARKER_NAME, self.disks / node_id / "logs"
+            entries = marker.read_bytes() if marker.exists() else b""
+            replaced = logs.rename(self.disks / "replaced")
+            logs.mkdir()
+            shutil.rmtree(replaced)
+            self.revert_disk(node_id, None)
+            marker.write_bytes(entries)
+            self.write_file(node_id, None)
+
     def record_possible_restores(self):
         """A disk whose newest file was rewritten with its old modification time may be restored."""
         for path in self.rewritten_paths.intersection(self.listed_files, self.files):
@@ -167,7 +181,7 @@ class FileModel:
     def import_files(self, replace):
         self.record_possible_restores()
         previous = set(self.disks.list_row_counts())
-        counts, existing = Counter(self.disks.import_files(replace=replace)), self.files.values()
+        counts, existing = Counter(self.disks.import_files(self.path, replace)), self.files.values()
         self.lost -= set(existing)
         self.unmodified_paths = set(self.files)
         for node_id in NODE_IDS:
@@ -200,13 +214,14 @@ class FileModel:
         self.import_files(replace=False)
         with pytest.MonkeyPatch.context() as patch, suppress(InvalidInputError):
             patch.setattr(imports, "commit_with_lease", commit_late)
-            self.disks.import_files()  # It fails if it must read a file that has changed.
+            self.disks.import_files(self.path)  # It fails if it must read a file that has changed.
         assert set(self.disks.list_row_counts()) >= self.lost.union(*self.seen.values())
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_replacements_delete_exactly_what_the_owner_removed(disks, seed):
-    model = FileModel(disks, seed)
+@pytest.mark.parametrize(("path", "restore_weight"), [("logs", 0), (".", 2)])
+def test_replacements_delete_exactly_what_the_owner_removed(disks, seed, path, restore_weight):
+    model = FileModel(disks, seed, path, restore_weight)
     disks.import_files()
     for _ in range(STEP_COUNT):
         model.run_step()

@@ -27,11 +27,12 @@ def test_window_of_one_file_slides(disks):
         assert disks.import_files() == [hour]
 
 
-def test_window_of_one_directory_slides(disks):
+@pytest.mark.parametrize("path", ["day-{}", "."])
+def test_window_of_one_directory_slides(disks, path):
     for day in range(1, 4):
         shutil.rmtree(disks / f"a/day-{day - 1}", ignore_errors=True)
         write_rows(disks / f"a/day-{day}/part-0", day)
-        assert disks.import_files(f"day-{day}") == [day]
+        assert disks.import_files(path.format(day)) == [day]
 
 
 @pytest.mark.parametrize("change_metadata", [os.utime, lambda path: path.chmod(0o750)])
@@ -66,6 +67,40 @@ def test_incomplete_restore_with_the_marker_deletes_nothing(disks, tmp_path):
     backup = (disks / "a").rename(tmp_path / "backup")
     shutil.copytree(backup, disks / "a", ignore=shutil.ignore_patterns("hour-1"))
     assert disks.import_files(".") == disks.import_files(".") == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("logs", "restored", "path", "copy_function"),
+    [
+        ("logs", "logs", ".", shutil.copy),
+        ("data/logs", "data/logs", "data/logs", shutil.copy),
+        ("logs", ".", ".", os.link),
+        (".", ".", ".", os.link),
+    ],
+)
+def test_new_file_in_a_restored_directory_deletes_nothing(
+    disks, tmp_path, logs, restored, path, copy_function
+):
+    restored, backup = disks / "a" / restored, tmp_path / "backup"
+    for hour in range(1, 5):
+        if hour == 2:
+            shutil.copytree(restored, backup, copy_function=copy_function)
+        if hour == 4:
+            shutil.rmtree(restored)
+            backup.rename(restored)
+        write_rows(disks / "a" / logs / f"hour-{hour}", hour)
+        assert disks.import_files(path) == list(range(1, hour + 1))
+    (disks / "a" / logs / "hour-1").unlink()
+    assert disks.import_files(path) == [2, 3, 4]
+
+
+def test_new_file_among_restored_files_deletes_nothing(disks, tmp_path):
+    paths = [write_rows(disks / f"a/logs/hour-{hour}", hour) for hour in (1, 2)]
+    disks.import_files()
+    os.replace(shutil.copy2(paths[0], tmp_path), paths[0])
+    paths[1].unlink()
+    write_rows(disks / "a/logs/hour-3", 3)
+    assert disks.import_files() == disks.import_files() == [1, 2, 3]
 
 
 def test_partitions_are_kept_if_no_marker_can_be_written(disks):

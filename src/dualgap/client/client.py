@@ -7,6 +7,7 @@ status or versions starts quickly.
 import re
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -19,6 +20,8 @@ from dualgap.client.deletions import DeletionResult, delete_partitions
 from dualgap.client.import_changes import ImportResult, Source
 from dualgap.client.imports import (
     SpecificationChangedError,
+    StaleListingError,
+    find_dataset,
     import_sources,
     submit_with_sources,
 )
@@ -30,7 +33,7 @@ from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.protocol import api
-from dualgap.protocol.records import Dataset, Job, JobOptions, Version
+from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, Version
 from dualgap.storage.placement import GetServerSet
 from dualgap.transport.calls import Reply, Request
 
@@ -109,6 +112,21 @@ class Client:
         with a worker or its disk.
         """
         paths = list_locations(files)
+        listed_identities = set[str]()  # The partitions that are older than the last listing.
+
+        async def require_current_listing(
+            sources: list[Source], deleted: Sequence[Partition]
+        ) -> None:
+            if listed_identities.issuperset(part.identity for part in deleted):
+                return
+            local_files = LocalFiles(options)
+            try:
+                await local_files.describe_files(paths)
+            finally:
+                await local_files.close()
+            if local_files.descriptions != [source.description for source in sources]:
+                raise StaleListingError
+            listed_identities.update(part.identity for part in deleted)
 
         def run_import(sources: list[Source], volumes: WorkerVolumes | None = None) -> ImportResult:
             def validate_specification(current: FeatureSpecification | None) -> None:
@@ -128,12 +146,15 @@ class Client:
                     read_options.max_invalid_rows,
                     validate_specification,
                     volumes,
+                    partial(require_current_listing, sources) if replace and not volumes else None,
                 )
             )
 
         for _ in range(MAX_SPECIFICATION_CHANGE_COUNT):
             options = self._add_specification(read_options, [dataset])
-            with suppress(SpecificationChangedError):
+            if replace and (record := self._run_coroutine(find_dataset(self._connection, dataset))):
+                listed_identities = {part.identity for part in record.partitions}
+            with suppress(SpecificationChangedError, StaleListingError):
                 if on_workers:
                     from dualgap.client.worker_sources import open_worker_files
 
@@ -142,7 +163,7 @@ class Client:
                 with self._open_local_files(paths, options) as sources:
                     return run_import(sources)
         raise SpecificationChangedError(
-            f"dataset {dataset!r} was created or deleted {MAX_SPECIFICATION_CHANGE_COUNT} times "
+            f"other commands changed dataset {dataset!r} {MAX_SPECIFICATION_CHANGE_COUNT} times "
             "during the import"
         )
 

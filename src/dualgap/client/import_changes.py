@@ -4,19 +4,19 @@ import re
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
-from pathlib import PurePosixPath
 
 from msgspec.structs import replace
 
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.protocol.duplicates import (
+    get_rows_digest,
     list_identities,
     number_copies,
     remove_duplicates,
     require_same_sampling_rate,
 )
-from dualgap.protocol.file_origins import FileOrigin, PartitionOrigins, list_origin_workers
-from dualgap.protocol.import_planning import PartitionPlan, RowPrefix, SourceDescription
+from dualgap.protocol.file_origins import FileOrigin, PartitionOrigins
+from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
 from dualgap.protocol.records import Dataset, Partition
 
 COMPRESSION_SUFFIX = re.compile(r"\.(gz|bz2|xz|zstd?|lz4|zip)$")
@@ -33,6 +33,13 @@ class Source:
     description: SourceDescription
     write_partition: Callable[[PartitionPlan], Awaitable[Partition]]
     origins: tuple[FileOrigin, ...] = ()
+
+    def collect_workers(self) -> set[str]:
+        return {node_id for origin in self.origins for node_id in origin.workers}
+
+    def shares_machine(self, other: "Source") -> bool:
+        """Whether the client or one worker has both files, which are therefore no copies."""
+        return not self.origins or bool(self.collect_workers() & other.collect_workers())
 
 
 @dataclass(frozen=True)
@@ -58,47 +65,6 @@ class ImportResult:
         return [*self.list_kept_partitions(), *self.skipped, *self.added]
 
 
-def add_prefixes(
-    plans: Mapping[int, PartitionPlan],
-    sources: Sequence[Source],
-    dataset: Dataset,
-    volumes: WorkerVolumes | None,
-) -> dict[int, PartitionPlan]:
-    """Add to each plan the partitions that its file may have had before it grew."""
-    by_file_name = defaultdict(list)
-    for part in filter(lambda part: part.summary.row_count, dataset.partitions):
-        for name in {part.name, *(item.name for item in dataset.origins.get(part.identity, ()))}:
-            by_file_name[PurePosixPath(name).name].append((_list_directories(name), part))
-
-    def list_prefixes(source: Source) -> tuple[RowPrefix, ...]:
-        name, workers = source.description.name, set(list_origin_workers(source.origins))
-        other_workers = volumes.node_ids - workers if volumes and workers else set()
-        file_name, directories = PurePosixPath(name).name, _list_directories(name)
-        candidates = {
-            part.identity: part
-            for suffix in re.finditer(r"[._-]|$", file_name)  # Log rotation appends a suffix.
-            for stored_directories, part in by_file_name.get(file_name[: suffix.start()], ())
-            if all(map(str.__eq__, directories, stored_directories))
-            and not (part.workers and other_workers.issuperset(part.workers))
-        }
-        # A comparison of bytes reads the file again, so only the latest partition gets one.
-        latest = next(reversed(candidates), None)
-        return tuple(
-            RowPrefix(
-                identity,
-                part.summary.row_count,
-                part.rows_identity.partition("-")[0],
-                part.unterminated_byte_count if identity == latest else 0,
-            )
-            for identity, part in candidates.items()
-        )
-
-    return {
-        index: replace(plan, prefixes=list_prefixes(sources[index]))
-        for index, plan in plans.items()
-    }
-
-
 def may_have_more_rows(source: SourceDescription, stored: Partition) -> bool:
     """Return whether rows that were skipped in the same file may be within the new --features."""
     if source.specification.hashing or not stored.invalid_row_count:
@@ -114,11 +80,16 @@ def plan_changes(
     sources: Sequence[Source],
     known: Mapping[int, Partition],
     written: Mapping[int, Partition],
+    lagging_copies: Mapping[int, Sequence[str]],
     volumes: WorkerVolumes | None,
     replaces_others: bool,
 ) -> tuple[ImportResult, PartitionOrigins | None]:
-    """known and written have the stored or new partition of each source, by its index."""
-    originals = _find_originals(sources, {**known, **written})
+    """known and written have the stored or new partition of each source, by its index.
+
+    lagging_copies has the identities of those among them that are the first rows of a source.
+    """
+    source_partitions = {**known, **written}
+    originals = _find_originals(sources, source_partitions)
     indices = [index for index in written if originals[index] == index]
     numbered = number_copies((written[index] for index in indices), known.values())
     stored = dataset.partitions
@@ -127,9 +98,11 @@ def plan_changes(
     partitions = {**known, **dict(zip(indices, numbered, strict=True))}
     seen: PartitionOrigins = defaultdict(tuple)
     empty_files: list[FileOrigin] = []
+    source_holders: dict[int, Partition] = {}
     for index, original in originals.items():
         part = partitions.get(index) or partitions[original]
         holder = next(filter(None, map(holders.get, list_identities(part))))
+        source_holders[index] = holder
         seen[holder.identity] += sources[index].origins
         empty_files += () if part.summary.row_count else sources[index].origins
     deleted = [part for part in stored if replaces_others and part.identity not in seen]
@@ -138,8 +111,22 @@ def plan_changes(
         origins = volumes.update_origins(replace(dataset, partitions=stored + new), seen)
         deleted = volumes.list_replaceable(deleted, origins, empty_files)
     omitted = {part.identity for part in deleted}
-    new = tuple(_inherit_predecessors(part, holders) for part in new)
-    for part in [item for item in (*stored, *new, *numbered) if item.identity not in omitted]:
+    aliases = {source_partitions[index].identity: part for index, part in source_holders.items()}
+    find_superseded = _create_predecessor_resolver(stored, sources, source_holders)
+    grown: dict[str, Partition] = {}
+    for index, holder in sorted(source_holders.items(), key=lambda item: item[1].summary.row_count):
+        matches = written[index].predecessors if index in written else ()
+        predecessors = [
+            *filter(None, (find_superseded(sources[index], holders[key]) for key in matches)),
+            *(aliases[key] for key in lagging_copies.get(index, ())),
+        ]
+        if matches or predecessors:
+            grown[holder.identity] = _inherit_predecessors(
+                grown.get(holder.identity) or replace(holder, predecessors=()),
+                [grown.get(part.identity, part) for part in predecessors],
+            )
+    new = tuple(grown.get(part.identity, part) for part in new)
+    for part in [item for item in (*stored, *grown.values()) if item.identity not in omitted]:
         for predecessor in filter(None, map(holders.get, part.predecessors)):
             # A file that has only gained a line ending has the rows that it had.
             if (
@@ -165,24 +152,38 @@ def _find_originals(
     originals = {}
     groups = defaultdict[tuple[str, str], dict[int, set[str]]](dict)
     for index, part in partitions.items():
-        workers = {node_id for origin in sources[index].origins for node_id in origin.workers}
+        workers = sources[index].collect_workers()
         name = COMPRESSION_SUFFIX.sub("", sources[index].description.name)
-        group = groups[name, (part.rows_identity or part.identity).partition("-")[0]]
+        group = groups[name, get_rows_digest(part)]
         copies = (other for other in group if workers and workers.isdisjoint(group[other]))
         originals[index] = next(copies, index)
         group.setdefault(originals[index], set()).update(workers)
     return originals
 
 
-def _inherit_predecessors(partition: Partition, stored: Mapping[str, Partition]) -> Partition:
-    identities = [
-        identity
-        for predecessor in map(stored.__getitem__, partition.predecessors)
-        for identity in (*predecessor.predecessors, *list_identities(predecessor))
-    ]
-    return replace(partition, predecessors=tuple(identities[-MAX_PREDECESSOR_COUNT:]))
+def _create_predecessor_resolver(
+    stored: Sequence[Partition], sources: Sequence[Source], holders: Mapping[int, Partition]
+) -> Callable[[Source, Partition], Partition | None]:
+    """Return a function that selects the partition that a source with a stored prefix supersedes.
+
+    The partition of another file on its machine stays. Files with equal rows take their partitions
+    in order, so the source's own is then one with those rows that no file has taken.
+    """
+    owners = {part.identity: sources[index] for index, part in holders.items()}
+    unowned = {get_rows_digest(part): part for part in stored if part.identity not in owners}
+
+    def find_superseded(source: Source, prefix: Partition) -> Partition | None:
+        owner = owners.get(prefix.identity)
+        if owner and owner is not source and source.shares_machine(owner):
+            return unowned.get(get_rows_digest(prefix))
+        return prefix
+
+    return find_superseded
 
 
-def _list_directories(name: str) -> list[str]:
-    """Return the innermost first, because a path may be relative to any of the others."""
-    return [part for part in reversed(PurePosixPath(name).parent.parts) if part != ".."]
+def _inherit_predecessors(partition: Partition, predecessors: Sequence[Partition]) -> Partition:
+    identities = list(partition.predecessors)
+    for predecessor in predecessors:
+        identities += (*predecessor.predecessors, *list_identities(predecessor))
+    distinct = tuple(dict.fromkeys(identities))
+    return replace(partition, predecessors=distinct[-MAX_PREDECESSOR_COUNT:])

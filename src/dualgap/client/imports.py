@@ -3,17 +3,17 @@
 import asyncio
 import dataclasses
 import secrets
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
+from dualgap.client.grown_files import add_prefixes, list_copy_prefixes
 from dualgap.client.import_changes import (
     ImportResult,
     Source,
-    add_prefixes,
     may_have_more_rows,
     plan_changes,
 )
@@ -68,6 +68,10 @@ class SpecificationChangedError(UnavailableError):
     """The dataset was created or deleted during an import, whose files must be described again."""
 
 
+class StaleListingError(UnavailableError):
+    """A replacement would delete a partition whose file may be newer than its listing."""
+
+
 async def import_sources(
     connection: Connection,
     dataset: str,
@@ -78,11 +82,13 @@ async def import_sources(
     max_invalid_rows: int = 0,
     validate_specification: Callable[[FeatureSpecification | None], None] = lambda _: None,
     volumes: WorkerVolumes | None = None,
+    validate_deletions: Callable[[Sequence[Partition]], Awaitable[None]] | None = None,
 ) -> ImportResult:
     """With replaces_others, the commit also deletes the partitions that are not among sources.
 
     volumes exempts those whose files may have been lost.
-    validate_specification receives the specification of the dataset that the commit would change.
+    validate_specification receives the specification of the dataset that the commit would change,
+    and validate_deletions the partitions that it would delete.
     """
     validate_name("dataset", dataset)
     validate_count("expected_partitions", expected_partitions)
@@ -150,14 +156,27 @@ async def import_sources(
             raise InvalidInputError(
                 f"the files have no rows, so they cannot replace dataset {dataset!r}"
             )
+        new = dict(zip(plans, written, strict=True))
+        comparisons = list_copy_prefixes(sources, known, new).items()
+        if pending := [key for key in comparisons if key not in cache]:
+            plans = plan_sources(lease, ())
+            writes = (
+                sources[index].write_partition(replace(plans[index], prefixes=prefixes))
+                for index, prefixes in pending
+            )
+            cache.update(zip(pending, await gather_results(writes), strict=True))
+            return None
+        lagging_copies = {key[0]: cache[key].predecessors for key in comparisons}
         result, origins = plan_changes(
-            stored, sources, known, dict(zip(plans, written, strict=True)), volumes, replaces_others
+            stored, sources, known, new, lagging_copies, volumes, replaces_others
         )
+        if validate_deletions:
+            await validate_deletions(result.deleted)
         if replaces_others and result.list_kept_partitions():
             _get_compatible_dataset(record, dataset, descriptions, keeps_partitions=True)
         damaged = await find_damaged_partitions(connection.blobs, result.skipped)
         if unwritten := [item for item in damaged if item[0].identity not in cache]:
-            source_partitions = known | dict(zip(plans, written, strict=True))
+            source_partitions = known | new
             indices = find_source_indices([part for part, _ in unwritten], source_partitions)
             plans = plan_sources(
                 lease, [part for part in result.others if part not in result.deleted]

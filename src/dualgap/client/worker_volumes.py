@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from dualgap.data.locations import sort_naturally
+from dualgap.protocol.duplicates import get_rows_digest
 from dualgap.protocol.file_origins import MAX_RECORDED_WORKERS, FileOrigin, PartitionOrigins
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.storage.digests import Digest
@@ -68,11 +69,14 @@ class WorkerVolumes:
                 for origin in assigned[node_id]
                 if origin.fingerprint not in self._current
             }
+            unrestored = _find_unrestored_files(assigned[node_id], listing.origins)
             for origin in assigned[node_id]:
                 if origin.fingerprint not in removed_files:
                     if node_id in origin.workers:
                         unproven.add(origin)
-                elif self._may_be_lost(origin, newest.get(origin.mount_point), rewritten):
+                elif origin in unrestored or self._may_be_lost(
+                    origin, newest.get(origin.mount_point), rewritten
+                ):
                     self._lost.add(origin)
                 else:
                     self._removed.add(origin)
@@ -148,6 +152,26 @@ class WorkerVolumes:
         return (has_restarted or is_restored) and _sort_by_age([origin, newest])[-1] is origin
 
 
+def _find_unrestored_files(
+    stored: Iterable[FileOrigin], current: Iterable[FileOrigin]
+) -> set[FileOrigin]:
+    """Return the stored files that are newer than a backup that was restored into their directory.
+
+    The newest file that remains of stored then has its modification time and another inode.
+    """
+    inode_ids = {(origin.name, origin.modification_time): origin.inode_id for origin in current}
+    unrestored = defaultdict[str, set[FileOrigin]](set)
+    is_restored: dict[str, bool] = {}
+    for origin in _sort_by_age(item for item in stored if item.inode_id):
+        directory = origin.name.rpartition("/")[0]
+        if inode_id := inode_ids.get((origin.name, origin.modification_time)):
+            is_restored[directory] = inode_id != origin.inode_id
+            unrestored[directory].clear()
+        elif is_restored.get(directory):
+            unrestored[directory].add(origin)
+    return set[FileOrigin]().union(*unrestored.values())
+
+
 def _list_stored_origins(dataset: Dataset) -> PartitionOrigins:
     """Release 0.2.0 stored one fingerprint in the partition, and release 0.1.0 nothing."""
     origins: PartitionOrigins = {}
@@ -167,7 +191,7 @@ def _match_identical_files(dataset: Dataset, seen: PartitionOrigins) -> Partitio
     groups = defaultdict(list)
     for part in dataset.partitions:
         if part.summary.row_count:
-            groups[(part.rows_identity or part.identity).partition("-")[0]].append(part.identity)
+            groups[get_rows_digest(part)].append(part.identity)
 
     def list_locations(files: Iterable[FileOrigin]) -> set[tuple[str, str]]:
         return {(node_id, file.name) for file in files for node_id in file.workers}

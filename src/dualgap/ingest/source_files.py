@@ -9,7 +9,7 @@ import msgspec
 import xxhash
 
 from dualgap.data.formats.source import Source
-from dualgap.data.formats.text import COMPRESSION_SIGNATURE
+from dualgap.data.formats.text import COMPRESSION_SIGNATURE, open_decompressed
 from dualgap.data.listing import translate_errors
 from dualgap.data.locations import Location, RemotePath, format_location, parse_location
 from dualgap.data.parallel import run_in_order
@@ -27,6 +27,7 @@ from dualgap.storage.digests import compute_digest
 HASH_CHUNK_BYTES = 2**23
 FINGERPRINT_SAMPLE_BYTES = 2**16
 SIGNATURE_BYTE_COUNT = 8
+HEAD_BYTE_COUNT = 1024
 REVISION_KEYS = ("etag", "versionid", "generation")
 
 
@@ -54,11 +55,10 @@ def inspect_file(path: Location, name: str) -> SourceFile:
 
 
 def describe_file(
-    path: Location, name: str, options: ReadOptions, thread_count: int = 1, byte_count: int = 0
+    path: Location, name: str, options: ReadOptions, thread_count: int = 1
 ) -> SourceDescription:
     """The digest covers row_parameters, because other values of them give other rows.
 
-    A byte_count other than 0 limits it to the start of the file.
     Threads read the file, because a virtual machine can take 3 s per GB to fill its page cache.
     """
 
@@ -71,12 +71,14 @@ def describe_file(
     specification, row_count, feature_count, row_parameters = describe_source(path, options)
     hasher = _create_content_hasher(row_parameters)
     with translate_errors(path), path.open("rb") as file:
-        offsets = range(0, byte_count or file.seek(0, os.SEEK_END), HASH_CHUNK_BYTES)
+        offsets = range(0, file.seek(0, os.SEEK_END), HASH_CHUNK_BYTES)
         tasks = (partial(read_chunk, offset) for offset in offsets)
         for chunk in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
             hasher.update(chunk)
     digest = hasher.hexdigest()
-    return SourceDescription(name, digest, specification, row_count, feature_count, revision)
+    return SourceDescription(
+        name, digest, specification, row_count, feature_count, revision, _hash_head(path)
+    )
 
 
 def encode_file(
@@ -93,17 +95,23 @@ def encode_file(
     batches = hash_prefixes(read_source(source, thread_count), row_counts, digests)
     yield from encode_segments(batches, plan.rows_per_block, thread_count)
 
+    is_text = source.position_unit == "line"
+    byte_counts = {prefix.byte_count for prefix in plan.prefixes if prefix.byte_count and is_text}
+    byte_digests = _hash_byte_prefixes(source, byte_counts) if byte_counts else {}
+
     def is_prefix(prefix: RowPrefix) -> bool:
         if digests.get(prefix.row_count) == prefix.digest:
             return True
-        if not prefix.digest and source.position_unit == "line":  # It is from release 0.1.0.
+        if not prefix.digest and is_text:  # It is from release 0.1.0.
             return prefix.row_count in digests and _starts_with_lines(source, prefix)
-        return 0 < prefix.byte_count < file.byte_count and prefix.identity.startswith(
-            describe_file(path, file.name, options, thread_count, prefix.byte_count).content_digest
-        )
+        return byte_digests.get(prefix.byte_count) == prefix.identity.partition("-")[0]
 
-    is_unterminated = source.position_unit == "line" and _ends_within_line(path, file.byte_count)
-    predecessors = tuple(prefix.identity for prefix in plan.prefixes if is_prefix(prefix))
+    is_unterminated = is_text and _ends_within_line(path, file.byte_count)
+    predecessors = tuple(
+        prefix.identity
+        for prefix in plan.prefixes
+        if is_prefix(prefix) and not _has_unrotated_file(path, options, prefix)
+    )
     portable_digest = _hash_untransformed_rows(source, thread_count)
     path = parse_location(format_location(path))
     revision = plan.source.revision  # A client of release 0.2.0 sends none.
@@ -124,10 +132,50 @@ def _create_content_hasher(row_parameters: dict[str, str]) -> xxhash.xxh3_128:
     )
 
 
+def _hash_head(path: Location) -> str:
+    if isinstance(path, RemotePath):  # All workers read the same object, so no copy lags.
+        return ""
+    with translate_errors(path), open_decompressed(path) as (stream, _):
+        head = stream.read(HEAD_BYTE_COUNT)
+    return compute_digest(head) if len(head) == HEAD_BYTE_COUNT else ""
+
+
+def _hash_byte_prefixes(source: Source, byte_counts: set[int]) -> dict[int, str]:
+    """Return the content digest at each of byte_counts that the decompressed file exceeds."""
+    path, hasher = source.request.path, _create_content_hasher(source.row_parameters)
+    digests, offset = {}, 0
+    with translate_errors(path), open_decompressed(path) as (stream, _):
+        for byte_count in sorted(byte_counts):
+            while chunk := stream.read(min(HASH_CHUNK_BYTES, byte_count - offset)):
+                hasher.update(chunk)
+                offset += len(chunk)
+            if stream.peek():
+                digests[byte_count] = hasher.hexdigest()
+    return digests
+
+
+def _has_unrotated_file(path: Location, options: ReadOptions, prefix: RowPrefix) -> bool:
+    """Whether prefix.file_name is another file next to path, and still starts with prefix."""
+    former, content_digest = path.parents[0] / prefix.file_name, prefix.identity.partition("-")[0]
+    with suppress(InvalidInputError), translate_errors(former):
+        if not former.is_file() or former.resolve() == path.resolve():
+            return False
+        if describe_file(former, prefix.file_name, options).content_digest == content_digest:
+            return True
+        source = open_source(former, options)
+        if prefix.byte_count:
+            return content_digest in _hash_byte_prefixes(source, {prefix.byte_count}).values()
+        digests: dict[int, str] = {}
+        for _ in hash_prefixes(read_source(source, 1), {prefix.row_count}, digests):
+            if digests:
+                return digests[prefix.row_count] == prefix.digest
+    return False
+
+
 def _starts_with_lines(source: Source, prefix: RowPrefix) -> bool:
     """Whether some number of the file's first lines has the content digest of prefix."""
     path, hasher = source.request.path, _create_content_hasher(source.row_parameters)
-    with translate_errors(path), path.open("rb") as file:
+    with translate_errors(path), open_decompressed(path) as (file, _):
         for line_count, line in enumerate(file, 1):
             hasher.update(line)
             if line_count >= prefix.row_count and prefix.identity.startswith(hasher.hexdigest()):

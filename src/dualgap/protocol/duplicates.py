@@ -15,6 +15,11 @@ def list_identities(partition: Partition) -> list[str]:
     return list(filter(None, identities))
 
 
+def get_rows_digest(partition: Partition) -> str:
+    """Return a digest that identical files share, without their occurrence numbers."""
+    return (partition.rows_identity or partition.identity).partition("-")[0]
+
+
 def number_copies(written: Iterable[Partition], skipped: Iterable[Partition]) -> list[Partition]:
     """Append an occurrence number to each row digest: the files of one import are distinct."""
     used = {identity for partition in skipped for identity in list_identities(partition)}

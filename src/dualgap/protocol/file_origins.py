@@ -15,8 +15,9 @@ class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
 
     workers saw the file, and incarnation is that of the first. mount_point is the directory with
     the marker of the file system (worker/volume_markers.py), or the URI of the import directory if
-    is_remote. directory_id identifies the first directory of name. modification_time is in
-    nanoseconds. is_lost means that an import found the file missing from a damaged volume.
+    is_remote. directory_id identifies each directory from mount_point to the file, separated by
+    "/", and inode_id the file. modification_time is in nanoseconds. is_lost means that an import
+    found the file missing from a damaged volume.
     """
 
     name: str
@@ -28,6 +29,7 @@ class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     directory_id: str = ""
     is_remote: bool = False
     is_lost: bool = False
+    inode_id: str = ""
 
 
 # By partition identity.

@@ -34,7 +34,8 @@ class SourceFile(msgspec.Struct, frozen=True):
 class SourceDescription(msgspec.Struct, frozen=True):
     """What is known of a file or matrix before parsing. feature_count is 0 unless declared.
 
-    revision is the ETag or version that an object had before it was hashed.
+    revision is the ETag or version that an object had before it was hashed. head_digest hashes
+    the first decompressed bytes of a local file, and is empty if it has too few.
     """
 
     name: str
@@ -43,18 +44,21 @@ class SourceDescription(msgspec.Struct, frozen=True):
     estimated_row_count: int
     feature_count: int
     revision: str | None = None
+    head_digest: str = ""
 
 
 class RowPrefix(msgspec.Struct, frozen=True, array_like=True):
     """The hash of the first row_count rows of the stored partition with this identity.
 
-    byte_count is the size of its file if that ended within a line, and otherwise 0.
+    byte_count is the size of its file if that ended within a line, and otherwise 0. file_name is
+    the name that the file had, without directories.
     """
 
     identity: str
     row_count: int
     digest: str
     byte_count: int
+    file_name: str
 
 
 class PartitionPlan(msgspec.Struct, frozen=True):

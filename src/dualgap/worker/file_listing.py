@@ -5,7 +5,7 @@ import os
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import Any
 
 import psutil
@@ -18,8 +18,10 @@ from dualgap.ingest.source_files import inspect_file
 from dualgap.protocol.file_origins import FileOrigin
 from dualgap.protocol.import_planning import SourceFile
 from dualgap.protocol.worker_operations import FileListing, ListWorkerFiles
-from dualgap.storage.digests import Digest
+from dualgap.storage.digests import Digest, compute_digest
 from dualgap.worker.volume_markers import identify_inode, record_files, select_recorded_files
+
+INODE_ID_LENGTH = 12
 
 
 def locate_path(root: Any, name: str) -> Location:
@@ -44,7 +46,7 @@ def create_listing(directory: Location, request: ListWorkerFiles, incarnation: s
     root: Any = directory.resolve()
     inspector = _FileInspector(root)
     found: list[Location] = []
-    missing_paths, requested_directories = [], set()
+    missing_paths, requested_directories = [], set[Location]()
 
     def require_inside(path: Any) -> None:
         if isinstance(path, Path) and path.is_symlink():
@@ -57,7 +59,7 @@ def create_listing(directory: Location, request: ListWorkerFiles, incarnation: s
         found += children
         if not children:
             missing_paths.append(name)
-        requested_directories.add(path.relative_to(root).parts[:1])
+        requested_directories.update((path, *path.parents))
     paths: list[Any] = select_distinct_files(found)
     files = tuple(
         replace(inspector.inspect_path(path.resolve()), name=str(path.relative_to(root)))
@@ -71,14 +73,10 @@ def create_listing(directory: Location, request: ListWorkerFiles, incarnation: s
             file = inspector.find_file(path)
             if file and file.fingerprint == origin.fingerprint:
                 origins.append(inspector.create_origin(path))
-            elif not file or file.byte_count:
-                # A directory that has left the window may be removed with its files.
-                is_requested = PurePosixPath(origin.name).parts[:1] in requested_directories
-                if inspector.find_mount_point(path.parents[0]) == origin.mount_point and not (
-                    is_requested
-                    and inspector.identify_directory(origin.name) != origin.directory_id
-                ):
-                    absent.append(origin)
+            elif (not file or file.byte_count) and inspector.has_intact_directories(
+                path, origin, requested_directories
+            ):
+                absent.append(origin)
     current = {origin.fingerprint: replace(origin, incarnation=incarnation) for origin in origins}
     if isinstance(root, Path):
         absent = _update_markers(root, current.values(), absent)
@@ -110,6 +108,10 @@ def _update_markers(
     return [origin for origin in absent if origin.fingerprint in recorded]
 
 
+def _hash_inode(path: Path) -> str:
+    return compute_digest(identify_inode(path).encode())[:INODE_ID_LENGTH]
+
+
 class _FileInspector:
     """Its methods take paths without links under root, and read each file once."""
 
@@ -118,7 +120,7 @@ class _FileInspector:
         self._mount_points = {Path(item.mountpoint) for item in psutil.disk_partitions(all=True)}
         self.inspect_path = functools.cache(self._inspect_path)
         self.find_mount_point = functools.cache(self._find_mount_point)
-        self._identify_inode = functools.cache(identify_inode)
+        self._identify_inode = functools.cache(_hash_inode)
 
     def find_file(self, path: Location) -> SourceFile | None:
         with translate_errors(path):
@@ -136,18 +138,35 @@ class _FileInspector:
                 file.fingerprint,
                 modification_time=path.stat().st_mtime_ns if isinstance(path, Path) else 0,
                 mount_point=self.find_mount_point(path.parents[0]),
-                directory_id=self.identify_directory(file.name),
+                directory_id="/".join(map(self._identify_inode, self._list_directories(path))),
+                inode_id=_hash_inode(path) if isinstance(path, Path) else "",
                 is_remote=isinstance(path, RemotePath),
             )
 
-    def identify_directory(self, name: str) -> str:
-        """Identify the first directory of name. An object store has no directories."""
-        directory, separator, _ = name.partition("/")
-        if separator and isinstance(self._root, Path):
-            with suppress(OSError):
-                return self._identify_inode(self._root / directory)
-            return "missing"
-        return ""
+    def has_intact_directories(
+        self, path: Location, origin: FileOrigin, requested_directories: set[Location]
+    ) -> bool:
+        """Whether no directory above path was replaced, as by a restore, since origin was listed.
+
+        A directory that the import does not name may have left the window with its files.
+        """
+        if self.find_mount_point(path.parents[0]) != origin.mount_point:
+            return False
+        directory_ids = origin.directory_id.split("/")
+        for directory, expected in zip(self._list_directories(path), directory_ids, strict=False):
+            with translate_errors(directory):
+                if not directory.exists():
+                    return directory not in requested_directories
+                if self._identify_inode(directory) != expected:
+                    return False
+        return True
+
+    def _list_directories(self, path: Location) -> list[Path]:
+        """Return those from the mount point down to path. An object store has no directories."""
+        if not isinstance(path, Path):
+            return []
+        mount_point = self._root / self.find_mount_point(path.parent)
+        return [parent for parent in reversed(path.parents) if parent.is_relative_to(mount_point)]
 
     def _inspect_path(self, path: Any) -> SourceFile:
         return inspect_file(path, str(path.relative_to(self._root)))

@@ -29,8 +29,8 @@ COMPRESSION_SIGNATURE = re.compile(
 
 
 @contextlib.contextmanager
-def open_text(path: Location) -> Iterator[tuple[io.BufferedReader, io.BufferedReader]]:
-    """Yield the decompressed content without its byte order mark, and the underlying file."""
+def open_decompressed(path: Location) -> Iterator[tuple[io.BufferedReader, io.BufferedReader]]:
+    """Yield the decompressed content, and the underlying file."""
     with path.open("rb") as file:
         stream: Any = file
         if signature := COMPRESSION_SIGNATURE.match(file.peek()):
@@ -41,6 +41,14 @@ def open_text(path: Location) -> Iterator[tuple[io.BufferedReader, io.BufferedRe
                 stream = io.BufferedReader(MultiStreamReader(file, codec))
             else:
                 stream = io.BufferedReader(pyarrow.CompressedInputStream(file, codec))
+        with stream:
+            yield stream, file
+
+
+@contextlib.contextmanager
+def open_text(path: Location) -> Iterator[tuple[io.BufferedReader, io.BufferedReader]]:
+    """Yield the decompressed content without its byte order mark, and the underlying file."""
+    with open_decompressed(path) as (stream, file):
         if stream.peek().startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             import pyarrow
 
