@@ -163,13 +163,13 @@ def test_microsecond_timestamps_certify_without_an_intercept(loss):
     assert hard_inputs.count_rounds(case, 500) <= 500
 
 
-def test_constant_column_converges_like_an_intercept():
-    counts = [0, 0]
-    for row_count in (40_000, 41_000, 45_000):
-        rows = generate_clicks(row_count, 500, positive_rate=0.01, signal=1.2)
-        for index, flag in enumerate((True, False)):
-            job = create_job([rows], create_objective(rows, "logistic", "l2", flag), 1)
-            counts[index] += count_rounds(job, 100)
+@pytest.mark.parametrize("row_count", [40_000, 41_000, 45_000])
+def test_constant_column_converges_like_an_intercept(row_count):
+    rows = generate_clicks(row_count, 500, positive_rate=0.01, signal=1.2)
+    counts = [
+        count_rounds(create_job([rows], create_objective(rows, "logistic", "l2", flag), 1), 100)
+        for flag in (True, False)
+    ]
     assert counts[1] <= counts[0] + 2
 
 
