@@ -24,6 +24,7 @@ from dualgap.protocol.messages import ApplyStep, Phase, SumUpdates
 from dualgap.protocol.records import Job, Root, RoundRecord, Version
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.certificate.bounds import Bounds
+from dualgap.solver.controller.safeguard import StalledJobError
 from dualgap.solver.parameters import StepKind, StepParameters
 from dualgap.solver.steps import (
     Decision,
@@ -136,8 +137,14 @@ class JobRunner:
                     bounds = await self._evaluate_head(stamp, parameters)
         timer.end_phase("workers")
         timer.split_phase("workers", "assign", attempt.wait_seconds if attempt else 0.0)
+        if reason := self._evaluation.find_failure_reason():
+            return await self._finish_job(bounds, reason)
         if attempt is not None and not self._is_certified(bounds):
-            manifest = await self._aggregate_updates(attempt, stamp, timer)
+            try:
+                manifest = await self._aggregate_updates(attempt, stamp, timer)
+            except StalledJobError as error:
+                bounds = await self._evaluate_head(stamp, parameters)
+                return await self._finish_job(bounds, str(error))
             await self._commit_round(attempt, manifest, bounds, stamp, timer)
             self._timing.record_round(
                 sum(timer.phase_seconds.values()) - timer.phase_seconds["assign"]
@@ -262,9 +269,10 @@ class JobRunner:
         head, version, reports = records[0].digest, None, list(results.values())
         if manifest.solver.is_model:
             records.append(EncodedRecord.create(create_weight_index(self._plan, manifest)))
+            number = transitions.get_model(self._term.writer.root, options.model).next_version
             version = Version(
                 model=options.model,
-                version=transitions.get_model(self._term.writer.root, options.model).next_version,
+                version=0 if self._should_withhold_version() else number,
                 job=options.job_id,
                 round=manifest.round,
                 manifest=head,
@@ -289,9 +297,7 @@ class JobRunner:
         )
 
         def add_round(root: Root) -> Root:
-            root = transitions.record_evaluation(
-                root, options.job_id, base, base_bounds, self._commit_seconds
-            )
+            root = self._record_evaluation(root, base_bounds)
             return transitions.commit_round(root, options.job_id, base, head, record)
 
         root = await self._term.writer.commit_change(add_round, stamp, records)
@@ -304,19 +310,40 @@ class JobRunner:
         self.workers.record_commit(manifest)
         self._start_from(manifest)
 
-    async def _finish_job(self, bounds: Bounds | None) -> None:
+    def _should_withhold_version(self) -> bool:
+        """With hinge loss or large values, a single step can multiply the objective."""
+        problem = self._problem
+        if problem.method != "anchored" or not self.workers.manifest.solver.is_model:
+            return False
+        return (
+            problem.objective.loss == "hinge"
+            or problem.has_large_values
+            or self._evaluation.has_diverged()
+            or transitions.is_head_withheld(self.job)
+        )
+
+    def _record_evaluation(self, root: Root, bounds: Bounds | None) -> Root:
+        job_id, head = self.job.options.job_id, self.job.head
+        if transitions.is_head_withheld(self.job):
+            if self._is_certified(bounds) or self._evaluation.is_publishable():
+                root = transitions.publish_head(root, job_id, head)
+            else:
+                bounds = None
+        return transitions.record_evaluation(root, job_id, head, bounds, self._commit_seconds)
+
+    async def _finish_job(self, bounds: Bounds | None, failure_reason: str = "") -> None:
         """Commit the head's certificate and the end of the job together."""
         options, head = self.job.options, self.job.head
         job_id, seconds = options.job_id, self._term.get_elapsed_seconds(self.job)
         is_certified, byte_count = self._is_certified(bounds), self._count_sent_bytes()
 
         def end_job(root: Root) -> Root:
-            root = transitions.record_evaluation(root, job_id, head, bounds, self._commit_seconds)
+            root = self._record_evaluation(root, bounds)
             root = transitions.record_sent_bytes(root, job_id, head, byte_count)
             if is_certified:
                 reason = f"the gap is at most {self._problem.target_gap:g}"
                 return transitions.finish_job(root, job_id, "certified", reason, seconds)
-            reason = f"reached max_rounds={options.max_rounds}"
+            reason = failure_reason or f"reached max_rounds={options.max_rounds}"
             return transitions.finish_job(root, job_id, "failed", reason, seconds)
 
         self.job = await self._term.reader.read_job(

@@ -9,12 +9,14 @@ from dualgap.protocol.messages import WorkerResult
 from dualgap.solver.certificate.bounds import Bounds, compute_bounds
 from dualgap.solver.certificate.row_sums import SUM_COUNT, WEIGHT_SUM
 from dualgap.solver.problem import Problem
-from dualgap.solver.steps import SolverState, estimate_gap, summarize_model
+from dualgap.solver.steps import SolverState, estimate_gap, estimate_objective, summarize_model
 from dualgap.storage.digests import Digest
 
 # A job with an unreachable target runs until its gap is this share of the objective, or this
 # multiple of the summation error, so that its last model is accurate.
 _FINAL_GAP_SHARE, _FINAL_ERROR_RATIO = 1e-8, 10
+# A version has diverged if its objective exceeds this multiple of the constant model's.
+_MAX_OBJECTIVE_RATIO = 2.0
 
 
 class Evaluation:
@@ -56,14 +58,32 @@ class Evaluation:
                 f"the objective is not finite (primal={bounds.primal}); "
                 "rescale the features or the labels"
             )
-        min_gap = problem.summation_error * bounds.dual
-        final_gap = max(_FINAL_GAP_SHARE * bounds.dual, _FINAL_ERROR_RATIO * min_gap)
-        if problem.target_gap < min_gap and bounds.primal - bounds.dual < final_gap:
-            raise NotCertifiedError(
-                f"the float64 rounding error of the objective exceeds {min_gap:.1e}, "
-                f"so gap={problem.target_gap:g} is unreachable"
-            )
         return bounds
+
+    def find_failure_reason(self) -> str | None:
+        """Return a reason once the version is accurate, if the target gap is unreachable."""
+        if (bounds := self.compute_bounds()) is None:
+            return None
+        min_gap, target_gap = self._problem.summation_error * bounds.dual, self._problem.target_gap
+        final_gap = max(_FINAL_GAP_SHARE * bounds.dual, _FINAL_ERROR_RATIO * min_gap)
+        if target_gap >= min_gap or bounds.primal - bounds.dual >= final_gap:
+            return None
+        return (
+            f"the float64 rounding error of the objective exceeds {min_gap:.1e}, "
+            f"so gap={target_gap:g} is unreachable"
+        )
+
+    def has_diverged(self) -> bool:
+        """Tell whether the rows so far show that the version is far worse than a constant model."""
+        problem = self._problem
+        sums = self.row_sums if self._is_evaluated.all() else self._sampled_sums
+        # The constant_loss of a classification omits the base margins, which add at most this.
+        max_objective = _MAX_OBJECTIVE_RATIO * problem.constant_loss + 2 * problem.max_base_margin
+        has_rows = bool(sums[WEIGHT_SUM])
+        return has_rows and estimate_objective(problem, self._state, sums) > max_objective
+
+    def is_publishable(self) -> bool:
+        return bool(self._sampled_sums[WEIGHT_SUM]) and not self.has_diverged()
 
     def is_probably_certified(self) -> bool:
         """Tell whether evaluating the missing blocks is likely to end the job."""

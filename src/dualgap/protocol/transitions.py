@@ -211,6 +211,25 @@ def get_job_at(root: Root, job_id: str, head: Digest, is_validating: bool = Fals
     return job
 
 
+def is_head_withheld(job: Job) -> bool:
+    """Tell whether the head is a version that gets its number only after its evaluation."""
+    return not job.candidates and any(
+        record.version is not None
+        and (record.version.manifest, record.version.version) == (job.head, 0)
+        for record in job.recent_rounds[-1:]
+    )
+
+
+def publish_head(root: Root, job_id: str, head: Digest) -> Root:
+    """Give a withheld head the next number of the job's model."""
+    job = get_job_at(root, job_id, head)
+    *records, record = job.recent_rounds
+    assert record.version is not None
+    root = publish_version(root, job.options.model, record.version, record.version.committed_at)
+    record = replace(record, version=get_version(root, job.options.model, "latest"))
+    return replace_job(root, replace(job, recent_rounds=(*records, record)))
+
+
 def record_evaluation(
     root: Root, job_id: str, head: Digest, bounds: Bounds | None, commit_seconds: float
 ) -> Root:

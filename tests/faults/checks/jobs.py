@@ -73,7 +73,12 @@ def check_round_history(event: Event, job: Record, report: Report) -> None:
     expected_rounds = [
         number for number in range(1, job["rounds"] + 1) if not is_round_omitted(job, number)
     ]
-    offsets = {version["version"] - version["round"] for version in versions}
+    models = (record["version"] for record in job["round_history"])
+    withheld = [model["round"] for model in models if model and not model["version"]]
+    offsets = {
+        version["version"] - version["round"] + sum(item < version["round"] for item in withheld)
+        for version in versions
+    }
     if rounds != expected_rounds or len(offsets) > 1:
         report.add_violation("round_sequence", f"{event} lists rounds={rounds} versions={numbers}")
     if job["state"] == "certified" and not (

@@ -45,7 +45,9 @@ def is_round_omitted(job: Record, number: int) -> bool:
 
 
 def list_committed_versions(job: Record) -> list[Record]:
-    return [record["version"] for record in job.get("round_history", ()) if record["version"]]
+    """Omit withheld models, which have the number 0 and which no read may return."""
+    versions = (record["version"] for record in job.get("round_history", ()))
+    return [version for version in versions if version and version["version"]]
 
 
 def list_version_observations(history: History) -> Iterator[tuple[Event, Record]]:

@@ -25,6 +25,10 @@ _MIN_GAP_SHARE = 0.01
 _MIN_SUSPECT_VALUE, _MAX_SUSPECT_COUNT = 1000, 5
 
 
+class StalledJobError(NotCertifiedError):
+    """The gap has made no progress within FAILURE_TIMEOUT."""
+
+
 class Safeguard(msgspec.Struct, frozen=True):
     """gap and error are the values at their last progress, which is a fall to _MIN_PROGRESS.
 
@@ -67,7 +71,7 @@ def observe_progress(
         acceleration = _ACCELERATION_DECAY * state.acceleration
         state = replace(state, acceleration=acceleration, error=error, progress_step=step)
     if step - state.gap_step > FAILURE_TIMEOUT + state.gap_step:
-        raise NotCertifiedError(
+        raise StalledJobError(
             f"the gap has made no progress toward {problem.target_gap:g} for "
             f"{step - state.gap_step} rounds; {_describe_remedy(problem)}"
         )
