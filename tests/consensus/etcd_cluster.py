@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 
 import psutil
 
@@ -79,7 +80,12 @@ class EtcdCluster:
 
     @contextlib.contextmanager
     def pause_member(self, index):
-        os.killpg(self.processes[index].pid, signal.SIGSTOP)
+        """Stop the supervisor first: a child that it is forking can miss the group's SIGCONT."""
+        supervisor = psutil.Process(self.processes[index].pid)
+        supervisor.suspend()
+        while supervisor.status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE):
+            time.sleep(0.001)
+        os.killpg(supervisor.pid, signal.SIGSTOP)
         try:
             yield
         finally:
