@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from dualgap.data.specification import ReadOptions as ReadOptions
     from dualgap.data.tables import predict_table as predict_table
 
-__version__ = "0.2.0"
+__version__ = "0.3.0"
 
 # Names are imported on first use: every node imports this package, and scikit-learn is optional.
 _EXPORTING_MODULES = {
