@@ -10,10 +10,9 @@ rule for a restore without the marker required that no newer file exists.
 
 **Fix.** An origin identifies each directory from the mount point down. If one was replaced, there is no proof. A missing one gives none
 if the import names it or a path below it. An origin also identifies its file's inode: if the newest remaining file of a directory has
-its old modification time and a new inode, it was restored, and the newer missing files count as lost.
+a new inode and its old modification time or rows, it was restored, and the newer missing files count as lost.
 
-**Limit.** A restore that keeps the directories and the marker, and either keeps the inodes or resets the modification times, looks like
-a removal once a newer file exists.
+**Limits.** See [bug-damage-resembles-a-removal.md](bug-damage-resembles-a-removal.md).
 
 **Tests.** `test_new_file_in_a_restored_directory_deletes_nothing` and `test_new_file_among_restored_files_deletes_nothing` in
 `tests/client/test_worker_volumes.py`, and `restore_directory` in `tests/client/test_random_replacements.py`.

@@ -15,8 +15,7 @@ that is reused for other rows adds a partition, as before.
 
 **Rejected.** The portable logarithm for version 1: stored partitions would no longer match their copies on the CPU that imported them.
 
-**Limits.** Partitions of release 0.1.0 have no digest of their rows, so the file's bytes are compared at each line end, which fails once it
-is compressed. Neither release stored the second digest, or the size of an unterminated file. A shorter copy that was never a partition is a file of its own.
+**Limits.** See the [later fixes](bug-rotations-and-copies-are-miscounted.md) and [what remains](bug-unrecognized-copies-count-twice.md).
 
 **Tests.** `tests/client/test_grown_files.py`, `test_separately_compressed_copies_count_once` in `tests/client/test_worker_listings.py`,
 `test_copy_is_skipped_on_a_cpu_with_other_logarithms` in `tests/client/test_duplicate_rows.py`, and

@@ -146,6 +146,14 @@ def test_directory_marker_is_no_file(bucket, run_on_cluster, unique_name, path):
         assert (fields["partition_count"], fields["row_count"]) == (1, 5)
 
 
+@pytest.mark.parametrize("path", ["s3://logs/ads/shared/day-1", "shared/day-1 --on-workers"])
+def test_object_does_not_hide_the_prefix_of_its_name(bucket, run_on_cluster, unique_name, path):
+    bucket.put_objects({"shared/day-1": format_rows(2), "shared/day-1/part": format_rows(5)})
+    for arguments in (path, path.replace("/day-1", "")):
+        fields = json.loads(run_on_cluster(f"import {arguments} --dataset {unique_name}"))
+        assert (fields["partition_count"], fields["row_count"]) == (2, 7)
+
+
 @pytest.mark.parametrize("segment", ["", "."])
 def test_key_with_an_unreadable_segment_is_refused(bucket, run_on_cluster, unique_name, segment):
     bucket.put_objects({f"{unique_name}/{name}": format_rows(5) for name in ("a", f"{segment}/b")})

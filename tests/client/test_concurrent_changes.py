@@ -291,6 +291,15 @@ def test_retried_training_attaches_to_its_active_job_unless_the_rows_have_change
     assert [job.options.model for job in shared_client.list_jobs()].count(unique_name) == 1
 
 
+@pytest.mark.parametrize(("selector", "exit_status"), [("certified", 2), ("latest", 2), ("1", 0)])
+def test_only_a_version_number_repeats_a_promotion_from_a_deleted_model(
+    run_command, source_models, selector, exit_status
+):
+    release = f"promote --model NAME-served --from NAME:{selector}"
+    assert not any(map(run_command, (PROMOTION, release, "model delete NAME")))
+    assert run_command(release) == exit_status
+
+
 def test_unpinning_can_be_retried_after_retention_has_removed_the_version(
     shared_client, source_models, unique_name
 ):

@@ -62,23 +62,26 @@ def test_rows_with_two_sampling_rates_are_refused(shared_client, tmp_path, uniqu
         shared_client.import_files(datasets[1], compress_file(path, 1))
 
 
-def test_copy_is_skipped_on_a_cpu_with_other_logarithms(
-    shared_client, tmp_path, unique_name, monkeypatch
-):
+def use_other_logarithms(monkeypatch):
     async def parse_in_this_process(_, request):
         for reply in parser_service._compute_replies(request):
             yield reply
 
+    monkeypatch.setattr(ParserPool, "_stream_replies", parse_in_this_process)
+    other_numpy = SimpleNamespace(**vars(np))
+    other_numpy.log1p = lambda numbers: np.nextafter(np.log1p(numbers), 0)
+    monkeypatch.setattr(hashing, "np", other_numpy)
+
+
+def test_copy_is_skipped_on_a_cpu_with_other_logarithms(
+    shared_client, tmp_path, unique_name, monkeypatch
+):
     content = b"label,count\n1,3\n0,5\n"
     (tmp_path / "log.csv").write_bytes(content)
     (tmp_path / "copy.csv.gz").write_bytes(gzip.compress(content))
     (tmp_path / "other.csv").write_bytes(content.replace(b"5", b"6"))
     options = ReadOptions(hashing_version=1, numeric_columns=("count",), numeric_transform="log")
     stored = shared_client.import_files(unique_name, tmp_path / "log.csv", options).added
-    monkeypatch.setattr(ParserPool, "_stream_replies", parse_in_this_process)
-    other_numpy = SimpleNamespace(**vars(np))
-    other_numpy.log1p = lambda numbers: np.nextafter(np.log1p(numbers), 0)
-    monkeypatch.setattr(hashing, "np", other_numpy)
     result = shared_client.import_files(
         unique_name, [tmp_path / "copy.csv.gz", tmp_path / "other.csv"]
     )

@@ -139,6 +139,19 @@ def test_partition_without_a_digest_of_its_rows(import_files, tmp_path, name):
     assert import_files(write_lines(tmp_path / name, 1000)) == [700, 1000]
 
 
+@pytest.mark.parametrize("missing_fields", [(), ("rows_identity",)])
+def test_unterminated_file_of_an_earlier_release(import_files, tmp_path, missing_fields):
+    def omit_new_fields(_, partition):
+        return structs.replace(partition, **dict.fromkeys(missing_fields, ""))
+
+    (tmp_path / "log").write_bytes(b"".join(LINES[:600])[:-3])
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(local_sources.ParseResult, "complete_partition", omit_new_fields)
+        import_files()
+    assert import_files(write_rows(tmp_path / "log", 700)) == [600, 700]
+    assert import_files(write_lines(tmp_path / "log", 1000)) == [700, 1000]
+
+
 def test_reused_name_adds_a_partition(import_files, tmp_path):
     for last_line in (b"1 1:1", b"1 2:1 3:1"):
         (tmp_path / "log").write_bytes(b"".join(LINES[:5]) + last_line)

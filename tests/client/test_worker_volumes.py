@@ -94,10 +94,11 @@ def test_new_file_in_a_restored_directory_deletes_nothing(
     assert disks.import_files(path) == [2, 3, 4]
 
 
-def test_new_file_among_restored_files_deletes_nothing(disks, tmp_path):
+@pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2])
+def test_new_file_among_restored_files_deletes_nothing(disks, tmp_path, copy_file):
     paths = [write_rows(disks / f"a/logs/hour-{hour}", hour) for hour in (1, 2)]
     disks.import_files()
-    os.replace(shutil.copy2(paths[0], tmp_path), paths[0])
+    os.replace(copy_file(paths[0], tmp_path), paths[0])
     paths[1].unlink()
     write_rows(disks / "a/logs/hour-3", 3)
     assert disks.import_files() == disks.import_files() == [1, 2, 3]

@@ -44,3 +44,21 @@ def test_worker_with_imported_rows_expires_only_if_drained(simulation):
         assert await list_absent_nodes(simulation) == []
 
     simulation.run_scenario(stop_workers)
+
+
+def test_worker_with_the_id_of_an_expired_one_is_not_drained(simulation):
+    client, machine = simulation.client, simulation.cluster.machines["worker-1"]
+
+    async def replace_worker():
+        await wait_until(lambda: simulation.history.states[-1].datasets)
+        await client.send_change(api.DrainNode("worker-1"))
+        for outage_seconds, expected in ((3.0, ["worker-1"]), (30.0, [])):
+            machine.begin_outage(loses_power=False)
+            await asyncio.sleep(outage_seconds)
+            machine.end_outage()
+            await asyncio.sleep(3.0)
+            nodes = (await client.send_request(api.GetStatus())).nodes
+            assert "worker-1" in [node.node_id for node in nodes if node.is_live]
+            assert [node.node_id for node in nodes if node.is_draining] == expected
+
+    simulation.run_scenario(replace_worker)

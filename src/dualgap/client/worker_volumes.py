@@ -43,6 +43,7 @@ class WorkerVolumes:
         listings: Mapping[str, "FileListing"],
     ) -> None:
         self.node_ids = set(listings)
+        self._assigned, self._listings = assigned, listings
         self._listed_partitions = set(dataset.partitions if dataset else ())
         self._current: dict[Digest, FileOrigin] = {}
         for node_id, listing in sorted(listings.items()):
@@ -69,14 +70,11 @@ class WorkerVolumes:
                 for origin in assigned[node_id]
                 if origin.fingerprint not in self._current
             }
-            unrestored = _find_unrestored_files(assigned[node_id], listing.origins)
             for origin in assigned[node_id]:
                 if origin.fingerprint not in removed_files:
                     if node_id in origin.workers:
                         unproven.add(origin)
-                elif origin in unrestored or self._may_be_lost(
-                    origin, newest.get(origin.mount_point), rewritten
-                ):
+                elif self._may_be_lost(origin, newest.get(origin.mount_point), rewritten):
                     self._lost.add(origin)
                 else:
                     self._removed.add(origin)
@@ -87,8 +85,9 @@ class WorkerVolumes:
 
     def update_origins(self, dataset: Dataset, seen: PartitionOrigins) -> PartitionOrigins:
         """seen has the files of this import, by the identity of their partition in dataset."""
-        updated = {}
-        for identity, stored in _match_identical_files(dataset, seen).items():
+        updated, matched = {}, _match_identical_files(dataset, seen)
+        self._record_unrestored_files(matched, seen)
+        for identity, stored in matched.items():
             files = seen.get(identity, ())
             workers = _collect_workers(files)
             has_moved = not workers <= _collect_workers(stored)
@@ -134,6 +133,27 @@ class WorkerVolumes:
 
         return list(filter(is_replaceable, partitions))
 
+    def _record_unrestored_files(self, stored: PartitionOrigins, seen: PartitionOrigins) -> None:
+        """A file remains if it has its name, and its modification time or its rows."""
+        successors = {
+            origin: {file.fingerprint for file in seen.get(identity, ())}
+            for identity, origins in stored.items()
+            for origin in origins
+        }
+        for node_id, listing in self._listings.items():
+            current = {file.name: file for file in listing.origins}
+            files: dict[FileOrigin, FileOrigin | None] = {}
+            for origin in filter(lambda item: item.inode_id, self._assigned[node_id]):
+                file = current.get(origin.name)
+                if (
+                    file is None
+                    or file.modification_time == origin.modification_time
+                    or file.fingerprint in successors.get(origin, ())
+                ):
+                    files[origin] = file
+            self._lost |= self._removed & _find_unrestored_files(files)
+        self._removed -= self._lost
+
     def _may_be_lost(
         self, origin: FileOrigin, newest: FileOrigin | None, rewritten: set[tuple[str, int]]
     ) -> bool:
@@ -152,20 +172,17 @@ class WorkerVolumes:
         return (has_restarted or is_restored) and _sort_by_age([origin, newest])[-1] is origin
 
 
-def _find_unrestored_files(
-    stored: Iterable[FileOrigin], current: Iterable[FileOrigin]
-) -> set[FileOrigin]:
-    """Return the stored files that are newer than a backup that was restored into their directory.
+def _find_unrestored_files(files: Mapping[FileOrigin, FileOrigin | None]) -> set[FileOrigin]:
+    """Return the missing files that are newer than a backup that was restored into their directory.
 
-    The newest file that remains of stored then has its modification time and another inode.
+    files maps each stored origin to the current one. A restored file has another inode.
     """
-    inode_ids = {(origin.name, origin.modification_time): origin.inode_id for origin in current}
     unrestored = defaultdict[str, set[FileOrigin]](set)
     is_restored: dict[str, bool] = {}
-    for origin in _sort_by_age(item for item in stored if item.inode_id):
+    for origin in _sort_by_age(files):
         directory = origin.name.rpartition("/")[0]
-        if inode_id := inode_ids.get((origin.name, origin.modification_time)):
-            is_restored[directory] = inode_id != origin.inode_id
+        if file := files[origin]:
+            is_restored[directory] = file.inode_id != origin.inode_id
             unrestored[directory].clear()
         elif is_restored.get(directory):
             unrestored[directory].add(origin)

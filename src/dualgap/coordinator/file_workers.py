@@ -15,17 +15,24 @@ class FileWorkers:
         term.registry.add_absent_workers(term.writer.root.file_workers)
 
     async def commit_workers(self) -> None:
-        """Make root.file_workers the known workers that have an import directory."""
+        """Make root.file_workers the known workers that have an import directory.
+
+        An expired worker's drain ends, because a later worker at its address has its default id.
+        """
+        expired_workers = set(self._term.registry.expired_workers)
 
         def set_workers(root: Root) -> Root:
             members = self._term.registry.list_known_nodes()
             node_ids = sorted(key for key in members if members[key].identity.has_import_directory)
-            is_unchanged = tuple(node_ids) == root.file_workers
-            return root if is_unchanged else replace(root, file_workers=tuple(node_ids))
+            expired = expired_workers.union(root.file_workers) - members.keys()
+            drained_nodes = tuple(key for key in root.drained_nodes if key not in expired)
+            updated = replace(root, file_workers=tuple(node_ids), drained_nodes=drained_nodes)
+            return root if updated == root else updated
 
         writer = self._term.writer
         if set_workers(writer.root) is not writer.root:
             await writer.commit_change(set_workers)
+        self._term.registry.expired_workers -= expired_workers
 
     async def has_imported_rows(self, node_id: str) -> bool:
         """Whether a dataset has rows from the worker. One that cannot be read may have some."""

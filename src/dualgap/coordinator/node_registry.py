@@ -24,6 +24,7 @@ class NodeRegistry:
     def __init__(
         self, metadata: MetadataStore, membership: Membership, registered_nodes: list[NodeIdentity]
     ) -> None:
+        self.expired_workers: set[str] = set()  # Until a commit has ended their drains.
         self._metadata = metadata
         self._membership = membership
         self._registered = {node.node_id: Member(node, 0.0) for node in registered_nodes}
@@ -70,6 +71,8 @@ class NodeRegistry:
                 self._registered[node_id] = member  # Remains until the deletion has succeeded.
                 await self._metadata.delete_value(get_registration_key(role, node_id))
                 del self._registered[node_id]
+                if role == "worker":
+                    self.expired_workers.add(node_id)
                 logger.info("node_expired node=%s", node_id)
 
     async def release_disks(self, are_blobs_moved: bool) -> None:

@@ -9,7 +9,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from dualgap.data.locations import AnyLocation, Location, parse_location, sort_naturally
+from dualgap.data.locations import AnyLocation, Location, RemotePath, parse_location, sort_naturally
 from dualgap.errors import (
     InvalidInputError,
     InvalidRowError,
@@ -84,7 +84,10 @@ def select_distinct_files(files: Iterable[Location]) -> list[Location]:
 def walk_files(
     path: Location, check_directory: PathCheck, check_child: PathCheck = lambda _: None
 ) -> Iterator[Location]:
-    if path.is_dir():
+    is_file = path.is_file()
+    if is_file:
+        yield path
+    if path.is_dir() or (is_file and isinstance(path, RemotePath) and path.is_also_prefix()):
         children: list[Location] = list(path.iterdir())
         if any(child.name in TABLE_LOGS for child in children):
             check_directory(path)
@@ -92,9 +95,7 @@ def walk_files(
             if not HIDDEN_NAME.fullmatch(child.name):
                 check_child(child)
                 yield from walk_files(child, check_directory, check_child)
-    elif path.is_file():
-        yield path
-    else:
+    elif not is_file:
         path.stat()  # Raises the cause if the path is missing or inaccessible.
         raise InvalidInputError(f"{path.name} is not a regular file; save its content to one")
 

@@ -72,6 +72,19 @@ class RemotePath:
     def is_dir(self) -> bool:
         return bool(self._info.type.name == "Directory") or self._is_directory_marker
 
+    def is_also_prefix(self) -> bool:
+        """Whether keys exist below this object. Its parent's listing has them as a directory."""
+        if self.listed_info:
+            return False
+        try:
+            return any(info.path != self._info.path for info in self._list_children())
+        except (FileNotFoundError, NotADirectoryError, PermissionError):
+            return False
+        except OSError as error:  # Credentials may allow reading an object, but no listing.
+            if "ACCESS_DENIED" not in str(error) or not self._info.size:
+                raise
+            return False
+
     def stat(self) -> RemoteStatus:
         if not self.exists():
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT))
@@ -106,13 +119,7 @@ class RemotePath:
     @functools.cached_property
     def _is_directory_marker(self) -> bool:
         """Some writers create an empty object with the name of each prefix."""
-        info = self._info
-        if self.listed_info or not info.is_file or info.size:  # iterdir omits markers.
-            return False
-        try:
-            return bool(self._list_children())
-        except (FileNotFoundError, NotADirectoryError):
-            return False
+        return bool(self._info.is_file) and not self._info.size and self.is_also_prefix()
 
     def _list_children(self) -> list[Any]:
         from pyarrow.fs import FileSelector

@@ -28,6 +28,8 @@ HASH_CHUNK_BYTES = 2**23
 FINGERPRINT_SAMPLE_BYTES = 2**16
 SIGNATURE_BYTE_COUNT = 8
 HEAD_BYTE_COUNT = 1024
+# Headers, blank lines and invalid rows before the cut-off line of a file of unknown size.
+MAX_SKIPPED_LINE_COUNT = 100
 REVISION_KEYS = ("etag", "versionid", "generation")
 
 
@@ -99,12 +101,18 @@ def encode_file(
     byte_counts = {prefix.byte_count for prefix in plan.prefixes if prefix.byte_count and is_text}
     byte_digests = _hash_byte_prefixes(source, byte_counts) if byte_counts else {}
 
+    unsized = [
+        prefix
+        for prefix in plan.prefixes
+        if is_text
+        and (prefix.byte_count is None or not prefix.digest)
+        and digests.get(prefix.row_count) != prefix.digest
+    ]
+    content_digests = {*byte_digests.values(), *_find_unsized_prefixes(source, unsized)}
+
     def is_prefix(prefix: RowPrefix) -> bool:
-        if digests.get(prefix.row_count) == prefix.digest:
-            return True
-        if not prefix.digest and is_text:  # It is from release 0.1.0.
-            return prefix.row_count in digests and _starts_with_lines(source, prefix)
-        return byte_digests.get(prefix.byte_count) == prefix.identity.partition("-")[0]
+        has_same_bytes = prefix.identity.partition("-")[0] in content_digests
+        return has_same_bytes or digests.get(prefix.row_count) == prefix.digest
 
     is_unterminated = is_text and _ends_within_line(path, file.byte_count)
     predecessors = tuple(
@@ -165,6 +173,8 @@ def _has_unrotated_file(path: Location, options: ReadOptions, prefix: RowPrefix)
         source = open_source(former, options)
         if prefix.byte_count:
             return content_digest in _hash_byte_prefixes(source, {prefix.byte_count}).values()
+        if prefix.byte_count is None and any(_find_unsized_prefixes(source, [prefix])):
+            return True
         digests: dict[int, str] = {}
         for _ in hash_prefixes(read_source(source, 1), {prefix.row_count}, digests):
             if digests:
@@ -172,15 +182,25 @@ def _has_unrotated_file(path: Location, options: ReadOptions, prefix: RowPrefix)
     return False
 
 
-def _starts_with_lines(source: Source, prefix: RowPrefix) -> bool:
-    """Whether some number of the file's first lines has the content digest of prefix."""
+def _find_unsized_prefixes(source: Source, prefixes: list[RowPrefix]) -> Iterator[str]:
+    """Yield the content digests of those prefixes that the decompressed file starts with.
+
+    Their sizes are unknown, so each line end is tried, and each byte of their possible last lines.
+    """
+    if not prefixes:
+        return
+    expected = {prefix.identity.partition("-")[0] for prefix in prefixes}
+    last_lines = {
+        prefix.row_count + count for prefix in prefixes for count in range(MAX_SKIPPED_LINE_COUNT)
+    }
     path, hasher = source.request.path, _create_content_hasher(source.row_parameters)
-    with translate_errors(path), open_decompressed(path) as (file, _):
-        for line_count, line in enumerate(file, 1):
-            hasher.update(line)
-            if line_count >= prefix.row_count and prefix.identity.startswith(hasher.hexdigest()):
-                return True
-    return False
+    with translate_errors(path), open_decompressed(path) as (stream, _):
+        for line_count, line in enumerate(stream, 1):
+            step = 1 if line_count in last_lines else len(line)
+            for offset in range(0, len(line), step):
+                hasher.update(line[offset : offset + step])
+                if (digest := hasher.hexdigest()) in expected:
+                    yield digest
 
 
 def _hash_untransformed_rows(source: Source, thread_count: int) -> str:

@@ -50,14 +50,14 @@ class SourceDescription(msgspec.Struct, frozen=True):
 class RowPrefix(msgspec.Struct, frozen=True, array_like=True):
     """The hash of the first row_count rows of the stored partition with this identity.
 
-    byte_count is the size of its file if that ended within a line, and otherwise 0. file_name is
-    the name that the file had, without directories.
+    byte_count is the size of its file if that ended within a line, otherwise 0, and None if
+    unknown. file_name is the name that the file had, without directories.
     """
 
     identity: str
     row_count: int
     digest: str
-    byte_count: int
+    byte_count: int | None
     file_name: str
 
 

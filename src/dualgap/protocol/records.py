@@ -39,8 +39,9 @@ class Partition(msgspec.Struct, frozen=True):
     workers had the file on their disks. It is empty if many had it, and None if it is not known to
     have come from a worker. fingerprint identifies the file that a worker read. volume_id is None
     if a client read the rows. unterminated_byte_count is the size of a file that ended within a
-    line. predecessors are the identities that the file had before it grew. portable_identity
-    supplements a rows_identity that depends on the CPU. stated_feature_count is --features, or 0.
+    line, otherwise 0, and None up to release 0.2.0. predecessors are the identities that the file
+    had before it grew, and those of its lagging copies. portable_identity supplements a
+    rows_identity that depends on the CPU. stated_feature_count is --features, or 0.
     """
 
     identity: str
@@ -54,7 +55,7 @@ class Partition(msgspec.Struct, frozen=True):
     invalid_row_count: int = 0
     fingerprint: str = ""
     volume_id: str | None = ""
-    unterminated_byte_count: int = 0
+    unterminated_byte_count: int | None = None
     predecessors: tuple[str, ...] = ()
     portable_identity: str = ""
     stated_feature_count: int = 0

@@ -280,8 +280,12 @@ def promote_version(
     try:
         source = _get_certified_version(root, source_model, selector)
     except (CollectedError, NotFoundError):
-        # A rollback can remove its own source from retention, and must be repeatable.
-        if get_model(root, model).head_origin == f"{source_model}:{selector}":
+        # A rollback can remove its own source from retention, and must be repeatable. Only a
+        # number names the same version each time.
+        if (
+            selector.isdigit()
+            and get_model(root, model).head_origin == f"{source_model}:{selector}"
+        ):
             return root
         raise
     return add_version(root, model, source, committed_at, f"{source_model}:{selector}")
