@@ -8,7 +8,8 @@ from tests.faults.client import require_success, run_dualgap
 from tests.faults.clusters import LaunchedCluster, ProxiedCluster
 from tests.faults.scenario import DATASET, Scenario
 
-ROW_COUNT = 20_000
+ROW_COUNT, FEATURE_COUNT = 20_000, 500
+CLICK_OPTIONS = ("--rows", ROW_COUNT, "--features", FEATURE_COUNT, "--partitions", 6)
 # Two of seven workers are the closest to 30% in a cluster that is small enough for two cores.
 WORKER_COUNT = 7
 SERVER_COUNT = 4
@@ -17,7 +18,7 @@ SERVER_COUNT = 4
 @pytest.fixture(scope="session")
 def click_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("clicks")
-    run_dualgap("generate", directory, "--rows", ROW_COUNT, "--features", 500, "--partitions", 6)
+    run_dualgap("generate", directory, *CLICK_OPTIONS)
     # Compiles the kernels once, instead of in every node.
     output_path = tmp_path_factory.mktemp("warm-up") / "model.npz"
     run_dualgap("train", directory, "--workers=1", "--gap=1e-2", "--output", output_path)

@@ -56,6 +56,10 @@ def observe_progress(
 ) -> Safeguard:
     """error estimates the distance from the solution, which can fall while the gap is flat."""
     step, gap = state.step_count + 1, max(gap, error, _MIN_GAP_SHARE * problem.target_gap)
+    if step == 1 and problem.method != "anchored":
+        # The starting duals match the starting weights, and a step has no length without rho.
+        # Both estimates can therefore be about 0, and no later gap would count as progress.
+        return replace(state, step_count=step)
     max_residual = max(
         min(_DIVERGENCE_RATIO * state.error, max(state.error, problem.constant_loss)),
         _DIVERGENCE_GAP_SHARE * min(state.gap, problem.constant_loss),
