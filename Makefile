@@ -24,7 +24,7 @@ demo: .venv/installed
 	$(BIN)/dualgap demo
 
 test: .venv/installed
-	@$(MAKE) --jobs $(COMPILED) system-packages $(ETCD_35_DIRECTORY)/etcd lint
+	@$(MAKE) --jobs $(COMPILED) system-packages $(ETCD_35_DIRECTORY)/etcd $(BIN)/promtool lint
 	$(PYTEST) --numprocesses $(TEST_PROCESSES) --maxprocesses 16 --ignore tests/faults
 	$(PYTEST) --numprocesses $(FAULT_TEST_PROCESSES) --maxprocesses 8 tests/faults
 
@@ -40,7 +40,12 @@ system-packages:
 		($(SUDO) apt-get update -qq && $(SUDO) apt-get install -y -qq etcd-server chromium)
 
 $(ETCD_35_DIRECTORY)/etcd: | system-packages
-	.ci/unpack-etcd .venv/etcd
+	.ci/unpack-package .venv/etcd etcd-server
+
+# It tests the alert rules. Debian 12 has it only in a package that starts a Prometheus server.
+$(BIN)/promtool: | system-packages
+	.ci/unpack-package .venv/promtool promtool
+	ln -sf ../promtool/usr/bin/promtool $@
 
 .venv/installed: pyproject.toml
 	$(PYTHON) -m venv .venv

@@ -68,7 +68,7 @@ def test_pinned_version_outlives_retention(run_on_cluster, shared_client, datase
             shared_client.train_model(dataset, dataset, gap=0.1)
         return [version.version for version in shared_client.list_versions(dataset)]
 
-    pinned = shared_client.train_model(dataset, dataset, gap=1e-5).version
+    pinned = shared_client.train_model(dataset, dataset, gap=1e-9).version
     run_on_cluster(f"version pin --model {dataset} --version {pinned - 1}", exit_status=2)
     assert run_on_cluster(f"version pin --model {dataset} --json").fields["pinned"]
     assert pinned in train_and_list_versions(6)

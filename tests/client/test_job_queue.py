@@ -41,7 +41,7 @@ def test_higher_priority_suspends_a_job_that_later_resumes(shared_client, unique
             name,
             job_id=f"{name}-urgent",
             priority=1,
-            gap=1e-6,
+            gap=1e-10,
             on_progress=observe_suspended_job,
         )
         assert version.certified
@@ -67,10 +67,10 @@ def test_best_candidate_is_the_only_published_version(tmp_path):
     ):
         holdout, expected_losses = import_datasets(client, "rows"), {}
         for l2 in PENALTIES:
-            client.train_model("single", "rows", l2=l2, gap=1e-5)
+            client.train_model("single", "rows", l2=l2, gap=1e-9)
             expected_losses[l2] = compute_holdout_loss(client.download_model("single"))
         served = client.promote_version("ctr", "single")
-        options = {"l2": PENALTIES, "validation_dataset": holdout, "gap": 1e-5}
+        options = {"l2": PENALTIES, "validation_dataset": holdout, "gap": 1e-9}
         client.submit_job(create_job_options("ctr", "rows", "path", **options))
         for dataset in ("rows", holdout):
             client.delete_dataset(dataset)
@@ -86,7 +86,7 @@ def test_best_candidate_is_the_only_published_version(tmp_path):
         assert job.state == "certified"
         assert [item.l2 for item in job.candidates] == ["1000/n", "100/n", "3/n", "0.1/n"]
         losses = {item.l2: item.holdout_loss for item in job.candidates}
-        assert losses == pytest.approx(expected_losses, rel=2e-2)
+        assert losses == pytest.approx(expected_losses, rel=1e-3)
         assert min(losses, key=losses.get) == "3/n"
         assert job.round_count == sum(item.rounds for item in job.candidates)
         manifests = [version.manifest for version in client.list_versions("ctr")]

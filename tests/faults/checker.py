@@ -1,5 +1,6 @@
 """Checks a history against every promise."""
 
+import math
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from tests.faults.checks.jobs import check_jobs
 from tests.faults.checks.reads import check_reads
 from tests.faults.checks.reassignments import check_reassignments
 from tests.faults.checks.report import Report
+from tests.faults.checks.rounds import check_round_counts
 from tests.faults.history import History
 
 # The documented outcomes of a valid request. Any request can also get no response.
@@ -31,7 +33,10 @@ EXPECTED_STATUSES = {
 
 
 def check_history(
-    history: History, datasets: Mapping[str, Path], use_optimum: bool = True
+    history: History,
+    datasets: Mapping[str, Path],
+    use_optimum: bool = True,
+    max_rounds: float = math.inf,
 ) -> Report:
     report = Report()
     for event in history.select_events(*EXPECTED_STATUSES):
@@ -41,6 +46,7 @@ def check_history(
     report.counts["audits"] = len(history.select_successes("audit"))
     check_reads(history, report)
     check_jobs(history, report)
+    check_round_counts(history, max_rounds, report)
     check_imports(history, report)
     check_datasets(history, report)
     check_gaps(history, datasets, use_optimum, report)

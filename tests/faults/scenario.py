@@ -21,6 +21,7 @@ DATASET = "clicks"
 # Unreferenced blobs are kept for 15 s, and a scan starts about every 3 s.
 COLLECTION_SECONDS = 22
 CERTIFIABLE_OPTIONS = {"l2": "10/n", "gap": 1e-4}
+MAX_CERTIFIABLE_ROUNDS = 20
 # The small penalty keeps the updates large, so that a lost or repeated one changes the audit.
 # Rounding keeps the gap above 1.5e-12, and a job with a target below 6e-13 ends as unreachable.
 ENDLESS_OPTIONS = {"l2": "0.01/n", "gap": 1e-12, "max_rounds": 1_000_000}
@@ -50,7 +51,7 @@ class Scenario:
 
     def check_history(self, use_optimum: bool = True) -> Report:
         history = load_history(self.client.writer.directory)
-        return check_history(history, self.datasets, use_optimum)
+        return check_history(history, self.datasets, use_optimum, MAX_CERTIFIABLE_ROUNDS)
 
     def import_dataset(self) -> None:
         require_success(self.client.import_files(DATASET, list_partitions(self.datasets[DATASET])))

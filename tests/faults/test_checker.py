@@ -257,3 +257,13 @@ def test_reference_optimum_agrees_with_scikit_learn(tmp_path):
     expected = reference.compute_objectives(dataset, squared, models)[0]
     optimum = reference.compute_optimum(dataset, squared, FEATURE_COUNT)
     assert optimum == pytest.approx(expected, rel=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("l2", "max_rounds", "is_violation"), [("10/n", 2, True), ("10/n", 3, False), ("1/n", 2, False)]
+)
+def test_rounds_of_well_conditioned_jobs_are_bounded(tmp_path, l2, max_rounds, is_violation):
+    run = ExampleHistory(tmp_path)
+    run.add_job(20, run.create_job(3, "certified") | {"options": OPTIONS | {"l2": l2}})
+    report = check_history(History(run.writer.directory, run.events), {}, max_rounds=max_rounds)
+    assert ("too_many_rounds" in report.violations) == is_violation

@@ -73,6 +73,7 @@ def test_worker_with_little_memory_gets_few_rows(monkeypatch):
     summary = encode_partition("large").partition.summary
     row_bytes = estimate_row_bytes(summary.row_count, summary.nonzero_count, summary.feature_count)
     monkeypatch.setattr("tests.simulation.cluster.NodeContext", create_context)
+    monkeypatch.setattr(WorkerPool, "record_error", lambda *arguments: pytest.fail(str(arguments)))
     simulation = create_simulation(3)
     simulation.run_scenario(run_jobs)
 

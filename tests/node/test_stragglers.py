@@ -8,8 +8,10 @@ from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.protocol import api
 from dualgap.protocol.messages import ResendUpdate, RunAttempt
 from dualgap.protocol.records import JobOptions
+from dualgap.scheduling.throughput import IDLE_ROUNDS
 from dualgap.worker.job import WorkerJob
 from tests.simulation.loop import ProcessLoop
+from tests.simulation.network import LOST
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
@@ -25,9 +27,9 @@ CONSTANTS = {
 class Experiment:
     """calls holds (address, request, reply) for each answered call."""
 
-    def __init__(self, monkeypatch):
+    def __init__(self, monkeypatch, seed=0):
         options = {"activities": (), "initial_partitions": ("large",), "read_seconds": 50.0}
-        scenario = Scenario(0, worker_count=WORKER_COUNT, constants=CONSTANTS, **options)
+        scenario = Scenario(seed, worker_count=WORKER_COUNT, constants=CONSTANTS, **options)
         self.simulation = Simulation(scenario)
         self.cluster, self.states = self.simulation.cluster, self.simulation.history.states
         self.calls, self.evicted_ids = [], []
@@ -112,15 +114,12 @@ def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experimen
     assert not experiment.evicted_ids
 
 
-def test_certificate_does_not_wait_for_a_straggler(experiment, monkeypatch):
-    def draw_mean_if_slow(loop):
-        """After a short random duration, the straggler's pass would precede its time limit."""
-        mean_seconds = loop._scheduler.blocking_seconds * loop.slowdown_factor / 2
-        return mean_seconds if loop.slowdown_factor > 1 else draw_seconds(loop)
+def check_straggler_is_interrupted(experiment, factor):
+    """Slow down worker-0 in a job's last evaluation, which other workers must complete."""
 
     async def run_jobs():
         last_round = len(await experiment.run_job("first"))
-        experiment.slow_down_worker(lambda round_count: round_count >= last_round, factor=60)
+        experiment.slow_down_worker(lambda round_count: round_count >= last_round, factor)
         await experiment.run_job("second")
         request, ready = experiment.list_attempts("worker-0")[-1]
         *_, last_request = (call for _, call, _ in experiment.calls if isinstance(call, RunAttempt))
@@ -128,9 +127,31 @@ def test_certificate_does_not_wait_for_a_straggler(experiment, monkeypatch):
         assert last_request.phase == "evaluation"
         assert last_request.attempt_id > request.attempt_id
 
+    experiment.simulation.run_scenario(run_jobs)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a straggler may delay an evaluation by up to one round before it is interrupted",
+)
+def test_certificate_does_not_wait_for_a_straggler():
+    """The durations are random, so the outcome of one seed changes with unrelated messages."""
+    for seed in range(50):
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            check_straggler_is_interrupted(Experiment(monkeypatch, seed), factor=25)
+
+
+@pytest.mark.parametrize("factor", [25, 60])
+def test_certificate_does_not_wait_beyond_the_time_limit(experiment, monkeypatch, factor):
+    def draw_mean_if_slow(loop):
+        """After a short random duration, the straggler's pass would precede its time limit."""
+        mean_seconds = loop._scheduler.blocking_seconds * loop.slowdown_factor / 2
+        return mean_seconds if loop.slowdown_factor > 1 else draw_seconds(loop)
+
     draw_seconds = ProcessLoop._draw_blocking_seconds
     monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_mean_if_slow)
-    experiment.simulation.run_scenario(run_jobs)
+    check_straggler_is_interrupted(experiment, factor)
 
 
 def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
@@ -201,22 +222,44 @@ def test_worker_that_waits_for_a_paused_server_keeps_its_share(experiment):
     experiment.simulation.run_scenario(run_job)
 
 
-def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(experiment, monkeypatch):
+def count_workers_after_missed_attempt(experiment, delay, job_count):
+    """Return included_workers of all rounds. The fourth RunAttempt of worker-0 has the delay."""
+    counts = []
+
     def delay_announcement(source, target, name):
-        is_delayed = (target, name) == ("worker-0", "RunAttempt")
-        return 5.0 if is_delayed and experiment.states[-1].jobs[-1].round_count == 3 else 0
+        is_delayed = (target, name) == ("worker-0", "RunAttempt") and not counts
+        return delay if is_delayed and experiment.states[-1].jobs[-1].round_count == 3 else 0
 
-    async def run_job():
-        rounds = await experiment.run_job("job", gap=1e-6)
-        counts = [record.included_workers for record in rounds]
-        assert counts[2:4] == [WORKER_COUNT, WORKER_COUNT - 1]
-        assert counts[5:9] == [WORKER_COUNT - 1] * 4
-        assert WORKER_COUNT in counts[9:]
+    async def run_jobs():
+        for index in range(job_count):
+            rounds = await experiment.run_job(f"job-{index}", gap=1e-6)
+            counts.extend(record.included_workers for record in rounds)
 
-    monkeypatch.setattr("dualgap.scheduling.throughput.IDLE_ROUNDS", 1)
     experiment.cluster.bus.rules.append(delay_announcement)
-    experiment.simulation.run_scenario(run_job)
+    experiment.simulation.run_scenario(run_jobs)
+    return counts
+
+
+@pytest.mark.parametrize("delay", [5.0, LOST], ids=["delayed", "dropped"])
+def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(
+    experiment, monkeypatch, delay
+):
+    # Half of all losses would also reset the connection, which is a failed call and not a miss.
+    monkeypatch.setattr(experiment.cluster.bus, "reset_call", lambda *arguments: None)
+    counts = count_workers_after_missed_attempt(experiment, delay, job_count=3)
+    assert counts[2:4] == [WORKER_COUNT, WORKER_COUNT - 1]
+    assert counts[5:9] == [WORKER_COUNT - 1] * 4
+    assert WORKER_COUNT in counts[9 : 9 + IDLE_ROUNDS * (WORKER_COUNT - 1)]
     assert not experiment.evicted_ids
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the only idle worker waits for IDLE_ROUNDS rounds per active worker",
+)
+def test_worker_that_misses_an_attempt_gets_a_trial_within_the_job(experiment):
+    assert WORKER_COUNT in count_workers_after_missed_attempt(experiment, 5.0, job_count=1)[9:]
 
 
 def test_new_leader_knows_the_slow_worker(experiment):

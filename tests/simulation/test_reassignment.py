@@ -128,6 +128,11 @@ def test_blocks_of_absent_workers_are_loaded_within_two_deadlines(apply_fault, s
     assert max(run_worker_fault(apply_fault, seed)) <= 2
 
 
+@pytest.mark.parametrize("worker_count", [100, 400])
+def test_deadline_covers_the_longer_heartbeat_interval_of_a_large_cluster(worker_count):
+    assert max(run_worker_fault(pause_machine, 0, worker_count)) <= 2
+
+
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("worker_count", [10, 20])
 def test_blocks_leave_workers_that_reach_only_the_leader(worker_count, seed):

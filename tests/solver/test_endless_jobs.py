@@ -4,7 +4,6 @@ A change of the solver that ends them sooner fails here, instead of in a race of
 """
 
 import numpy as np
-import pytest
 
 from dualgap.cli.main import main
 from dualgap.data.matrices import create_rows
