@@ -1,5 +1,6 @@
 """A flat directory of files, behind an interface that a simulator can implement in memory."""
 
+import contextlib
 import os
 import shutil
 from collections.abc import Sequence
@@ -50,8 +51,13 @@ class FileDisk:
         self._is_directory_durable = False
 
     def list_files(self) -> dict[str, int]:
+        sizes = {}
         with os.scandir(self._directory) as entries:
-            return {entry.name: entry.stat().st_size for entry in entries if entry.is_file()}
+            for entry in entries:
+                with contextlib.suppress(FileNotFoundError):  # Another thread has deleted it.
+                    if entry.is_file():
+                        sizes[entry.name] = entry.stat().st_size
+        return sizes
 
     def read_file(self, name: str, offset: int, length: int) -> bytes:
         descriptor = os.open(self._get_path(name), os.O_RDONLY)
