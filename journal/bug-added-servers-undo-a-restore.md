@@ -25,7 +25,5 @@ recover. Every running node then sees exactly what it would see after a restore 
 error gives the remedy for both cases. `test_mark_survives_the_replacement_of_every_witness` now includes that step.
 Each server reads the root record once more every 10 s.
 
-**What remains.** A discarded server whose revision the cluster has passed joins like any server that was down; its mark
-has no effect, and its blobs are garbage. A discarded directory that runs *as* one of the backup's witnesses, under its node
-id, is an incomplete restore, which looks like a rollback with one old disk. So does a discarded server that starts while etcd
-is empty and two of the three restored witnesses are down, if its own group lacks only one member.
+**What remains.** This fix caused three regressions. `bug-discarded-servers-restore-etcd.md` describes the mechanism that
+replaced its choice of the oldest group, and the remaining cases.

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from dualgap.storage.digests import Digest
+from dualgap.storage.digests import Digest, compute_digest
 from dualgap.transport.calls import Request
 
 
@@ -19,6 +19,8 @@ Ballot = tuple[int, str]
 NO_BALLOT: Ballot = (0, "")
 # By witness id, the number of its last catch-up, and the process that performed it.
 Generations = dict[str, Ballot]
+MAX_EPOCH_COUNT = 32
+EPOCH_ID_LENGTH = 12
 
 
 def merge_generations(first: Generations, second: Generations) -> Generations:
@@ -46,6 +48,23 @@ def count_optional_peers(witnesses: tuple[Witness, ...]) -> int:
     return count_majority(witnesses) - 2
 
 
+class Epoch(msgspec.Struct, frozen=True, array_like=True):
+    """The revisions from one change of the witnesses to the next."""
+
+    epoch_id: str
+    first_revision: int
+    added_node_ids: tuple[str, ...]
+
+
+Epochs = tuple[Epoch, ...]
+
+
+def _create_epoch(parent: "RootRecord", witnesses: tuple[Witness, ...]) -> Epoch:
+    digest = compute_digest(msgspec.msgpack.encode((parent, witnesses)))
+    added_ids = {item.node_id for item in witnesses} - {item.node_id for item in parent.witnesses}
+    return Epoch(digest[:EPOCH_ID_LENGTH], parent.revision + 1, tuple(sorted(added_ids)))
+
+
 class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """revision increases by 1 with each change of the pointer or of the witnesses.
 
@@ -56,7 +75,10 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     the pointer of the preceding revision, is committed unless it equals pointer.
 
     cluster_id is set by the first commit. A cluster's first record has no ballot. A swap compares
-    encodings, so both defaults must remain omitted, as in the records of earlier releases.
+    encodings, so all defaults must remain omitted, as in the records of earlier releases.
+
+    Restoring a backup forks the chain. epochs, which is empty until the witnesses first change,
+    identifies the branch.
     """
 
     revision: int
@@ -66,6 +88,12 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     outgoing_witnesses: tuple[Witness, ...] = msgspec.field(name="outgoing_holders")
     cluster_id: str = ""
     ballot: Ballot = NO_BALLOT
+    epochs: Epochs = ()
+
+    @property
+    def lineage(self) -> Epochs:
+        """The last MAX_EPOCH_COUNT epochs at most, ending with that of this record."""
+        return self.epochs or (_create_epoch(INITIAL_RECORD, self.witnesses),)
 
     @property
     def rank(self) -> tuple[int, Ballot]:
@@ -82,8 +110,38 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
         is_child = self.revision == other.revision + 1 and self.previous_pointer == other.pointer
         return self.revision > other.revision and not is_child
 
+    def list_epochs_since_fork(self, other: "RootRecord") -> Epochs | None:
+        """Return the epochs after the last one shared with other, or None if none is shared."""
+        other_epochs, lineage = set(other.lineage), self.lineage
+        indexes = [index for index, epoch in enumerate(lineage) if epoch in other_epochs]
+        return lineage[indexes[-1] + 1 :] if indexes else None
+
+    def has_diverged_from(self, other: "RootRecord") -> bool:
+        """Return whether the epochs prove that the parents, which are marked, are on two branches.
+
+        Earlier releases omit the epochs together with the ballot, so their marks prove nothing.
+        """
+        branches = self.list_epochs_since_fork(other), other.list_epochs_since_fork(self)
+        return NO_BALLOT not in (self.ballot, other.ballot) and any(
+            epochs and epochs[0].first_revision < min(self.revision, other.revision)
+            for epochs in branches
+        )
+
+    def list_witnesses_since_fork(self, other: "RootRecord") -> list[Witness]:
+        """Return the witnesses that have remained since the last epoch shared with other.
+
+        The backup contains them, so after its restore they store no mark of the discarded branch.
+        """
+        if (epochs := self.list_epochs_since_fork(other)) is None:
+            return []
+        added_ids = {node_id for epoch in epochs for node_id in epoch.added_node_ids}
+        return [witness for witness in self.witnesses if witness.node_id not in added_ids]
+
     def derive_record(self, pointer: RootPointer, witnesses: tuple[Witness, ...]) -> "RootRecord":
         outgoing_witnesses = () if witnesses == self.witnesses else self.witnesses
+        epochs = self.epochs
+        if outgoing_witnesses:
+            epochs = (*self.lineage, _create_epoch(self, witnesses))[-MAX_EPOCH_COUNT:]
         return RootRecord(
             self.revision + 1,
             pointer,
@@ -92,6 +150,7 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
             outgoing_witnesses,
             self.cluster_id,
             self.ballot,
+            epochs,
         )
 
 

@@ -277,11 +277,12 @@ class RootRegister:
         servers = {server.address: server for server in self._blobs.server_set.servers}
         chain = await self._marks.read_chain(record)
         marks = chain.marks
-        if record.witnesses or any(mark.witnesses for mark in marks.values()):
-            first = record if record.witnesses else chain.select_first_record()
-            if (newest := chain.follow_witnesses(first)) == record:
+        if record.witnesses:
+            if (newest := chain.follow_witnesses(record)) == record:
                 chain.require_no_later_mark(record)
             return newest
+        if any(mark.witnesses for mark in marks.values()):
+            return chain.select_current_record()
         if len(silent := sorted(servers.keys() - marks.keys())) > 1:
             raise UnavailableError(
                 f"the cluster may not be new: start the servers at {', '.join(silent)}"

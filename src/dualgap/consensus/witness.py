@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Iterable
 
 from dualgap.concurrency import run_disk_operation
 from dualgap.consensus.mark_file import MarkFile, WitnessState
@@ -17,6 +18,8 @@ from dualgap.consensus.root_record import (
     RaiseMark,
     RootRecord,
     SkipHolder,
+    Witness,
+    count_majority,
     count_optional_peers,
     merge_generations,
     select_newest,
@@ -36,7 +39,7 @@ CATCH_UP_WAIT_TIMEOUT = 1.0
 
 
 class WitnessService:
-    """Runs on every server, and is idle until a RaiseMark request names it as a witness.
+    """Runs on every server. One that is no witness only keeps a mark of the current epoch.
 
     A server cannot tell whether its disk is current, so after every start it reads the marks of
     its peers before it answers RaiseMark. Silent peers beyond count_optional_peers may have the
@@ -97,7 +100,8 @@ class WitnessService:
     async def verify_history(self) -> None:
         """Raise ConflictError, which ends the server, if the cluster lacks a commit of its mark.
 
-        Raises UnavailableError while a rollback of etcd may explain that.
+        Raises UnavailableError while a rollback of etcd may explain that. Otherwise, a server that
+        is no witness replaces a mark of another epoch, which may be of a discarded history.
         """
         await self._loaded.wait()
         mark = self._state.mark
@@ -114,12 +118,27 @@ class WitnessService:
                     f"{restore_remedy}. To accept the loss of the later commits, delete "
                     "marks/mark-0 and marks/mark-1 in it"
                 )
-        elif mark.is_beyond(stored) and all(
-            witness.node_id != self._node_id for witness in stored.all_witnesses
+        elif self._is_member(stored.all_witnesses):
+            return
+        elif mark.has_diverged_from(stored) and self._is_member(
+            mark.list_witnesses_since_fork(stored)
         ):
+            raise ConflictError(
+                f"{difference}: the store has another history. If this server was restored from a "
+                "backup, stop the servers that the backup does not contain, and start all metadata "
+                f"nodes with empty directories. {restore_remedy}"
+            )
+        elif mark.is_beyond(stored):
             if stored.witnesses and await self._client.raise_marks(stored) == stored:
                 raise ConflictError(f"{difference}, as its witnesses confirm. {restore_remedy}")
             raise UnavailableError(f"{difference}, and no leader has restored it")
+        elif stored.cluster_id and mark.lineage != stored.lineage:
+            with contextlib.suppress(UnavailableError):  # The next verification tries again.
+                if (marked := await self._client.raise_marks(stored)).lineage == stored.lineage:
+                    await self._writes.submit_item(WitnessState(marked))
+
+    def _is_member(self, witnesses: Iterable[Witness]) -> bool:
+        return any(witness.node_id == self._node_id for witness in witnesses)
 
     def _get_highest_generation(self) -> Ballot:
         return max(self._generations.get(key, NO_BALLOT) for key in self._witness_ids)
@@ -142,12 +161,20 @@ class WitnessService:
         """Return the newest mark and promise, following changes of the witnesses."""
         records, promised_ballot = [self._state.mark], NO_BALLOT
         queried: list[str] = []
+        replies: dict[str, MarkReply] = {}
         while True:
             # Stored marks precede the requested record, which may be a fork of equal revision.
             newest = select_newest([*records, self._newest_requested])
             peers = [witness for witness in newest.witnesses if witness.node_id != self._node_id]
             addresses = [self._client.resolve_address(witness) for witness in peers]
             if addresses == queried:
+                mark_count = self.has_mark + sum(
+                    item.mark.revision > 0 for item in replies.values()
+                )
+                is_erased = mark_count < count_majority(newest.witnesses)
+                if peers and is_erased and (successor := await self._find_successor(newest)):
+                    records.append(successor)
+                    continue
                 return WitnessState(await self._resolve_fork(newest, records), promised_ballot)
             replies = await self._client.call_servers(addresses, request, PEEK_TIMEOUT)
             for reply in replies.values():
@@ -165,6 +192,23 @@ class WitnessService:
                 )
             if awaited != silent:
                 records.append(await read_root_record(self._metadata))
+
+    async def _find_successor(self, record: RootRecord) -> RootRecord | None:
+        """Search all servers for commits after record, whose witnesses mostly have no mark.
+
+        They may have been replaced and then erased, so they cannot confirm that record is current.
+        """
+        chain = await self._client.read_chain(record)
+        marks = {address: mark for address, mark in chain.marks.items() if mark.witnesses}
+        outgoing = marks.keys() & map(self._client.resolve_address, record.outgoing_witnesses)
+        if len(outgoing) >= count_majority(record.outgoing_witnesses):
+            return None  # They vote on record too.
+        if record.cluster_id and not marks:
+            raise UnavailableError("no known server has a mark: start the servers that have data")
+        if not any(mark.is_beyond(record) for mark in marks.values()):
+            return None
+        head = chain.select_current_record()
+        return head if head.is_beyond(record) and not head.has_diverged_from(record) else None
 
     async def _resolve_fork(self, newest: RootRecord, records: list[RootRecord]) -> RootRecord:
         """The store decides between records of one revision that have no ballot."""
