@@ -17,5 +17,6 @@ is replaced once 16 more jobs have finished.
 
 **Rejected.** Collecting garbage beside a lost record. Its disk may return, and the blobs that it references would be gone.
 
-**Cost.** Garbage collection still waits until the damaged dataset or model is deleted, or the archive is replaced. The id
+**Cost.** Garbage collection still waits until the damaged dataset or model is deleted, or the archive is replaced
+or removed (`bug-lost-job-record-stays-missing.md`). The id
 of a job in a lost archive can be submitted again. `ListDatasets` has a new optional field.

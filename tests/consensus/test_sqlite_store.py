@@ -15,6 +15,7 @@ import pytest
 from dualgap.consensus.sqlite_store import SqliteStore
 from dualgap.errors import UnavailableError
 from dualgap.node.retries import retry_unavailable
+from tests.helpers import wait_until
 
 TIMEOUT = 30.0
 WRITER_SCRIPT = """
@@ -38,6 +39,36 @@ def is_write_locked(path):
         except BlockingIOError:
             return True
     return False
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the frozen child holds the lock")
+def test_node_that_is_frozen_with_its_writer_process_does_not_block_others(tmp_path):
+    path, deadline = tmp_path / "store", time.monotonic() + TIMEOUT
+
+    async def write_value():
+        store = SqliteStore(path)
+        try:
+            await store.put_value("key", b"value")
+        finally:
+            await store.close()
+
+    with psutil.Popen([sys.executable, "-c", WRITER_SCRIPT, path]) as node:
+        try:
+            wait_until(node.children)
+            (writer,) = node.children()
+            while True:
+                writer.suspend()
+                wait_until(lambda: writer.status() == psutil.STATUS_STOPPED)
+                if is_write_locked(path):
+                    break
+                writer.resume()
+                assert time.monotonic() < deadline
+                time.sleep(0.01)
+            node.suspend()
+            asyncio.run(write_value())
+        finally:
+            for process in [node, *node.children()]:
+                process.kill()
 
 
 def test_node_that_is_paused_during_a_write_does_not_block_others(tmp_path):

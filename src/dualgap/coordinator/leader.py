@@ -10,6 +10,7 @@ from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.coordinator.file_workers import FileWorkers
 from dualgap.coordinator.garbage_collector import GarbageCollector
 from dualgap.coordinator.job_queue import JobQueue
+from dualgap.coordinator.lost_job_records import remove_lost_job_records
 from dualgap.coordinator.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.preloader import Preloader
@@ -41,6 +42,8 @@ LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
+# A deletion also removes the lost job records that a scan reports within this time.
+LOST_RECORD_REMOVAL_SECONDS = 60.0
 
 
 class Leader:
@@ -53,6 +56,7 @@ class Leader:
         self._preloader = Preloader(term, term.worker_history)
         self._operations = Operations(term)
         self._file_workers = FileWorkers(term)
+        self._removal_deadline = 0.0
         self._server_set = term.blobs.server_set
         self._server_set_id = term.create_id()
         self._update_server_set()
@@ -107,6 +111,8 @@ class Leader:
                 return api.ImportLease(stamp, self._server_set, self._term.context.address)
             case api.CloseImport():
                 return writer.release_import_lease(request.lease_id)
+            case api.DeleteModel() | api.DeleteDataset():
+                self._removal_deadline = get_loop_time() + LOST_RECORD_REMOVAL_SECONDS
             case api.AddPartitions():
                 await self._file_workers.commit_workers()
         assert isinstance(request, api.Change)
@@ -144,6 +150,14 @@ class Leader:
                     self._file_workers.has_imported_rows,
                 )
                 await self._file_workers.commit_workers()
+                if report is not None and report.missing_count:
+                    await self._operations.run_exclusively(self._remove_lost_job_records)
+
+    async def _remove_lost_job_records(self) -> None:
+        """A lost record may become readable again, so only a deletion or a drain removes it."""
+        servers = self._server_set.list_removable_servers()
+        if get_loop_time() < self._removal_deadline or any(item.is_live for item in servers):
+            await remove_lost_job_records(self._term)
 
     async def _get_status(self) -> api.ClusterStatus:
         self._update_server_set()

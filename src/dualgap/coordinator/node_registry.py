@@ -78,9 +78,9 @@ class NodeRegistry:
     async def release_disks(self, are_blobs_moved: bool) -> None:
         """Without replicas, let drained servers return with an empty disk if are_blobs_moved."""
         if self._metadata.replica_count == 1:
-            servers = self._membership.list_members("server")
-            node_ids = {server.identity.node_id for server in servers}
-            drained_ids = node_ids.intersection(self._membership.drained_nodes)
+            nodes = self.list_known_nodes()  # An expired node may have been a server.
+            other_ids = {key for key, node in nodes.items() if node.identity.role != "server"}
+            drained_ids = set(self._membership.drained_nodes) - other_ids
             await release_drained_disks(self._metadata, drained_ids, are_blobs_moved)
 
     def _is_expired(self, node_id: str) -> bool:

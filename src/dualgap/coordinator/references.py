@@ -149,6 +149,19 @@ class ReferenceGraph:
             distance, is_complete = distance + 1, is_complete and None not in children.values()
         return [digest for digest in new_blobs if digest not in contents], is_complete
 
+    async def find_republished_blobs(self, base: Root, root: Root) -> list[Digest]:
+        """Return the weights that find_new_blobs omits, although a new version of root has them."""
+        weights = [
+            version.weights
+            for name, model in root.models.items()
+            for version in model.versions
+            if name not in base.models or version.version >= base.models[name].next_version
+        ]
+        known = list_references(base) if weights else {}
+        indexes = {digest: known[digest] for digest in weights if digest in known}
+        parts = await self._read_next_level([indexes])
+        return [digest for references in (indexes, *parts) for digest in references]
+
     async def _read_next_level(self, level: Sequence[References]) -> list[References]:
         """A record whose last read failed is skipped, or it would delay every commit."""
         keys = [key for key in _list_record_keys(level) if self._cache.get(key, {}) is not None]

@@ -10,13 +10,13 @@ from dualgap.concurrency import Notifier, gather_results, get_loop_time, start_s
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.references import ReferenceGraph
-from dualgap.errors import ConflictError, UnavailableError
+from dualgap.errors import ConflictError, LostRecordError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.protocol.api import IMPORT_LEASE_SECONDS
 from dualgap.protocol.records import Root
 from dualgap.protocol.transitions import validate_stamp
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.blob_messages import PutBlob
+from dualgap.storage.blob_messages import ProtectedStamps, PutBlob
 from dualgap.storage.digests import Digest
 from dualgap.storage.durability import DurabilityCheck
 from dualgap.storage.placement import ServerSet
@@ -193,3 +193,14 @@ class RootWriter:
             raise _NotDurableError(check)
         if not is_complete:
             raise UnavailableError("a record that the commit references cannot be read")
+        await self._require_republished_blobs(root, server_set)
+
+    async def _require_republished_blobs(self, root: Root, server_set: ServerSet) -> None:
+        """These need one copy with any stamp, because they are referenced and get repaired."""
+        digests = await self.references.find_republished_blobs(self.root, root)
+        check = DurabilityCheck(self._blobs.network, server_set, ProtectedStamps(0), digests)
+        if digests and (lost := await check.find_lost_blobs()):
+            cause = f"no live server has blob {lost[0]} of the weights to publish"
+            if absent_ids := [item.node_id for item in server_set.servers if not item.is_live]:
+                raise UnavailableError(f"{cause}: start {', '.join(absent_ids)}")
+            raise LostRecordError(f"{cause}: train or load that model again")

@@ -65,7 +65,8 @@ def _create_disk_error(node_id: str) -> ConflictError:
         f"the data directory is empty, or is not the one that server {node_id} last used with this "
         "metadata store, which has the only copy of its blobs: mount that disk, or correct "
         "--data-directory and --metadata-endpoints. If the disk is lost, run "
-        f"`dualgap node declare-lost {node_id}`"
+        f"`dualgap node declare-lost {node_id}` while a coordinator runs. In a stopped local "
+        "cluster, `dualgap cluster restart --directory DIR coordinator-0` starts one"
     )
 
 
@@ -81,6 +82,10 @@ async def require_replaceable_disk(context: NodeContext, previous_id: str) -> No
     has_commits = (await read_root_record(metadata)).revision > 0
     if has_commits and await _is_disk_required(metadata, previous_id):
         raise _create_disk_error(previous_id)
+
+
+class DiskIdUnchangedError(UnavailableError):
+    """The disk has the stored id, but the metadata store, which may be full, took no new one."""
 
 
 async def register_disk(context: NodeContext, disk: Disk, has_mark: bool) -> list[str]:
@@ -108,7 +113,13 @@ async def register_disk(context: NodeContext, disk: Disk, has_mark: bool) -> lis
     except OSError as error:  # A full server must start, to delete blobs.
         logger.warning("disk_id_not_saved error=%s", error)
         new_name = (stored or b"").decode()
-    if await metadata.swap_value(key, stored, new_name.encode()) != new_name.encode():
+    try:
+        result = await metadata.swap_value(key, stored, new_name.encode())
+    except UnavailableError as error:
+        if stored is not None and is_required:
+            raise DiskIdUnchangedError(str(error)) from error
+        raise
+    if result != new_name.encode():
         raise UnavailableError(f"another process is starting as node {node_id}")
     if not is_required:
         await metadata.delete_value(RELEASE_KEY_PREFIX + node_id)

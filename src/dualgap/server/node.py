@@ -9,7 +9,11 @@ from dualgap.errors import MemoryFullError, UnavailableError
 from dualgap.node.cluster_binding import ServerDisks
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.context import NodeContext
-from dualgap.node.disk_registration import register_disk, require_replaceable_disk
+from dualgap.node.disk_registration import (
+    DiskIdUnchangedError,
+    register_disk,
+    require_replaceable_disk,
+)
 from dualgap.node.leader_link import REGISTRATION_SECONDS, LeaderLink, list_registered_nodes
 from dualgap.protocol.heartbeats import AttemptId, NodeLoad
 from dualgap.protocol.manifest import Plan
@@ -41,7 +45,7 @@ class Server:
         self.binding = self._link.binding
         self.blobs = self._link.blobs
         self._blob_service = BlobService(
-            context.node_id, blob_disk, context.router, self.blobs, self.binding.admit_write
+            context.node_id, blob_disk, context.router, self.blobs, self._admit_write
         )
         self._witness_service = WitnessService(
             context.node_id,
@@ -53,6 +57,8 @@ class Server:
         )
         self.model_files = ModelFiles(self._link)
         self._old_id_files: list[str] = []
+        self._is_read_only = False
+        self._verified = asyncio.Event()
         self._attempt_id: AttemptId = (0, 0)
         self._plan_digest: Digest | None = None
         self._plans = TaskCache[Digest, Plan](1)
@@ -65,11 +71,10 @@ class Server:
         context.router.add_handler(ApplyStep, self._apply_step)
 
     async def run(self) -> None:
-        witness = self._witness_service
         await gather_results(
             [
-                self._link.run(self._verify_disks, witness.verify_history),
-                witness.run(),
+                self._link.run(self._verify_disks, self._complete_verification),
+                self._witness_service.run(),
                 self._serve_blobs(),
                 self._delete_old_id_files(),
                 self._release_idle_hosts(),
@@ -77,7 +82,7 @@ class Server:
         )
 
     async def _serve_blobs(self) -> None:
-        await self._link.joined.wait()  # A server that will be refused stores and deletes nothing.
+        await self._verified.wait()  # A server that will be refused stores and deletes nothing.
         await gather_results([self._blob_service.run(), self._monitor_history()])
 
     async def _delete_old_id_files(self) -> None:
@@ -104,8 +109,25 @@ class Server:
             is_replaced = previous.node_id == context.node_id or previous.address == context.address
             if is_replaced and not self.binding.is_restricted:
                 await require_replaceable_disk(context, previous.node_id)
-        has_mark = self._witness_service.has_mark
-        self._old_id_files = await register_disk(context, self._disk, has_mark)
+        with contextlib.suppress(DiskIdUnchangedError):
+            await self._register_disk()
+        self._verified.set()  # Reads must not wait for a write to the store.
+
+    async def _register_disk(self) -> None:
+        self._is_read_only, has_mark = True, self._witness_service.has_mark
+        self._old_id_files = await register_disk(self._context, self._disk, has_mark)
+        self._is_read_only = False
+
+    async def _complete_verification(self) -> None:
+        await self._witness_service.verify_history()
+        if self._is_read_only:
+            await self._register_disk()
+        self._verified.set()
+
+    def _admit_write(self, stamp: int) -> None:
+        if self._is_read_only:
+            raise UnavailableError(f"server {self._context.node_id} has not stored a new disk id")
+        self.binding.admit_write(stamp)
 
     async def _release_idle_hosts(self) -> None:
         while True:

@@ -42,6 +42,8 @@ SCRUB_PASS_INTERVAL = 30.0
 # At this interval, the bytes of all deleted blobs are erased, and failed reads are repeated.
 PURGE_INTERVAL = 30.0
 DISK_PROBE_INTERVAL = 1.0
+# After refusing a copy, a server counts as full for two scans at their longest interval.
+REFUSED_COPY_SECONDS = 60.0
 # A disk without errors is probed after this long without a write.
 IDLE_PROBE_INTERVAL = 5.0
 DRAIN_POLL_SECONDS, DRAIN_TIMEOUT = 0.02, 2.5
@@ -72,7 +74,7 @@ class BlobService:
         self._admit_write = admit_write
         self._store = PackStore(disk)
         self._reserved_byte_count = 0
-        self._refused_copy_size = 0
+        self._refused_copy_size, self._refusal_time = 0, 0.0
         self._index_loaded = asyncio.Event()
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
         self._bulk_writes = asyncio.Semaphore(MAX_BULK_OPERATION_COUNT)
@@ -127,6 +129,8 @@ class BlobService:
         store, start_time = self._store, get_loop_time()
         while True:
             await asyncio.sleep(DISK_PROBE_INTERVAL)
+            if get_loop_time() > self._refusal_time + REFUSED_COPY_SECONDS:
+                self._refused_copy_size = 0
             is_idle = get_loop_time() > max(start_time, store.last_write_time) + IDLE_PROBE_INTERVAL
             with contextlib.suppress(OSError):
                 if (is_idle or store.write_error is not None) and self._has_free_space:
@@ -284,7 +288,7 @@ class BlobService:
             with self._reserve_space(byte_count, reserve_size):
                 await self._store.write_blobs(blobs)
         except DiskFullError:
-            self._refused_copy_size = byte_count
+            self._refused_copy_size, self._refusal_time = byte_count, get_loop_time()
             raise
         for item in corrupt_ranges:
             await network.call(address, VerifyBlob(item.blob), REPLICATION_READ_TIMEOUT)

@@ -1,0 +1,175 @@
+"""A lost blob, a full disk or a long absence causes no further failure."""
+
+import asyncio
+
+import pytest
+
+from dualgap.coordinator import node_registry
+from dualgap.errors import LostRecordError, UnavailableError
+from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.blob_messages import ListBlobs, PutBlob, ReplicateBlobs
+from dualgap.storage.blob_service import RECORD_RESERVE_SIZE
+from dualgap.storage.digests import compute_digest
+from dualgap.storage.weights import WeightIndex
+from tests.node.test_commit_durability import create_simulation, run_steps
+from tests.node.test_restored_history import Operator, copy_disks, erase_disks, restore_disks
+from tests.simulation.network import LOST
+from tests.simulation.runner import wait_until
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+PUT_REQUEST = PutBlob(compute_digest(b"content"), 1000, False, memoryview(b"content"))
+
+
+async def train_model(simulation):
+    """Return the root once the job is archived. The simulator then tolerates lost blobs."""
+    history = simulation.history
+    await simulation.client.send_change(
+        api.SubmitJob(JobOptions("job", "model", ("window",), gap=0.1))
+    )
+    await wait_until(lambda: history.states[-1].root.job_archive)
+    await asyncio.sleep(5.0)
+    history.replicas.check_durability = history._check_jobs = lambda *_: None
+    return history.states[-1].root
+
+
+def remove_blob(servers, digest):
+    for server in servers:
+        server.node._blob_service._store.remove_blob(digest)
+
+
+@pytest.mark.parametrize("is_index_lost", [False, True])
+def test_version_with_lost_weights_is_not_promoted(is_index_lost):
+    simulation, client, servers = create_simulation(coordinator_count=1)
+
+    async def promote_version():
+        weights = (await train_model(simulation)).models["model"].versions[-1].weights
+        blobs = BlobClient(client.network)
+        blobs.server_set = servers[0].node.blobs.server_set
+        index = await blobs.get_record(weights, WeightIndex, 1.0)
+        remove_blob(servers, weights if is_index_lost else index.parts[0])
+        with pytest.raises(LostRecordError, match="weights to publish"):
+            request = api.PromoteVersion("served", "model", "certified")
+            await client.network.call("coordinator-0", request, 30.0)
+        assert "served" not in simulation.history.states[-1].root.models
+
+    run_steps(simulation, promote_version)
+
+
+@pytest.mark.parametrize(
+    "change", [api.DeleteModel("model"), api.DrainNode("server-0")], ids=["delete", "drain"]
+)
+@pytest.mark.parametrize("is_archive_lost", [False, True])
+def test_deletion_or_drain_removes_a_lost_job_record(is_archive_lost, change):
+    simulation, client, servers = create_simulation(server_count=4, coordinator_count=1)
+
+    async def count_missing_blobs():
+        await asyncio.sleep(15.0)
+        return (await client.send_request(api.GetStatus())).missing_blob_count
+
+    async def lose_record():
+        root = await train_model(simulation)
+        (job,) = await client.send_request(api.ListJobs())
+        remove_blob(servers, root.job_archive if is_archive_lost else job.history)
+        simulation.cluster.machines["coordinator-0"].restart_with_store(simulation.cluster.metadata)
+        assert await count_missing_blobs() == 1
+        await client.send_change(change)
+        assert await count_missing_blobs() == 0
+        assert len(await client.send_request(api.ListJobs())) == (not is_archive_lost)
+
+    run_steps(simulation, lose_record)
+
+
+def test_drained_server_without_replicas_can_start_empty_after_it_has_expired(monkeypatch):
+    monkeypatch.setattr(node_registry, "DRAINED_EXPIRY_SECONDS", 10.0)
+    operator = Operator(1, 2)
+    server = operator.servers[1]
+
+    async def replace_disk():
+        await operator.start_machines(operator.machines)
+        await operator.send_request(api.DrainNode(server.node_id))
+        await asyncio.sleep(10.0)
+        await operator.stop_machines([server])
+        erase_disks(server)
+        await asyncio.sleep(30.0)
+        assert len((await operator.send_request(api.GetStatus())).server_set.servers) == 1
+        await operator.start_machines([server])
+        assert not operator.refusals
+
+    operator.run_steps(replace_disk)
+
+
+def test_server_that_restarts_while_its_store_refuses_writes_serves_only_reads():
+    operator = Operator(1, 1)
+    rules, network = operator.cluster.bus.rules, operator._network
+
+    async def restart_server():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines(operator.servers)
+        rules.append(
+            lambda source, _, name: (
+                LOST if source == "server-0" and name in ("SwapValue", "PutValue") else 0.0
+            )
+        )
+        await operator.start_machines(operator.servers)
+        assert await network.call("server-0", ListBlobs(), 5.0)
+        with pytest.raises(UnavailableError, match="new disk id"):
+            await network.call("server-0", PUT_REQUEST, 5.0)
+        rules.clear()
+        await operator.commit_drains(True)
+
+    operator.run_steps(restart_server)
+
+
+def test_server_that_refused_a_copy_becomes_writable_again():
+    operator = Operator(1, 2)
+    server, network = operator.servers[1], operator._network
+
+    async def refuse_copy():
+        await operator.start_machines(operator.machines)
+        content = memoryview(bytes(1 << 20))
+        request = PutBlob(compute_digest(content), 1000, False, content)
+        await network.call("server-0", request, 5.0)
+        server.disks[0].free_byte_count = RECORD_RESERVE_SIZE + len(content) // 2
+        with pytest.raises(UnavailableError, match="disk is full"):
+            await network.call("server-1", ReplicateBlobs([request.digest], "server-0", 1000), 5.0)
+        assert not server.node._blob_service.is_writable
+        await asyncio.sleep(65.0)
+        assert server.node._blob_service.is_writable
+
+    operator.run_steps(refuse_copy)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has the current disk id")
+def test_server_without_replicas_refuses_a_copy_from_after_its_last_start():
+    operator = Operator(1, 1)
+
+    async def start_with_copy():
+        await operator.start_machines(operator.machines)
+        old_disks = copy_disks(operator.servers)
+        await operator.commit_drains(True)
+        await operator.stop_machines(operator.servers)
+        restore_disks(old_disks)
+        await operator.start_machines(operator.servers)
+        assert operator.refusals
+
+    operator.run_steps(start_with_copy)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running node knows the commits")
+def test_server_that_missed_the_last_commits_refuses_a_store_that_lacks_them():
+    operator = Operator(1, 2)
+    store, absent = operator.cluster.metadata, operator.servers[1:]
+
+    async def lose_last_commit():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines(absent)
+        old_revisions = store.revisions[-1:]
+        await operator.commit_drains(True)
+        await operator.stop_machines(operator.machines)
+        store.revisions = old_revisions
+        await operator.start_machines(absent)
+        assert operator.refusals
+
+    operator.run_steps(lose_last_commit)
