@@ -16,7 +16,7 @@ from dualgap.node.committed_state import (
 from dualgap.node.stored_models import read_model, read_weight_index
 from dualgap.protocol.api import GetVersion, ListVersions
 from dualgap.protocol.manifest import Manifest, create_weight_index
-from dualgap.protocol.planning import find_partition_classes
+from dualgap.protocol.planning import find_class_mismatch
 from dualgap.protocol.records import Version
 from dualgap.solver.certificate.audit import audit_totals
 from dualgap.solver.certificate.bounds import Bounds
@@ -122,12 +122,8 @@ async def _recompute_manifest(
     block_ids = sorted(block_id for group in manifest.groups for block_id in group.block_ids)
     if block_ids != list(range(len(blocks))):
         mismatches.append("the manifest does not list each block exactly once")
-    class_labels = find_partition_classes(plan.partitions, plan.problem.objective.loss)
-    if plan.problem.class_labels != class_labels:
-        mismatches.append(
-            f"the job used class_labels={plan.problem.class_labels}, but its rows have "
-            f"{class_labels}; train the model again"
-        )
+    if mismatch := find_class_mismatch(plan):
+        mismatches.append(mismatch)
     return mismatches, bounds
 
 

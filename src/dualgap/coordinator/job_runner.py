@@ -21,6 +21,7 @@ from dualgap.protocol.block_table import BlockTable
 from dualgap.protocol.evaluation import Evaluation
 from dualgap.protocol.manifest import DualGroup, Manifest, Plan, create_weight_index, replace_groups
 from dualgap.protocol.messages import ApplyStep, Phase, SumUpdates
+from dualgap.protocol.planning import find_class_mismatch
 from dualgap.protocol.records import Job, Root, RoundRecord, Version
 from dualgap.scheduling.timing import Timing
 from dualgap.solver.certificate.bounds import Bounds
@@ -46,6 +47,8 @@ async def create_job_runner(term: Term, job: Job) -> "JobRunner":
     if (head := await find_manifest(term.blobs, job.head)) is None:
         return await create_job_runner(term, await restart_job(term, job))
     manifest, plan = head
+    if not manifest.has_verified_sums and (mismatch := find_class_mismatch(plan)):
+        raise NotCertifiedError(mismatch)
     if not manifest.has_verified_sums:
         return await create_job_runner(term, await recompute_job_sums(term, job, manifest, plan))
     table = await term.read_block_table(plan)

@@ -67,7 +67,9 @@ class Preloader:
         for index, reference, stripe in zip(indices, request.blocks, stripes.tolist(), strict=True):
             key = compute_block_key(request.identity, index, reference)
             self._history.record_blocks(owners[stripe], np.array([key], np.uint64))
-            block = Block(index, key, reference, request.negative_sampling_rate)
+            block = Block(
+                index, key, reference, request.negative_sampling_rate, has_sampling_offset=True
+            )
             self._queues.setdefault(owners[stripe], []).append(block)
         if self._sender is None or self._sender.done():
             self._sender = self._tasks.start_task(self._send_queues())

@@ -57,7 +57,7 @@ class Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
     negative_sampling_rate: float
     weight_scale: float = 1.0
     is_retired: bool = False
-    has_sampling_offset: bool = True
+    has_sampling_offset: bool = False
 
 
 def select_block(block: Block) -> BlockSelection:

@@ -132,6 +132,17 @@ def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> Class
         raise InvalidInputError(f"{error} ({listing})" if len(names) > 1 else str(error)) from error
 
 
+def find_class_mismatch(plan: Plan) -> str | None:
+    """Describe the error of a plan in which release 0.2.0 took class labels for rates."""
+    class_labels = find_partition_classes(plan.partitions, plan.problem.objective.loss)
+    if plan.problem.class_labels == class_labels:
+        return None
+    return (
+        f"the job used class_labels={plan.problem.class_labels}, but its rows have "
+        f"{class_labels}; train the model again"
+    )
+
+
 def _has_obsolete_correction(plan: Plan) -> bool:
     """Tell whether the duals of plan belong to weighted negatives, where offsets now apply."""
     return (
