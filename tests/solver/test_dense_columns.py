@@ -58,6 +58,11 @@ def test_column_with_a_large_spread_certifies(loss, scale, kind, penalty, fit_in
     assert count_job_rounds(rows, loss, penalty, fit_intercept) <= 60
 
 
+@pytest.mark.xfail(strict=True, reason="the error bound of the fixed-point sums exceeds the gap")
+def test_squared_loss_certifies_with_many_timestamps_in_nanoseconds():
+    assert count_job_rounds(generate_rows_with_large_column("times", 1e18), "squared") <= 60
+
+
 @pytest.mark.parametrize("worker_count", [1, 16])
 @pytest.mark.parametrize("loss", ["logistic", "squared"])
 def test_two_timestamps_in_nanoseconds_certify(loss, worker_count):

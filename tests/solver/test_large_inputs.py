@@ -6,8 +6,9 @@ from scipy import sparse
 
 from benchmarks import hard_inputs
 from benchmarks.hard_inputs import Case, count_verified_rounds, create_objective, generate_amounts
-from benchmarks.simulation import create_job
+from benchmarks.simulation import count_rounds, create_job
 from dualgap.data.matrices import create_rows
+from dualgap.data.objective import Objective
 from dualgap.solver.dense.algebra import compute_factor, solve_proximal_problem
 
 MAX_ROUND_COUNT = 1500
@@ -57,6 +58,39 @@ def test_short_rows_with_100_columns_of_timestamps_certify(loss, penalty):
 )
 def test_large_columns_outside_the_dense_block_certify(loss, penalty, scale):
     assert_certified(generate_short_rows(20_000, 1000, scale), loss, penalty)
+
+
+@pytest.mark.xfail(strict=True, reason="hinge loss with only L1 can stall on large values")
+def test_hinge_loss_with_only_l1_certifies_with_a_sentinel_in_one_class():
+    case = Case("999999999 in one class", "hinge", "l1", False, False, 1, True)
+    for seed in range(24, 44):
+        assert (
+            hard_inputs.count_rounds(case._replace(seed=seed), MAX_ROUND_COUNT) <= MAX_ROUND_COUNT
+        )
+
+
+@pytest.mark.xfail(strict=True, reason="no REPAIR step covers the columns outside the dense block")
+def test_short_rows_with_600_columns_of_timestamps_certify():
+    assert_certified(generate_short_rows(4000, 600, 1e9, 1.7e12), "squared", "l1")
+
+
+def generate_count_rows(seed, index):
+    """Each partition weighs 1,024 times as much as the one before, as with a half-life of 0.1."""
+    generator = np.random.default_rng([seed, index])
+    features = (30 * generator.random((1000, 10)) ** 4).astype(int) + 30 * np.arange(10)
+    counts = generator.zipf(2, features.size).clip(max=500) * 1.0
+    offsets = np.arange(0, features.size + 1, 10)
+    matrix = sparse.csr_array((counts, features.ravel(), offsets), (1000, 300))
+    margins = 3 * np.tanh(matrix @ np.random.default_rng(seed).normal(0, 0.3, 300) / 3)
+    margins += generator.normal(size=(1000, 2)) @ [0.5, 0.3] + generator.logistic(size=1000)
+    return create_rows(matrix, (margins > 1) * 1.0, generator.uniform(0.2, 3, 1000) * 1024.0**index)
+
+
+@pytest.mark.xfail(strict=True, reason="the gap falls too slowly with heavy-tailed sparse counts")
+def test_logistic_l1_certifies_with_counts_and_a_short_half_life():
+    partitions = [generate_count_rows(1, index) for index in range(3)]
+    job = create_job(partitions, Objective("logistic", 1e-3, 0.0, True), 4)
+    assert count_rounds(job, MAX_ROUND_COUNT) <= MAX_ROUND_COUNT
 
 
 @pytest.mark.parametrize("penalty", [1e-6, 10.0])

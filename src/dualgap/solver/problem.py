@@ -146,7 +146,10 @@ def choose_dense_features(summary: RowSummary) -> tuple[int, ...]:
     affordable_count = math.isqrt(_MAX_DENSE_PRODUCT_COUNT // max(1, summary.row_count))
     max_capacity = min(MAX_LARGE_COLUMN_COUNT, max(capacity, 2 * row_length, affordable_count))
     is_required = [maxima.get(feature, 0) > _MAX_SPARSE_VALUE for feature in features]
-    if any(is_required[:-capacity]) and not any(is_required[:-max_capacity]):
+    has_too_many = (
+        any(is_required[:-max_capacity]) or summary.max_unlisted_value > _MAX_SPARSE_VALUE
+    )
+    if any(is_required[:-capacity]) and not has_too_many:
         capacity = max_capacity
     return tuple(sorted(features[-capacity:]))
 
