@@ -115,4 +115,4 @@ class LostRecordError(InvalidInputError, UnavailableError):
 
 
 class UnknownRequestError(InvalidInputError, UnavailableError):
-    """A node does not serve a request. It may have taken the address of a node of another role."""
+    """A node does not serve a request. It may have another role or release than expected."""

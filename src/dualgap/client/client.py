@@ -17,6 +17,7 @@ from msgspec import structs
 
 from dualgap.client.connection import Connection
 from dualgap.client.deletions import DeletionResult, delete_partitions
+from dualgap.client.hashing_inheritance import find_inherited_version
 from dualgap.client.import_changes import ImportResult, Source
 from dualgap.client.imports import (
     SpecificationChangedError,
@@ -129,6 +130,11 @@ class Client:
             listed_identities.update(part.identity for part in deleted)
 
         def run_import(sources: list[Source], volumes: WorkerVolumes | None = None) -> ImportResult:
+            nonlocal read_options
+            if inherited_options := self._inherit_hashing_version(options, sources):
+                read_options = inherited_options
+                raise SpecificationChangedError
+
             def validate_specification(current: FeatureSpecification | None) -> None:
                 is_shared = all(item.description.specification == current for item in sources)
                 assumed = options.dataset_specification
@@ -238,16 +244,24 @@ class Client:
             read_options, datasets, options.model if options.warm_start else None
         )
         with self._open_local_files(list_locations(files), read_options) as sources:
-            return self._run_coroutine(
-                submit_with_sources(
-                    self._connection,
-                    options,
-                    sources,
-                    negative_sampling_rate,
-                    read_options.max_invalid_rows,
-                    attach,
+            if not (inherited_options := self._inherit_hashing_version(read_options, sources)):
+                return self._run_coroutine(
+                    submit_with_sources(
+                        self._connection,
+                        options,
+                        sources,
+                        negative_sampling_rate,
+                        read_options.max_invalid_rows,
+                        attach,
+                    )
                 )
-            )
+        return self.submit_job(
+            options,
+            files,
+            inherited_options,
+            negative_sampling_rate=negative_sampling_rate,
+            attach=attach,
+        )
 
     def wait_for_job(self, job_id: str, on_progress: ProgressCallback | None = None) -> Job:
         """Return the job once it has ended. on_progress receives each round once."""
@@ -384,6 +398,17 @@ class Client:
                 index = self._run_coroutine(read_weight_index(self._connection.blobs, version))
                 return structs.replace(options, dataset_specification=index.specification)
         return options
+
+    def _inherit_hashing_version(
+        self, options: ReadOptions, sources: Sequence[Source]
+    ) -> ReadOptions | None:
+        """Return other options if the sources must be described again with an earlier version."""
+        if not sources:
+            return None
+        specification = sources[0].description.specification
+        lookup = find_inherited_version(self._connection, specification, options)
+        version = self._run_coroutine(lookup)
+        return structs.replace(options, hashing_version=version) if version else None
 
     @contextmanager
     def _open_local_files(

@@ -38,6 +38,7 @@ logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
 FORWARD_TIMEOUT = 30.0
 TERM_START_TIMEOUT = 5.0
+PROBE_TIMEOUT = 3.0
 # After a term, other coordinators get this long to acquire the lease.
 CANDIDACY_DELAY_SECONDS = 1.0
 MAX_REDIRECT_DELAY_SECONDS = HEARTBEAT_TIMEOUT / 2
@@ -48,6 +49,10 @@ class ForwardedRequest(Request[bytes], frozen=True):
 
     name: str
     body: bytes
+
+
+class PendingUpgradeError(UnavailableError):
+    """A coordinator that serves reads could not read the roots that this one would write."""
 
 
 class Coordinator:
@@ -197,7 +202,7 @@ class Coordinator:
                 break
             except UnavailableError as error:
                 self._term_start_error = str(error)
-                if get_loop_time() > end_time:
+                if isinstance(error, PendingUpgradeError) or get_loop_time() > end_time:
                     raise
                 await asyncio.sleep(TICK_SECONDS)
         logger.info("term_started epoch=%d", term.writer.root.epoch)
@@ -219,6 +224,7 @@ class Coordinator:
         """Commit a new epoch, which makes every pending swap of earlier leaders fail."""
         nodes = await list_registered_nodes(self.context.metadata)
         self._link.use_registered_servers(nodes)
+        await self._require_upgraded_coordinators(nodes)
         pointer = await self._register.recover_pointer()
         if self._register.cluster_id:  # A server stores the second root only once it has the id.
             await self.binding.adopt_cluster_id(self._register.cluster_id)
@@ -235,6 +241,22 @@ class Coordinator:
         await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))
         await self.binding.adopt_cluster_id(self._register.cluster_id)
         return Term(self.context, self.blobs, self.reader, writer, nodes, self._block_tables)
+
+    async def _require_upgraded_coordinators(self, nodes: list[NodeIdentity]) -> None:
+        async def require_no_reply(node: NodeIdentity) -> None:
+            try:
+                await self.context.network.call(node.address, api.CountResponses(), PROBE_TIMEOUT)
+            except DualgapError:
+                return
+            raise PendingUpgradeError(f"{node.node_id} runs an earlier release; upgrade it")
+
+        # A registration outlasts its process, whose address another node may have taken.
+        upgraded_addresses = {node.address for node in nodes if not node.needs_upgrade}
+        await gather_results(
+            require_no_reply(node)
+            for node in nodes
+            if node.role == "coordinator" and node.address not in upgraded_addresses
+        )
 
     async def _maintain_witnesses(self) -> None:
         while True:

@@ -51,6 +51,8 @@ def unify_descriptions(
         )
         for file in descriptions
     ]
+    if hashings:  # A file's parser may run another release, which has another default.
+        options = replace(options, hashing_version=hashings[0].version)
     return unified, replace(options, fractional_columns=tuple(sorted(numeric)))
 
 

@@ -27,6 +27,7 @@ from dualgap.protocol.heartbeats import (
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.placement import ServerInfo, ServerSet
+from dualgap.storage.records import FORMAT_VERSION
 from dualgap.transport.calls import Access, Request
 
 logger = logging.getLogger(__name__)
@@ -85,6 +86,7 @@ class LeaderLink:
             context.incarnation,
             context.memory_byte_count,
             has_import_directory=role == "worker" and context.import_directory is not None,
+            max_record_version=FORMAT_VERSION,
         )
         self.blobs = BlobClient(context.network)
         self._registration_key = get_registration_key(role, context.node_id)
