@@ -13,6 +13,11 @@ rows.
 
 **Test.** `test_concatenated_parquet_files_are_refused`, `test_npz_file_with_unread_content_is_refused`.
 
+**Second fix.** An independent model tester of the readers found that a line feed or padding between the parts hid the
+boundary. Any valid footer before the end is now refused, whatever follows it, and the text `PAR1PAR1` in a cell no
+longer is. A whole Parquet file in an uncompressed cell of the last column is refused too. The tests are
+`test_separated_parquet_files_are_refused` and `test_parquet_signature_in_a_cell_is_valid`.
+
 **Rejected.** Requiring that the row groups reach the footer: page indexes and Bloom filters lie between them.
 
 **Cost.** The last column chunk and the footer of each Parquet file are read once more, which adds requests to an object

@@ -17,5 +17,6 @@ refused, with the partition to delete, if more rows are valid now.
 **Cost.** Partitions store `stated_feature_count`. A file whose rows are invalid for another reason is parsed in each
 import with the larger bound.
 
-**What remains.** A partition of f43e12c whose rows use the last feature does not show that it had a bound, so omitting
-`--features` is not noticed for it.
+**Second fix.** A partition of f43e12c whose rows use the last feature does not show that it had a bound. Its file is now
+parsed again in each import without `--features`, if it had invalid rows. If that parse exceeds `--max-invalid-rows`, the
+file is skipped as before. The test is `test_omitted_feature_count_does_not_keep_a_partial_file`.

@@ -15,4 +15,11 @@ all complete rows with a numeric label, or 16 without one.
 
 **Cost.** One more pass over each chunk that has a quote.
 
-**What remains.** A well-formed pair over fewer lines is read as one cell, as the standard requires.
+**Second fix.** An independent model tester of the readers found that one irregular line between the quotes made the
+file valid again: 1,000 of 2,000 rows were lost. A cell is now refused if at least 3 and more than half of its lines are
+complete rows with a numeric label, or over 90% of 16 or more lines are complete. More cells of free text are inspected
+in Python; that was not timed. The test is `test_stray_quotes_around_an_irregular_line_are_refused`.
+
+**What remains.** A well-formed pair over 2 lines, or fewer than 16 without numeric labels, is read as one cell. A CSV
+writer produces the same bytes for a valid cell, so a refusal would reject correct files.
+`test_stray_quotes_over_few_lines_are_invalid[2]` is expected to fail.

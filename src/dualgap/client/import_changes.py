@@ -71,8 +71,7 @@ def may_have_more_rows(source: SourceDescription, stored: Partition) -> bool:
         return False
     if source.feature_count:
         return source.feature_count > stored.feature_count
-    # Release 0.2.0 stored no stated_feature_count.
-    return stored.stated_feature_count > 0 or stored.feature_count > stored.summary.feature_count
+    return stored.stated_feature_count > 0 or stored.lacks_read_options()
 
 
 def plan_changes(

@@ -22,6 +22,7 @@ from dualgap.client.partition_repair import (
     find_source_indices,
     rewrite_partition,
 )
+from dualgap.client.unrecorded_columns import confirm_columns
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.concurrency import gather_results
 from dualgap.data.sampling import validate_sampling_rate
@@ -136,8 +137,8 @@ async def import_sources(
         }
         if indices := [index for index in suspects if index not in cache]:
             plans = plan_sources(lease, ())
-            writes = (sources[index].write_partition(plans[index]) for index in indices)
-            cache.update(zip(indices, await gather_results(writes), strict=True))
+            parses = (_parse_again(sources[index], plans[index], known[index]) for index in indices)
+            cache.update(zip(indices, await gather_results(parses), strict=True))
             return None
         for index, part in suspects.items():
             if (row_count := part.invalid_row_count - cache[index].invalid_row_count) > 0:
@@ -170,6 +171,7 @@ async def import_sources(
         result, origins = plan_changes(
             stored, sources, known, new, lagging_copies, volumes, replaces_others
         )
+        specification = confirm_columns(stored.specification, descriptions, new, result)
         if validate_deletions:
             await validate_deletions(result.deleted)
         if replaces_others and result.list_kept_partitions():
@@ -197,7 +199,7 @@ async def import_sources(
         # Also a request that adds nothing, which excludes a delayed deletion.
         return AddPartitions(
             dataset,
-            stored.specification,
+            specification,
             result.added,
             lease.stamp,
             kept_identities,
@@ -207,6 +209,17 @@ async def import_sources(
 
     await commit_with_lease(connection, plan_import)
     return result
+
+
+async def _parse_again(source: Source, plan: PartitionPlan, stored: Partition) -> Partition:
+    """Return stored if the file is still invalid, and nothing shows that it had a --features."""
+    try:
+        return await source.write_partition(plan)
+    except InvalidInputError:
+        is_bounded = stored.feature_count > stored.summary.feature_count
+        if is_bounded or stored.stated_feature_count or source.description.feature_count:
+            raise
+        return stored
 
 
 async def submit_with_sources(

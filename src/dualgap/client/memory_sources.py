@@ -30,7 +30,8 @@ def open_rows(
     async def write_rows(rows: Rows, plan: PartitionPlan) -> Partition:
         async with semaphore:
             segments = encode_segments([rows], plan.rows_per_block, count_cores())
-            return replace(await write_segments(blobs, segments, plan), volume_id=None)
+            partition = await write_segments(blobs, segments, plan)
+            return replace(partition, volume_id=None, unterminated_byte_count=0)
 
     return [
         Source(_describe_rows(rows, name, feature_count), partial(write_rows, rows))

@@ -3,6 +3,7 @@
 import math
 from datetime import date, time
 from decimal import Decimal
+from enum import Enum
 from typing import Any
 
 import numpy as np
@@ -39,6 +40,10 @@ def format_cell(cell: Any, name: str, version: HashingVersion) -> str:
     """Return the input of format_category, which is "" for a missing cell."""
     if isinstance(cell, str):
         return cell.strip()
+    if isinstance(cell, Enum) and isinstance(cell, PRINTABLE_TYPES):  # Its str() is its name.
+        cell = cell.value
+    if isinstance(cell, int | float) and not isinstance(cell, bool):  # A subclass may define str().
+        cell = int(cell) if isinstance(cell, int) else float(cell)
     if type(cell) is int or type(cell).__name__ in PANDAS_TYPE_NAMES:
         return str(cell)
     if cell is None or (isinstance(cell, PRINTABLE_TYPES) and cell != cell):

@@ -40,6 +40,7 @@ class SourceProperties(NamedTuple):
     row_count: int
     feature_count: int
     row_parameters: dict[str, str]
+    alternative_parameters: list[dict[str, str]]
 
 
 def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties:
@@ -47,7 +48,13 @@ def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties
     with translate_errors(source.request.path):
         row_count = source.estimate_row_count()
     feature_count = options.feature_count or source.feature_count
-    return SourceProperties(source.specification, row_count, feature_count, source.row_parameters)
+    return SourceProperties(
+        source.specification,
+        row_count,
+        feature_count,
+        source.row_parameters,
+        source.alternative_parameters,
+    )
 
 
 def import_reader(location: AnyLocation) -> None:

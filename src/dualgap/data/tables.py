@@ -100,6 +100,11 @@ def _convert_column(cells: Any, name: str, specification: FeatureSpecification) 
     """Convert Python objects singly where Arrow would cast them to one inferred type."""
     if isinstance(cells, pa.Array | pa.ChunkedArray):
         return cells
+    if isinstance(cells, Mapping | set | frozenset | str | bytes):
+        raise InvalidInputError(
+            f"column {name!r} has the type {type(cells).__name__}; expected a sequence with one "
+            "cell per row, as DataFrame.to_dict('list') returns"
+        )
     dtype: Any = getattr(cells, "dtype", None)
     if hasattr(cells, "to_arrow"):  # Polars exports the addresses of an Object column's cells.
         if str(dtype) != "Object":

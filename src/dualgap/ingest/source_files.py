@@ -15,13 +15,24 @@ from dualgap.data.locations import Location, RemotePath, format_location, parse_
 from dualgap.data.parallel import run_in_order
 from dualgap.data.readers import MAX_THREAD_COUNT, describe_source, open_source, read_source
 from dualgap.data.row_digest import RowHasher
-from dualgap.data.specification import ReadOptions, require_same_specification
+from dualgap.data.specification import (
+    DEFAULT_VECTOR_COLUMN,
+    FeatureSpecification,
+    ReadOptions,
+    require_same_specification,
+)
 from dualgap.errors import InvalidInputError
 from dualgap.ingest.importer import Segment
 from dualgap.ingest.parser_pool import ParseResult
 from dualgap.ingest.row_prefixes import hash_prefixes
 from dualgap.ingest.segments import encode_segments
-from dualgap.protocol.import_planning import PartitionPlan, RowPrefix, SourceDescription, SourceFile
+from dualgap.protocol.import_planning import (
+    ColumnChoice,
+    PartitionPlan,
+    RowPrefix,
+    SourceDescription,
+    SourceFile,
+)
 from dualgap.storage.digests import compute_digest
 
 HASH_CHUNK_BYTES = 2**23
@@ -70,17 +81,40 @@ def describe_file(
             return file.read(min(HASH_CHUNK_BYTES, offsets.stop - offset))
 
     revision = _read_revision(path)
-    specification, row_count, feature_count, row_parameters = describe_source(path, options)
-    hasher = _create_content_hasher(row_parameters)
+    specification, row_count, feature_count, parameters, alternatives = describe_source(
+        path, options
+    )
+    others = [other for other in alternatives if other != parameters]
+    hashers = list(map(_create_content_hasher, [parameters, *others]))
     with translate_errors(path), path.open("rb") as file:
         offsets = range(0, file.seek(0, os.SEEK_END), HASH_CHUNK_BYTES)
         tasks = (partial(read_chunk, offset) for offset in offsets)
         for chunk in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
-            hasher.update(chunk)
-    digest = hasher.hexdigest()
+            for hasher in hashers:
+                hasher.update(chunk)
+    digest, *alternative_digests = (hasher.hexdigest() for hasher in hashers)
+    choice = None
+    if alternatives:
+        choice = ColumnChoice(
+            tuple(alternative_digests),
+            tuple(_list_default_fields(specification, options)),
+            options.weight_column is None
+            and any("--weight-column" in other for other in others)
+            and "--weight-column" not in parameters,
+        )
     return SourceDescription(
-        name, digest, specification, row_count, feature_count, revision, _hash_head(path)
+        name, digest, specification, row_count, feature_count, revision, _hash_head(path), choice
     )
+
+
+def _list_default_fields(
+    specification: FeatureSpecification, options: ReadOptions
+) -> Iterator[str]:
+    stored = options.dataset_specification or FeatureSpecification()
+    if not (stored.target_columns or options.label_column) and options.weight_column is None:
+        yield "target_columns"
+    if not stored.vector_column and specification.vector_column == DEFAULT_VECTOR_COLUMN:
+        yield "vector_column"
 
 
 def encode_file(

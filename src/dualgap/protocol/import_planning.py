@@ -31,6 +31,19 @@ class SourceFile(msgspec.Struct, frozen=True):
     fingerprint: Digest
 
 
+class ColumnChoice(msgspec.Struct, frozen=True):
+    """How the columns of a sparse Parquet file were chosen for a dataset that stores none.
+
+    alternative_digests are the file's content digests for other choices. default_fields are those
+    of its FeatureSpecification that no option decided. may_omit_weights is set if --weight-column
+    is not stated and a numeric column is unused.
+    """
+
+    alternative_digests: tuple[Digest, ...]
+    default_fields: tuple[str, ...]
+    may_omit_weights: bool
+
+
 class SourceDescription(msgspec.Struct, frozen=True):
     """What is known of a file or matrix before parsing. feature_count is 0 unless declared.
 
@@ -45,6 +58,7 @@ class SourceDescription(msgspec.Struct, frozen=True):
     feature_count: int
     revision: str | None = None
     head_digest: str = ""
+    column_choice: ColumnChoice | None = None
 
 
 class RowPrefix(msgspec.Struct, frozen=True, array_like=True):

@@ -60,6 +60,10 @@ class Partition(msgspec.Struct, frozen=True):
     portable_identity: str = ""
     stated_feature_count: int = 0
 
+    def lacks_read_options(self) -> bool:
+        """Whether a release up to 0.2.0 wrote it, and stored no --features or sparse columns."""
+        return self.unterminated_byte_count is None
+
 
 class Dataset(msgspec.Struct, frozen=True):
     """Blob: partitions in import order.

@@ -164,7 +164,9 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
         return []
     decided = {*list_crossed_columns(hashing), *request.stored_roles.categorical_columns}
     inferred = [name for name in inferred if name not in decided]
-    if names := [name for name in inferred if kinds[name] == "mixed"]:
+    # A dataset of an older hashing version may have its role from a file of this kind.
+    accepts_mixed = request.options.dataset_specification is not None and hashing.version < 3
+    if not accepts_mixed and (names := [name for name in inferred if kinds[name] == "mixed"]):
         raise InvalidInputError(
             "these columns have fractions, but mostly text that is not a number: "
             f"{_list_names(names)}; leave the cells of missing quantities empty, or list the "

@@ -34,6 +34,7 @@ UNREAD_SIGNATURES = {
 UNREAD_CODECS = {".snappy", ".lz4", ".lzo", ".lzo_deflate", ".deflate", ".br"}
 SAMPLE_BYTE_COUNT = 2**16
 SAMPLE_LINE_COUNT = 20
+TIME_CELL = re.compile(rb"(?<![^\t])[0-2]?\d:[0-5]\d(?![^\t])")
 LIBSVM_LINE_START = re.compile(
     rb"((,?[-+]?[.\d]++([eE][-+]?\d++)?(?=[,\s]))+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)"
 )
@@ -89,6 +90,8 @@ def detect_format(request: ReadRequest) -> FileFormat | None:
         return "csv"
     contents = (line.partition(b"#")[0].strip() for line in sample.splitlines())
     lines = [content for content in contents if content][:SAMPLE_LINE_COUNT]
+    if request.known_specification.hashing:  # A table is expected, so 12:30 is no index and value.
+        lines = [TIME_CELL.sub(b"time", line) for line in lines]
     if any(LIBSVM_LINE_START.match(line) for line in lines):
         return "libsvm"
     if request.model_hashing:

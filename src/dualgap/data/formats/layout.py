@@ -26,6 +26,9 @@ DELIMITERS = "\t;,|"  # In order of preference: cells contain commas more often 
 SAMPLE_BYTE_COUNT = 2**20
 DELIMITER_SAMPLE_ROW_COUNT = 50
 KIND_SAMPLE_ROW_COUNT = 1000
+# A first row 0,1,... of up to this many cells may be data, so later rows decide.
+MAX_AMBIGUOUS_POSITION_COUNT = 3
+MIN_POSITION_SAMPLE_ROW_COUNT = 10
 # A quoted cell between any of DELIMITERS.
 QUOTED_CELL = re.compile(rb'"(?<![^\t;,|\r\n]")(?:[^"\t\r\n]|"")*"(?![^\t;,|\r\n])')
 DIGITS = re.compile(r"\d+")
@@ -204,7 +207,10 @@ def _is_header(record: Record, later_records: Sequence[Record], request: ReadReq
             return True
         has_label = label_column in positions and not request.options.is_label_absent
         is_complete = has_label and len(names) == hashing.positional_column_count
-        if _resembles_header(record, later_records, int(label_column) if is_complete else None):
+        label_index = int(label_column) if is_complete else None
+        if _resembles_header(record, later_records, label_index) or _resembles_positions(
+            record, later_records, None if has_label else label_column
+        ):
             raise InvalidInputError(
                 "the file has a header, and the training files had none; remove line "
                 f"{record.start_line + 1}, or use --no-header if it is a row"
@@ -230,9 +236,32 @@ def _resembles_header(
         cell = record.cells[label_index]
         return is_name(cell) and cell not in columns[label_index]
     pairs = [pair for pair in zip(record.cells, columns, strict=True) if pair[0]]
-    return any(infer_text_kind(column) == "integer" for _, column in pairs) and all(
-        is_name(cell) and DIGITS.sub("0", cell) not in {DIGITS.sub("0", text) for text in column}
-        for cell, column in pairs
+    named = [(cell, column) for cell, column in pairs if is_name(cell)]
+    return (
+        2 * len(named) > len(pairs)
+        and any(infer_text_kind(column) == "integer" for _, column in named)
+        and not any(cell in column for cell, column in pairs)
+        and all(
+            DIGITS.sub("0", cell) not in {DIGITS.sub("0", text) for text in column}
+            for cell, column in named
+        )
+    )
+
+
+def _resembles_positions(
+    record: Record, later_records: Sequence[Record], absent_name: str | None
+) -> bool:
+    """Return whether the first row to score is the header 0,1,... that pandas writes."""
+    cells = record.cells
+    positions = [str(position) for position in range(len(cells) + 1)]
+    if cells not in (positions[:-1], [name for name in positions if name != absent_name]):
+        return False
+    if len(cells) > MAX_AMBIGUOUS_POSITION_COUNT:
+        return True
+    has_sample = len(cells) > 2 and len(later_records) >= MIN_POSITION_SAMPLE_ROW_COUNT
+    return any(
+        cell not in column and (has_sample or infer_text_kind(column) not in ("integer", "empty"))
+        for cell, column in zip(cells, _list_columns(later_records, len(cells)), strict=True)
     )
 
 

@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import itertools
 import os
+import re
 from abc import abstractmethod
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -54,8 +55,11 @@ LIST_TYPES = (
 BATCH_VALUE_COUNT = 2**20
 MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
 READ_BUFFER_BYTE_COUNT = 2**20
-# The high byte of a footer's length, the signature that ends a file, and the one that starts one.
-FILE_BOUNDARY = b"\0PAR1PAR1"
+SIGNATURE = b"PAR1"
+# A file ends with its footer's Thrift stop byte, the footer's 4-byte length and SIGNATURE.
+TRAILER_BYTE_COUNT = 9
+# Each choice of label and weight columns costs one more hash of the file.
+MAX_ALTERNATIVE_COUNT = 64
 
 
 def open_parquet_source(request: ReadRequest) -> Source:
@@ -151,16 +155,18 @@ class ParquetSource(Source):
                 if next(file.iter_batches(1, indices, file.schema_arrow.names[-1:], False), None):
                     offset = groups[indices[0]].column(metadata.num_columns - 1).data_page_offset
         with self.request.path.open("rb") as stream:
-            stream.seek(offset)
-            window = b""
-            while content := stream.read(READ_BUFFER_BYTE_COUNT):
-                window = window[-len(FILE_BOUNDARY) :] + content
-                if (index := window.find(FILE_BOUNDARY)) >= 0:
-                    start = stream.tell() - len(window) + index + FILE_BOUNDARY.rindex(b"PAR1")
-                    raise InvalidInputError(
-                        f"another Parquet file starts at byte {start}; Parquet files cannot be "
-                        "concatenated, so pass the parts as separate files"
-                    )
+            byte_count = stream.seek(0, os.SEEK_END)
+            for start in range(offset, byte_count, READ_BUFFER_BYTE_COUNT):
+                stream.seek(start)
+                window = stream.read(READ_BUFFER_BYTE_COUNT + TRAILER_BYTE_COUNT)
+                for match in re.finditer(SIGNATURE, window):
+                    end = start + match.end()
+                    trailer = window[max(0, match.end() - TRAILER_BYTE_COUNT) : match.end()]
+                    if end < byte_count and _has_footer(stream, end, trailer):
+                        raise InvalidInputError(
+                            f"content after a complete Parquet file starts at byte {end}; Parquet "
+                            "files cannot be concatenated, so pass the parts as separate files"
+                        )
 
     def _scan_column(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
         with _open_file(self.request, self._metadata, READ_BUFFER_BYTE_COUNT) as file:
@@ -187,6 +193,20 @@ class ParquetSource(Source):
 
     @abstractmethod
     def convert_columns(self, columns: Mapping[str, Any]) -> Batch: ...
+
+
+def _has_footer(stream: Any, end: int, trailer: bytes) -> bool:
+    """Return whether a valid footer precedes the trailer that ends at the offset end."""
+    start = end - (TRAILER_BYTE_COUNT - 1) - int.from_bytes(trailer[1:5], "little")
+    if trailer[0] or start < len(SIGNATURE):
+        return False
+    stream.seek(start)
+    footer = stream.read(end - start)
+    try:
+        pq.read_metadata(pa.BufferReader(SIGNATURE + footer))
+    except (OSError, pa.ArrowException):
+        return False
+    return True
 
 
 class TableParquetSource(TableSource, ParquetSource):
@@ -264,7 +284,9 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         if request.needs_labels:
             defaults, options = self._get_default_targets(), request.options
             references["--label-column"] = options.label_column or defaults.label_column
-            references["--weight-column"] = options.weight_column or defaults.weight_column
+            references["--weight-column"] = (
+                defaults.weight_column if options.weight_column is None else options.weight_column
+            )
         names = {key: schema.find_column(name, key) for key, name in references.items() if name}
         self._group_column = names.get("--group-by")
         label_column, weight_column = names.get("--label-column"), names.get("--weight-column")
@@ -278,17 +300,48 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         }
         if vector_column and sum(map(_is_vector, arrow_schema.types)) > 1:
             self.row_parameters["vector_column"] = vector_column
+        self.alternative_parameters = self._list_alternative_parameters()
         entry_columns = (vector_column,) if vector_column else (INDEX_COLUMN, VALUE_COLUMN)
         used = *entry_columns, *self._number_columns, self._group_column
         self._used_names = [name for name in self._names if name in used]
 
+    def _list_alternative_parameters(self) -> list[dict[str, str]]:
+        """List the choices that the dataset does not exclude, the most similar ones first."""
+        stored = self.request.options.dataset_specification
+        if not stored or (
+            stored.target_columns and (stored.vector_column or not self._vector_column)
+        ):
+            return []
+        label, weight, offset = self._number_columns
+        names = [
+            name
+            for name, field in self._fields.items()
+            if _is_numeric(field.type) and name != offset and not stored.target_columns
+        ]
+        pairs = dict.fromkeys([(label, weight), *itertools.permutations([None, *names], 2)])
+        choices = sorted(
+            (pair for pair in pairs if pair[0]),
+            key=lambda pair: (pair[0] != label) + (pair[1] != weight),
+        )
+        return [
+            {
+                option: name
+                for option, name in zip(("--label-column", "--weight-column"), pair, strict=True)
+                if name and name != DEFAULT_LABEL_COLUMN
+            }
+            for pair in choices[:MAX_ALTERNATIVE_COUNT]
+        ]
+
     def _get_default_targets(self) -> TargetColumns:
-        """A dataset's columns are required, but a model's apply only if the file has them."""
+        """Return the stored columns that the file has. An import refuses an unintended change."""
         stored = self.request.known_specification.target_columns
-        if not (stored and self.request.model_specification):
-            return stored or TargetColumns(DEFAULT_LABEL_COLUMN, None)
+        if not stored:
+            return TargetColumns(DEFAULT_LABEL_COLUMN, None)
+        labels = (
+            name for name in (stored.label_column, DEFAULT_LABEL_COLUMN) if name in self._fields
+        )
         return TargetColumns(
-            stored.label_column if stored.label_column in self._fields else DEFAULT_LABEL_COLUMN,
+            next(labels, stored.label_column),
             stored.weight_column if stored.weight_column in self._fields else None,
         )
 
@@ -368,6 +421,11 @@ def _require_row_count(actual: int, expected: int) -> None:
     """pyarrow returns fewer rows without an error for some kinds of corruption."""
     if actual != expected:
         raise InvalidInputError(f"the file is corrupt: found {actual} rows, expected {expected}")
+
+
+def _is_numeric(column_type: Any) -> bool:
+    predicates = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean
+    return any(has_type(column_type) for has_type in predicates)
 
 
 def _is_list(column_type: Any) -> bool:

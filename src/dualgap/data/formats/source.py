@@ -116,6 +116,8 @@ class Source(ABC):
         self.request = request
         # The used Hive columns of a table, or the columns that were chosen for sparse rows.
         self.row_parameters: dict[str, str] = {}
+        # The row_parameters that an import of release 0.2.0 may have had for this file.
+        self.alternative_parameters: list[dict[str, str]] = []
         self.invalid_row_count = 0
         # A table passes it the Arrow arrays of each batch, keyed by normalized name.
         self.validate_columns: Callable[[Mapping[str, Any]], None] = lambda columns: None

@@ -10,9 +10,11 @@ from dualgap.errors import InvalidRowError
 from dualgap.kernels import compile_kernel
 
 SPACE, TAB = b" \t"
-# A well-formed cell is refused if it spans this many lines, and each is a complete row. Lines of
-# free text can have the right number of delimiters by chance, but hardly a label as well.
-MIN_LABELED_LINE_COUNT, MIN_UNLABELED_LINE_COUNT = 4, 16
+# A well-formed cell is refused if it spans this many lines, and more than this share of them are
+# complete rows. Lines of free text can have the right number of delimiters by chance, but hardly a
+# label as well.
+MIN_LABELED_LINE_COUNT, MIN_UNLABELED_LINE_COUNT = 3, 16
+MIN_LABELED_SHARE, MIN_UNLABELED_SHARE = 0.5, 0.9
 
 
 def refuse_joined_rows(
@@ -37,11 +39,13 @@ def refuse_joined_rows(
 
 
 def _are_complete_rows(rows: list[list[str]], column_count: int, label_index: int | None) -> bool:
-    if any(len(cells) != column_count for cells in rows):
+    complete = [cells for cells in rows if len(cells) == column_count]
+    if len(rows) >= MIN_UNLABELED_LINE_COUNT and len(complete) > MIN_UNLABELED_SHARE * len(rows):
+        return True
+    if label_index is None:
         return False
-    return len(rows) >= MIN_UNLABELED_LINE_COUNT or (
-        label_index is not None and all(is_number(cells[label_index].strip()) for cells in rows)
-    )
+    labeled_count = sum(is_number(cells[label_index].strip(' \t"')) for cells in complete)
+    return labeled_count >= MIN_LABELED_LINE_COUNT and labeled_count > MIN_LABELED_SHARE * len(rows)
 
 
 @compile_kernel()
@@ -50,8 +54,8 @@ def _find_suspect_row(
 ) -> tuple[int, int, bool]:
     """Return the start and end of the next row with a suspect cell of several lines, or -1 twice.
 
-    Either text follows the cell's closing quote, which the third value tells, or the cell has as
-    many delimiters per line as a row.
+    Either text follows the cell's closing quote, which the third value tells, or the cell has at
+    least half as many delimiters per line as a row.
     """
     row_start = start
     line_end_count = delimiter_count = 0
@@ -70,7 +74,7 @@ def _find_suspect_row(
             is_quoted = True
         elif is_line_end or byte == delimiter:
             if line_end_count + 1 >= MIN_LABELED_LINE_COUNT:
-                is_suspect |= 0 < delimiter_count == line_end_count * (column_count - 1)
+                is_suspect |= 0 < line_end_count * (column_count - 1) <= 2 * delimiter_count
             if is_line_end:
                 if is_suspect or is_malformed:
                     return row_start, position, is_malformed

@@ -1,0 +1,22 @@
+# A dataset of 0.2.0 counted a sparse Parquet file twice
+
+**Found by** an independent model tester of the readers.
+
+**Symptom.** The first import after the upgrade omitted `--weight-column`. It stored a known file again,
+recorded that the dataset has no weights, and so made imports with the correct option fail.
+
+**Cause.** Such a dataset stores no label, weight or vector column, and took any values from its next import.
+
+**Fix.** The content digest of a partition covers its label and weight columns. While a dataset stores none, a
+file is also hashed for the other choices among its numeric columns, and refused if a kept partition has one
+of those digests and other rows. A new file with an unused numeric column needs `--weight-column` once if an
+old partition has weights. Default columns are stored only when an old partition confirms them.
+
+**Test.** The first four tests of `tests/client/test_unrecorded_options.py`.
+
+**Cost.** Up to 64 more hashes of each file in the same read, until the columns are stored; that was not
+timed. `SourceDescription` has the optional field `column_choice`.
+
+**Limit.** With more than 8 numeric columns, only the 64 most similar choices are tried. An omitted
+`--label-column` or `--ignore-columns` cannot be noticed for a new file, because nothing records the old
+choice.
