@@ -12,4 +12,8 @@ column. Without labels, a majority of names suffices. `--no-header` scores the r
 
 **Test.** `test_header_with_numbers_is_not_scored`.
 
+**Related.** A title such as `Report,,,` was scored too, because only the row below the titles was checked. It is now
+refused if it is in the label column (`test_title_of_a_headerless_file_is_not_scored`). Elsewhere it equals a row with
+missing cells.
+
 **Cost.** A data row `0,1,2,3` on the first line needs `--no-header`.

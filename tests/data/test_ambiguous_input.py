@@ -67,6 +67,14 @@ def test_header_with_numbers_is_not_scored(path, header, row, is_label_absent):
     assert len(predict_content(path, content, model, header=False, **options)) == 31
 
 
+def test_title_of_a_headerless_file_is_not_scored(path):
+    content = "1,us,5,web\n0,de,6,app\n"
+    model = create_table_model(path, content)
+    with pytest.raises(InvalidInputError, match="remove line 1"):
+        predict_content(path, "Report,,,\n" + content, model)
+    assert len(predict_content(path, "?,,,\n" + content, model)) == 3
+
+
 @mark_open_bug("ambiguous-first-row", InvalidInputError)
 def test_first_row_of_unique_words_is_scored(path):
     model = create_table_model(path, "1,us,6\n")

@@ -98,6 +98,8 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     later_records = records[records.index(first) + 1 :]
 
     if not _is_header(first, later_records, request):
+        if request.model_hashing and first is not records[0]:
+            _is_header(records[0], records[1:], request)  # Raises for a title, which is no row.
         return _create_positional_layout(delimiter, records, len(first.cells), request)
     names = [normalize_name(cell) for cell in first.cells]
     if any("\N{REPLACEMENT CHARACTER}" in name or "\0" in name for name in names):
