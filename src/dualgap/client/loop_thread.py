@@ -1,12 +1,14 @@
 """An event loop in a private thread, through which synchronous code runs coroutines."""
 
 import asyncio
+import os
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import CancelledError, Future
 from typing import Any, TypeVar
 
 from dualgap.client.daemon_executor import DaemonExecutor
+from dualgap.client.resolving_loop import ResolvingLoop
 from dualgap.data.parallel import count_cores
 from dualgap.errors import DualgapError
 from dualgap.transport.event_loop import create_event_loop
@@ -20,7 +22,8 @@ class LoopThread:
 
     def __init__(self, release_resources: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self._release_resources = release_resources
-        self._loop = create_event_loop()
+        self._process_id = os.getpid()
+        self._loop = create_event_loop(ResolvingLoop)
         self._loop.set_default_executor(DaemonExecutor(count_cores() + SPARE_THREAD_COUNT))
         self._stop_event = asyncio.Event()
         self._lock = threading.Lock()
@@ -32,7 +35,7 @@ class LoopThread:
     def run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         """Thread-safe. A KeyboardInterrupt in the caller cancels the coroutine."""
         with self._lock:
-            if self._is_closed or not self._thread.is_alive():
+            if not self._is_running():
                 coroutine.close()
                 raise DualgapError("the client is closed, or was created before a fork")
             future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
@@ -48,13 +51,17 @@ class LoopThread:
 
     def close(self) -> None:
         with self._lock:
-            if self._is_closed or not self._thread.is_alive():
+            if not self._is_running():
                 return
             self._is_closed = True
             for future in self._futures:
                 future.cancel()
             self._loop.call_soon_threadsafe(self._stop_event.set)
         self._thread.join()
+
+    def _is_running(self) -> bool:
+        """After a fork from C, is_alive still reports the threads of the parent."""
+        return not self._is_closed and self._process_id == os.getpid() and self._thread.is_alive()
 
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:

@@ -28,6 +28,8 @@ _IDENTITY_FIELDS = ("version", "manifest", "committed_at")
 _OPEN_READERS: "weakref.WeakSet[ModelReader]" = weakref.WeakSet()
 # A child never frees these, because their finalizers would change descriptors that its parent uses.
 _INHERITED_CONNECTIONS: list[tuple[Connection, LoopThread]] = []
+# By process id, because an inherited lock may be held for ever.
+_RESUME_LOCKS: dict[int, threading.Lock] = {}
 
 
 class ModelReader:
@@ -37,7 +39,8 @@ class ModelReader:
     a refused read, a corrupt download or an older version leaves it in place. Each download is
     verified against its hash, and replaces the model with one assignment, so every method may be
     called from any thread. With poll_seconds=None, only refresh_model checks for a new version.
-    A forked child polls through a connection of its own.
+    A forked child polls through a connection of its own. After a fork from C, which runs no fork
+    handler, polling resumes at the first use, and last_error is set until a poll succeeds.
     """
 
     def __init__(
@@ -59,12 +62,13 @@ class ModelReader:
         self._name = model
         self._selector = follow
         self._poll_seconds = poll_seconds
-        self.last_error: DualgapError | None = None
+        self._last_error: DualgapError | None = None
         tls_path = None if tls_directory is None else Path(tls_directory).absolute()
         self._create_connection = functools.partial(Connection, cluster, tls_path, retry_timeout)
         self._connection = self._create_connection()
         self._loop = LoopThread(self._connection.network.close)
         self._is_inherited = False
+        self._process_id = os.getpid()
         try:
             download = download_model(self._connection, model, follow)
             self._version, self._model = self._loop.run_coroutine(download)
@@ -83,11 +87,18 @@ class ModelReader:
     @property
     def model(self) -> Model:
         """The current model. Keep the reference to use one version for several calls."""
+        self._detect_native_fork()
         return self._model
 
     @property
+    def last_error(self) -> DualgapError | None:
+        """Why the model may be out of date, or None if the last check succeeded."""
+        self._detect_native_fork()
+        return self._last_error
+
+    @property
     def version(self) -> int:
-        return self._model.metadata.version
+        return self.model.metadata.version
 
     def predict(self, matrix: Any, offsets: Any = None) -> NDArray[np.float64]:
         """Score a SciPy or NumPy matrix: probabilities for the logistic loss, otherwise margins.
@@ -95,7 +106,7 @@ class ModelReader:
         Column j has the weight weights[j], and 0 if the model has no such feature. offsets has a
         term of each row's margin.
         """
-        model = self._model
+        model = self.model
         hashing = model.metadata.specification.hashing
         # Raw columns that happen to be numbers would otherwise meet unrelated weights.
         if hashing is not None and np.shape(matrix)[1:] != (hashing.modulus,):
@@ -126,11 +137,11 @@ class ModelReader:
         """Score a dict of raw columns, a DataFrame or an Arrow table with the model's hashing."""
         from dualgap.data.tables import predict_table  # Matrices need neither Numba nor pyarrow.
 
-        return predict_table(table, self._model)
+        return predict_table(table, self.model)
 
     def predict_row(self, row: Mapping[Any, Any]) -> float:
         """Like predict_table for one row of raw cells, in microseconds."""
-        return self._row_scorer(row, self._model)
+        return self._row_scorer(row, self.model)
 
     @functools.cached_property
     def _row_scorer(self) -> Callable[[Mapping[Any, Any], Model], float]:
@@ -140,6 +151,7 @@ class ModelReader:
 
     def refresh_model(self) -> bool:
         """Return whether another version was loaded. A failure is kept in last_error."""
+        self._detect_native_fork()
         with self._refresh_lock:
             previous = self._model
             try:
@@ -149,13 +161,14 @@ class ModelReader:
                     if self._is_inherited:
                         self._replace_connection()
                 self._loop.run_coroutine(self._load_new_version())
-                self.last_error = None
+                self._last_error = None
             except Exception as error:
                 self._record_error(error)
             return self._model is not previous
 
     def close(self) -> None:
         """Stop polling. The current model remains usable."""
+        self._detect_native_fork()
         _OPEN_READERS.discard(self)
         with self._connection_lock:
             self._stop_event.set()
@@ -170,28 +183,38 @@ class ModelReader:
         self._connection, self._loop = connection, LoopThread(connection.network.close)
         self._is_inherited = False
 
-    def _start_polling(self) -> None:
+    def _start_polling(self, polls_immediately: bool = False) -> None:
         self._refresh_lock, self._connection_lock = threading.Lock(), threading.Lock()
         self._stop_event = threading.Event()
         self._thread = threading.Thread(
-            target=self._poll_versions, name="dualgap-reader", daemon=True
+            target=self._poll_versions, args=[polls_immediately], name="dualgap-reader", daemon=True
         )
         self._thread.start()
 
-    def _resume_after_fork(self) -> None:
+    def _detect_native_fork(self) -> None:
+        if self._process_id != (process_id := os.getpid()) and self in _OPEN_READERS:
+            with _RESUME_LOCKS.setdefault(process_id, threading.Lock()):
+                if self._process_id != process_id:
+                    # The fork may be long past, so the first poll does not wait.
+                    if self._poll_seconds is not None:
+                        self._last_error = DualgapError("the reader has not polled since a fork")
+                    self._resume_after_fork(polls_immediately=self._poll_seconds is not None)
+
+    def _resume_after_fork(self, polls_immediately: bool = False) -> None:
         """A child has none of its parent's threads, and their locks may be held for ever."""
         self._is_inherited = True
         _INHERITED_CONNECTIONS.append((self._connection, self._loop))
         try:
-            self._start_polling()
+            self._start_polling(polls_immediately)
         except Exception as error:
             self._record_error(error)
+        self._process_id = os.getpid()
 
     def _record_error(self, error: Exception) -> None:
-        is_first = self.last_error is None and not self._stop_event.is_set()
-        self.last_error = error if isinstance(error, DualgapError) else DualgapError(repr(error))
+        is_first = self._last_error is None and not self._stop_event.is_set()
+        self._last_error = error if isinstance(error, DualgapError) else DualgapError(repr(error))
         if is_first:
-            logger.warning("refresh_failed model=%s error=%r", self._name, str(self.last_error))
+            logger.warning("refresh_failed model=%s error=%r", self._name, str(self._last_error))
 
     async def _load_new_version(self) -> None:
         if self._is_new(await self._connection.send_read(GetVersion(self._name, self._selector))):
@@ -210,8 +233,10 @@ class ModelReader:
             )
         return any(getattr(version, name) != getattr(loaded, name) for name in _IDENTITY_FIELDS)
 
-    def _poll_versions(self) -> None:
-        while not self._stop_event.wait(self._poll_seconds):
+    def _poll_versions(self, polls_immediately: bool) -> None:
+        timeout = 0.0 if polls_immediately else self._poll_seconds
+        while not self._stop_event.wait(timeout):
+            timeout = self._poll_seconds
             # Recording a failure can itself fail, as after a MemoryError.
             with contextlib.suppress(Exception):
                 self.refresh_model()

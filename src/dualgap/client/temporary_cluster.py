@@ -57,13 +57,14 @@ class SharedCluster:
 
     def __init__(self) -> None:
         self._reset_state()
-        atexit.register(self._stop_cluster)
+        atexit.register(self._stop_own_cluster)
         # A forked child must neither use nor stop its parent's cluster.
         os.register_at_fork(after_in_child=self._reset_state)
 
     @contextmanager
     def acquire_cluster(self, worker_count: int) -> Iterator[LocalCluster]:
         """Yield a running cluster of worker_count workers, to one thread at a time."""
+        self._detect_native_fork()
         with self._lock:
             if self._cluster is None or not _is_reusable(self._cluster, worker_count):
                 self._stop_cluster()
@@ -73,6 +74,15 @@ class SharedCluster:
     def _reset_state(self) -> None:
         self._lock = threading.Lock()
         self._cluster = None
+        self._process_id = os.getpid()
+
+    def _detect_native_fork(self) -> None:
+        if self._process_id != os.getpid():
+            self._reset_state()
+
+    def _stop_own_cluster(self) -> None:
+        self._detect_native_fork()
+        self._stop_cluster()
 
     def _stop_cluster(self) -> None:
         cluster, self._cluster = self._cluster, None

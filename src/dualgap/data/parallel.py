@@ -9,8 +9,9 @@ from weakref import WeakValueDictionary
 
 Result = TypeVar("Result")
 # The stages of a pipeline share their threads. With more threads than cores, the holder of the GIL
-# is preempted, and all others wait for it.
-_executors = WeakValueDictionary[int, ThreadPoolExecutor]()
+# is preempted, and all others wait for it. The keys have the process id, because a forked child
+# inherits the executors without their threads.
+_executors = WeakValueDictionary[tuple[int, int], ThreadPoolExecutor]()
 
 
 def count_cores() -> int:
@@ -30,11 +31,11 @@ def run_in_order(tasks: Iterator[Callable[[], Result]], thread_count: int) -> It
         yield from (task() for task in tasks)
         return
     pending: deque[Future[Result]] = deque()
-    executor = _executors.setdefault(thread_count, ThreadPoolExecutor(thread_count))
+    executor = _executors.setdefault((os.getpid(), thread_count), ThreadPoolExecutor(thread_count))
     try:
         while True:
             try:
-                pending.append(executor.submit(next(tasks)))
+                pending.append(_submit_task(executor, next(tasks)))
             except StopIteration:
                 break
             except Exception as error:
@@ -47,3 +48,18 @@ def run_in_order(tasks: Iterator[Callable[[], Result]], thread_count: int) -> It
             yield pending.popleft().result()
     finally:
         wait(pending)
+
+
+def _submit_task(executor: ThreadPoolExecutor, task: Callable[[], Result]) -> Future[Result]:
+    """Run task in this thread if the main thread has returned, which shuts down all executors."""
+    try:
+        return executor.submit(task)
+    except RuntimeError as error:
+        if "cannot schedule new futures" not in str(error):
+            raise
+    future = Future[Result]()
+    try:
+        future.set_result(task())
+    except Exception as error:
+        future.set_exception(error)
+    return future

@@ -6,8 +6,8 @@ from typing import Any
 import uvloop
 
 
-def create_event_loop() -> asyncio.AbstractEventLoop:
-    loop = uvloop.new_event_loop()
+def create_event_loop(loop_type: type[uvloop.Loop] = uvloop.Loop) -> asyncio.AbstractEventLoop:
+    loop = loop_type()
     loop.set_exception_handler(_report_exception)
     return loop
 
