@@ -1,14 +1,17 @@
 """A job that fits the cluster's memory survives faults, in the simulator."""
 
 import asyncio
+import math
 
 import pytest
 
-from dualgap.errors import InvalidInputError
+from dualgap.coordinator.worker_pool import MAX_PERMANENT_ERRORS
+from dualgap.errors import InternalError, InvalidInputError
 from dualgap.node.context import NodeContext
 from dualgap.protocol import api
 from dualgap.protocol.memory import SERVER_BYTES_PER_COLUMN, estimate_row_bytes
 from dualgap.protocol.records import JobOptions
+from dualgap.worker.job import WorkerJob
 from tests.simulation.cluster import DownloadModel
 from tests.simulation.datasets import MAX_FEATURE_COUNT, encode_partition
 from tests.simulation.history import History
@@ -156,3 +159,107 @@ def test_server_refuses_a_model_file_that_exceeds_its_memory(monkeypatch):
             await cluster.simulation.client.network.call(server.address, request, 5.0)
 
     cluster.simulation.run_scenario(download_model)
+
+
+CONSTANTS = {
+    "protocol.planning.MIN_SHARD_FEATURES": 3,
+    "coordinator.node_registry.RETURN_SECONDS": 60.0,
+}
+SHARD_BYTES = SERVER_BYTES_PER_COLUMN * MAX_FEATURE_COUNT / 3
+
+
+async def resize_servers(cluster, memory_sizes, shard_counts):
+    await wait_until(lambda: cluster.simulation.history.states[-1].datasets)
+    for machine, shard_count in zip(cluster.list_machines("server"), shard_counts, strict=True):
+        memory_sizes["server"] = shard_count * SHARD_BYTES
+        machine.restart_with_store(machine.metadata)
+        await asyncio.sleep(5)
+
+
+async def require_refusal(cluster, pattern):
+    leader = cluster.simulation.cluster.list_leaders()[0]
+    request = api.SubmitJob(JobOptions("refused", "model", ("window",)))
+    with pytest.raises(InvalidInputError, match=pattern):
+        await cluster.simulation.client.network.call(leader.address, request, 5.0)
+
+
+def test_job_is_admitted_only_if_whole_shards_fit_the_servers(monkeypatch):
+    cluster = SmallCluster(monkeypatch, memory_sizes := {}, constants=CONSTANTS)
+
+    async def submit_job():
+        await resize_servers(cluster, memory_sizes, (1.7, 1.7, 0.7))
+        await require_refusal(cluster, "3 shards .* memory")
+
+    cluster.simulation.run_scenario(submit_job)
+
+
+def test_shards_are_placed_on_the_servers_that_have_the_memory(monkeypatch):
+    cluster = SmallCluster(monkeypatch, memory_sizes := {}, constants=CONSTANTS)
+
+    async def run_job():
+        await resize_servers(cluster, memory_sizes, (0.5, 0.5, 3.5))
+        await cluster.submit_job("cold", gap=0.01)
+        await cluster.wait_for_state("certified")
+
+    cluster.simulation.run_scenario(run_job)
+
+
+def test_job_fails_if_all_known_servers_lack_the_memory(monkeypatch):
+    cluster = SmallCluster(monkeypatch, memory_sizes := {}, constants=CONSTANTS)
+    monkeypatch.setattr(History, "_check_job_result", lambda *_: None)
+
+    async def shrink_servers():
+        await cluster.submit_job("running", **ENDLESS)
+        await resize_servers(cluster, memory_sizes, (0.7, 1.7, 1.7))
+        await cluster.wait_for_state("failed")
+        assert "memory" in cluster.get_job().reason
+
+    cluster.simulation.run_scenario(shrink_servers)
+
+
+@pytest.mark.parametrize(
+    ("role", "byte_count"),
+    [("worker", 0.7 * count_row_bytes("large")), ("server", 1.5 * SHARD_BYTES)],
+)
+def test_wait_for_the_memory_of_a_dead_node_is_bounded(monkeypatch, role, byte_count):
+    memory_sizes = {role: byte_count}
+    cluster = SmallCluster(monkeypatch, memory_sizes, worker_count=2, constants=CONSTANTS)
+    monkeypatch.setattr(History, "_check_job_result", lambda *_: None)
+
+    async def stop_node():
+        await cluster.submit_job("running", **ENDLESS)
+        machine = cluster.list_machines(role)[0]
+        machine.begin_outage(loses_power=False)
+        await asyncio.sleep(50)
+        assert cluster.get_job().is_active
+        await cluster.wait_for_state("failed")
+        assert "memory" in cluster.get_job().reason
+        if role == "worker":
+            await require_refusal(cluster, "the workers have")
+        machine.end_outage()
+
+    cluster.simulation.run_scenario(stop_node)
+
+
+@pytest.mark.parametrize(
+    ("error_count", "state"), [(MAX_PERMANENT_ERRORS, "certified"), (math.inf, "failed")]
+)
+def test_failed_worker_is_retried_if_the_job_needs_its_memory(monkeypatch, error_count, state):
+    memory_sizes = {"worker": 0.7 * count_row_bytes("large")}
+    cluster = SmallCluster(monkeypatch, memory_sizes, worker_count=2, constants=CONSTANTS)
+    monkeypatch.setattr(History, "_check_job_result", lambda *_: None)
+    load_blocks, failed_requests = WorkerJob.load_blocks, []
+
+    async def load_or_fail(job, request):
+        is_failing = len(failed_requests) < error_count
+        if is_failing and asyncio.get_running_loop().name == "worker-0":
+            failed_requests.append(request)
+            raise InternalError("can't start new thread")
+        return await load_blocks(job, request)
+
+    async def run_job():
+        await cluster.submit_job("cold", gap=0.01)
+        await cluster.wait_for_state(state)
+
+    monkeypatch.setattr(WorkerJob, "load_blocks", load_or_fail)
+    cluster.simulation.run_scenario(run_job)

@@ -49,7 +49,7 @@ async def write_initial_manifest(
     if start and previous and not (previous.has_verified_sums and _can_retire_rows(term, plan)):
         plan = _discard_sums(plan, start.weights)
     problem, table = plan.problem, await term.read_block_table(plan)
-    list_nodes = term.registry.list_undrained_nodes
+    list_nodes = term.registry.list_expected_nodes
     admit_job(problem, list_nodes("server"), list_nodes("worker"))
     groups, pending_ids = table.inherit_groups((), table), None
     shards: tuple[ShardParts, ...] = ((),) * problem.shard_count

@@ -83,7 +83,7 @@ class JobRunner:
             plan.problem.is_warm * term.worker_history.round_seconds.get(job.options.model, 0.0),
         )
         self.workers = WorkerPool(term, plan, manifest, table, cached_groups, self._timing)
-        self._shards = ShardPool(term, self._timing, plan.problem.shard_count)
+        self._shards = ShardPool(term, self._timing, plan.problem)
         self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
         self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
         self._commit_seconds = 0.0

@@ -16,6 +16,10 @@ logger = logging.getLogger(__name__)
 
 DRAINED_EXPIRY_SECONDS = 600.0
 ABSENT_EXPIRY_SECONDS = 24 * 3600.0
+# An absent node may be restarting for this long, during which it still counts as a healthy one.
+RESTART_SECONDS = 30.0
+# A job waits this long for the memory of absent nodes, and admission counts them for as long.
+RETURN_SECONDS = 600.0
 
 
 class NodeRegistry:
@@ -48,6 +52,17 @@ class NodeRegistry:
             for node_id, member in self.list_known_nodes().items()
             if member.identity.role == role and node_id not in self._membership.drained_nodes
         ]
+
+    def list_expected_nodes(self, role: Role) -> list[NodeIdentity]:
+        """Return the undrained nodes that have been absent for at most RETURN_SECONDS."""
+        members, min_time = self.list_known_nodes(), self._membership.time - RETURN_SECONDS
+        nodes = self.list_undrained_nodes(role)
+        return [node for node in nodes if members[node.node_id].last_heartbeat_time >= min_time]
+
+    def get_memory_timeout(self, role: Role, present_count: int) -> float:
+        """Return how long a job waits while present_count nodes lack the memory for it."""
+        has_absent_node = len(self.list_undrained_nodes(role)) > present_count
+        return RETURN_SECONDS if has_absent_node else RESTART_SECONDS
 
     async def expire_nodes(
         self, are_blobs_reachable: bool, has_imported_rows: Callable[[str], Awaitable[bool]]

@@ -1,8 +1,9 @@
 """Places a job's shards on servers, calls them, and moves them off failed or slow servers."""
 
 import logging
+import math
 import statistics
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from itertools import filterfalse
 from typing import Any, TypeVar
 
@@ -10,12 +11,14 @@ import numpy as np
 
 from dualgap.concurrency import await_with_check, gather_results
 from dualgap.coordinator.term import Term
-from dualgap.errors import UnavailableError
+from dualgap.errors import MemoryFullError, NotCertifiedError, UnavailableError
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.manifest import Manifest
+from dualgap.protocol.memory import compute_shard_capacity, find_shard_shortage
 from dualgap.protocol.messages import ResendUpdate, ShardReference
 from dualgap.scheduling.timing import Timing
+from dualgap.solver.problem import Problem
 from dualgap.transport.calls import Request
 
 logger = logging.getLogger(__name__)
@@ -26,18 +29,30 @@ SLOW_SERVER_RATIO = 4
 SUSPENSION_DEADLINES = 4
 
 
-def place_shards(current: Sequence[str | None], server_ids: Collection[str]) -> list[str]:
-    """Return a balanced server id for each shard, keeping current ones where possible."""
-    capacity = -(-len(current) // len(server_ids))
+def place_shards(
+    current: Sequence[str | None],
+    server_ids: Collection[str],
+    capacities: Mapping[str, int] | None = None,
+) -> list[str]:
+    """Return a balanced server id for each shard, keeping current ones where possible.
+
+    capacities has each server's maximum number of shards. Their sum must cover all shards.
+    """
+    capacities = capacities or dict.fromkeys(server_ids, len(current))
+    for max_count in range(-(-len(current) // len(server_ids)), len(current) + 1):
+        limits = {key: min(max_count, capacities[key]) for key in server_ids}
+        if sum(limits.values()) >= len(current):
+            break
     counts = dict.fromkeys(sorted(server_ids), 0)
     placement: dict[int, str] = {}
     for index, server_id in enumerate(current):
-        if server_id in counts and counts[server_id] < capacity:
+        if server_id in counts and counts[server_id] < limits[server_id]:
             placement[index] = server_id
             counts[server_id] += 1
     for index in range(len(current)):
         if index not in placement:
-            placement[index] = min(counts, key=counts.__getitem__)
+            candidates = (key for key in counts if counts[key] < limits[key])
+            placement[index] = min(candidates, key=counts.__getitem__)
             counts[placement[index]] += 1
     return [placement[index] for index in range(len(current))]
 
@@ -45,13 +60,16 @@ def place_shards(current: Sequence[str | None], server_ids: Collection[str]) -> 
 class ShardPool:
     """A shard that moves during an attempt gets the updates and the leader's calls again."""
 
-    def __init__(self, term: Term, timing: Timing, shard_count: int) -> None:
-        self._term, self._timing, self._shard_count = term, timing, shard_count
+    def __init__(self, term: Term, timing: Timing, problem: Problem) -> None:
+        self._term, self._timing, self._shard_count = term, timing, problem.shard_count
+        self._problem = problem
+        # Since when the live servers have lacked the memory for the shards.
+        self._shortage_time = math.inf
         self._servers: list[NodeIdentity] = []
         self._references: list[ShardReference] = []
         self._moved_indices: set[int] = set()
         self._earlier_calls: list[RequestFactory[Any]] = []
-        self._call_seconds = np.zeros(shard_count)
+        self._call_seconds = np.zeros(problem.shard_count)
         self._slow_servers: list[NodeIdentity] = []
 
     def assign_servers(self, manifest: Manifest) -> None:
@@ -145,13 +163,36 @@ class ShardPool:
         member = self._term.membership.members[node.node_id]
         return member.identity is node and self._term.membership.is_live(member)
 
-    def _place_shards(self) -> None:
-        available = self._term.membership.list_available_nodes("server")
-        if not available:
+    def _select_servers(self) -> dict[str, NodeIdentity]:
+        """Return servers that can hold the shards. A lasting lack of memory fails the job."""
+        membership, registry = self._term.membership, self._term.registry
+        shortage_time, self._shortage_time = min(self._shortage_time, membership.time), math.inf
+        if not (available := membership.list_available_nodes("server")):
             raise UnavailableError("no server is available")
+        if not find_shard_shortage(self._problem, available.values()):
+            return available
+        # The job needs the memory of the suspended servers too.
+        live = {
+            member.identity.node_id: member.identity
+            for member in membership.list_members("server")
+            if membership.is_live(member)
+            and member.identity.node_id not in membership.drained_nodes
+        }
+        if not (shortage := find_shard_shortage(self._problem, live.values())):
+            return live
+        self._shortage_time = shortage_time
+        if membership.time > shortage_time + registry.get_memory_timeout("server", len(live)):
+            raise NotCertifiedError(shortage)
+        raise MemoryFullError(shortage)
+
+    def _place_shards(self) -> None:
+        available = self._select_servers()
+        capacities = {
+            key: compute_shard_capacity(self._problem, server) for key, server in available.items()
+        }
         previous = self._servers
         current: list[str | None] = [server.node_id for server in previous]
-        server_ids = place_shards(current or [None] * self._shard_count, available)
+        server_ids = place_shards(current or [None] * self._shard_count, available, capacities)
         self._servers = [available[server_id] for server_id in server_ids]
         self._moved_indices.update(
             index for index, server in enumerate(previous) if server is not self._servers[index]

@@ -2,12 +2,15 @@
 
 import asyncio
 import logging
+import math
 
 from msgspec.structs import replace
 
+from dualgap.concurrency import get_loop_time
 from dualgap.coordinator.term import Term
 from dualgap.errors import DualgapError, FormatVersionError
 from dualgap.legacy.versions import READ_TIMEOUT, derive_weights
+from dualgap.protocol.heartbeats import NodeIdentity
 from dualgap.protocol.records import Root, Version
 from dualgap.storage.digests import Digest
 
@@ -16,14 +19,26 @@ POLL_SECONDS = 1.0
 
 
 async def migrate_weights(term: Term) -> None:
-    """Return when no readable version lacks its weights. One that fails delays no other."""
+    """Return when no readable version lacks its weights. One that fails delays no other.
+
+    The retry interval of a version doubles, until a change of the servers may have restored blobs.
+    """
     unreadable: set[Digest] = set()
+    servers: dict[str, NodeIdentity] = {}
+    # The time of each failed manifest's next attempt, and the interval after that one.
+    retries: dict[Digest, tuple[float, float]] = {}
     while manifests := _list_pending_manifests(term.writer.root, unreadable):
+        if servers != (servers := term.membership.list_available_nodes("server")):
+            retries.clear()
         for manifest in manifests:
+            retry_time, interval = retries.get(manifest, (-math.inf, POLL_SECONDS))
+            if get_loop_time() < retry_time:
+                continue
             try:
                 await _store_weights(term, manifest)
             except DualgapError as error:
                 logger.warning("weight_migration_failed manifest=%s error=%r", manifest, str(error))
+                retries[manifest] = get_loop_time() + interval, 2 * interval
                 if isinstance(error, FormatVersionError):
                     unreadable.add(manifest)
         await asyncio.sleep(POLL_SECONDS)

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from dualgap.concurrency import Notifier, start_shared_task
+from dualgap.coordinator.node_registry import RESTART_SECONDS
 from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.errors import DualgapError, MemoryFullError, MissingBlobError, NotCertifiedError
 from dualgap.protocol.block_table import BlockTable
@@ -26,8 +27,6 @@ FAILOVER_SECONDS = 1.5
 MAX_ABSENCE_SECONDS = 4.0
 MAX_CONSECUTIVE_ERRORS = 2
 MAX_PERMANENT_ERRORS = 5
-# An absent worker may be restarting for this long, during which it still counts as a healthy one.
-RESTART_SECONDS = 30.0
 # Balancing starts once imbalance has cost as many rounds as it will, counting JOB_ROUNDS to come.
 # It costs most if the receivers must read duals, which are stored in chunks of many blocks.
 MOVE_ROUNDS, DUAL_MOVE_ROUNDS, JOB_ROUNDS = 2, 10, 5
@@ -169,6 +168,8 @@ class WorkerPool:
     def update_workers(self) -> None:
         """Evict and admit workers, and start the loads that this requires."""
         self._check_errors()
+        if self.lacks_memory():
+            self._failed_workers.clear()  # No commit is possible without them.
         membership, timing = self._term.membership, self._timing
         reload_bytes = RELOAD_FRACTION * self._byte_count / max(1, len(self.workers))
         timing.reload_seconds = self._throughput.estimate_load_seconds(reload_bytes)
@@ -201,9 +202,9 @@ class WorkerPool:
             raise NotCertifiedError(f"repeated error on {self.last_error}")
         membership = self._term.membership
         if self.lacks_memory():
-            known_count = len(self._term.registry.list_undrained_nodes("worker"))
-            is_expired = membership.time > max(self._full_workers.values()) + RESTART_SECONDS
-            if is_expired and known_count <= len(self.workers) + len(self._failed_workers):
+            timeout = self._term.registry.get_memory_timeout("worker", len(self.workers))
+            times = self._full_workers.values()
+            if membership.time > max(min(times) + timeout, max(times) + RESTART_SECONDS):
                 raise NotCertifiedError(f"all workers lack memory; last: {self.last_error}")
         if not self._failed_workers:
             return
