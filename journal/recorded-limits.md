@@ -24,6 +24,8 @@ not the transfer. The figures are deadlines until all blocks were reloaded.
 | 100 | 0.57 | 0.58 | 1.94 |
 | 400 | 0.51 | 0.57 | 1.69 |
 
+More seeds of the last column exceeded 2, which was [a bug](bug-blocks-move-to-idle-cut-off-workers.md).
+
 ## Contradictions in the manual
 
 | Between | Resolution |

@@ -143,6 +143,12 @@ def test_blocks_leave_workers_that_reach_only_the_leader(worker_count, seed):
     assert max(run_worker_fault(drop_messages_to_servers, seed, worker_count)) <= 1.5
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_blocks_do_not_pass_through_several_idle_workers_that_are_cut_off(seed):
+    """There are more workers than blocks, and no attempt exposes the fault of an idle one."""
+    assert max(run_worker_fault(drop_messages_to_servers, seed, 100)) <= 1.5
+
+
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("apply_fault", [pause_machine, kill_machine])
 def test_rounds_resume_after_leader_failure(apply_fault, seed):

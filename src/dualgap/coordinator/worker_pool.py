@@ -140,7 +140,7 @@ class WorkerPool:
         if (seconds := self._throughput.estimate_load_seconds(byte_count)) <= max_seconds:
             for key, part in lent.items():
                 self._lent_blocks[key] = sorted(part.union(self._lent_blocks.get(key, ())))
-            self.scheduler.spread_blocks(ids, shares)
+            self.scheduler.spread_blocks(ids, self._prefer_busy_workers(shares))
             self._extend_move_time(seconds)
             self._start_loaders()
 
@@ -225,7 +225,7 @@ class WorkerPool:
             timely = {key: share for key, share in shares.items() if key not in self._late_loaders}
             for candidates in (timely, shares, dict.fromkeys(shares, 1.0)):
                 if any(candidates.values()):
-                    return scheduler.update_targets(candidates)
+                    return scheduler.update_targets(self._prefer_busy_workers(candidates))
             return None
         slow_ids = [key for key in scheduler.owned_blocks if not shares[key]]
         self.lend_blocks({key: scheduler.owned_blocks[key] for key in slow_ids}, math.inf)
@@ -239,6 +239,17 @@ class WorkerPool:
             scheduler.update_targets(shares)
         elif self._imbalance and has_idle_worker and seconds < self._timing.get_round_seconds():
             scheduler.update_targets(shares)
+
+    def _prefer_busy_workers(self, shares: dict[str, float]) -> dict[str, float]:
+        """With more workers than blocks, omit the idle ones from the receivers of an urgent load.
+
+        No attempt exposes an idle worker that is cut off, so blocks could wait for several in turn.
+        """
+        if len(self.workers) <= len(self.table.keys):
+            return shares
+        busy_ids = self.scheduler.owned_blocks.keys() | self._loaders
+        busy = {key: share for key, share in shares.items() if key in busy_ids}
+        return busy if any(busy.values()) else shares
 
     def _extend_move_time(self, load_seconds: float) -> None:
         seconds = 2 * load_seconds + self._timing.get_round_seconds() / 2
