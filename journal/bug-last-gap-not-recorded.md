@@ -8,6 +8,6 @@
 
 **Fix.** Both now end the job as `max_rounds` does: the head's bounds and the failure are one commit.
 
-**Test.** The last two tests of `tests/client/test_uncertified_versions.py`.
+**Test.** `tests/simulation/test_stalled_job.py`, and the last test of `tests/client/test_uncertified_versions.py`.
 
 **Cost.** A stalled job evaluates the rows that its last pass missed.

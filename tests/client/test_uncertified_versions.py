@@ -51,14 +51,6 @@ def test_withheld_versions_are_published_in_order(shared_client, unique_name):
     assert client.audit_version(name).is_match
 
 
-def test_stalled_job_records_the_gap_of_its_last_version(shared_client, unique_name):
-    matrix, labels = create_problem(20, 3)
-    matrix = np.c_[matrix.toarray(), 1e28 * np.cos(np.arange(20))]
-    job = run_job(shared_client, unique_name, (matrix, labels))
-    assert "no progress" in job.reason
-    assert shared_client.get_version(unique_name, "latest") == job.evaluated_version
-
-
 def test_estimator_with_an_unreachable_tolerance_has_a_finite_gap():
     generator = np.random.default_rng(0)
     matrix = generator.normal(size=(2000, 10))
