@@ -32,6 +32,7 @@ READ_HEDGE_SECONDS = 0.25
 WRITE_HEDGE_SECONDS = 2.0
 SERVER_REFRESH_SECONDS = 2.0
 MIN_CALL_TIMEOUT = 0.5
+MAX_CAUSE_COUNT = 10
 
 
 def parse_cluster_urls(cluster: str | Sequence[str], has_tls: bool) -> list[str]:
@@ -138,27 +139,34 @@ class Connection:
         self, request: Request[Reply], wait_seconds: float, hedge_seconds: float, timeout: float
     ) -> Reply:
         deadline = get_loop_time() + timeout
+        causes: dict[str, None] = {}
         return await retry_unavailable(
-            lambda: self._call_coordinators(request, wait_seconds, hedge_seconds, deadline), timeout
+            lambda: self._call_coordinators(request, wait_seconds, hedge_seconds, deadline, causes),
+            timeout,
         )
 
     async def _call_coordinators(
-        self, request: Request[Reply], wait_seconds: float, hedge_seconds: float, deadline: float
+        self,
+        request: Request[Reply],
+        wait_seconds: float,
+        hedge_seconds: float,
+        deadline: float,
+        causes: dict[str, None],
     ) -> Reply:
         """Return the first answer. Each failure or silence adds a call to the next coordinator.
 
-        While a coordinator stays silent, those that have failed are called again.
+        While a coordinator stays silent, those that have failed are called again. causes collects
+        the distinct errors of all attempts, because the deadline cuts the last attempt short.
         """
         # A cluster that needs DeclareServerLost may be unable to read its own id.
         if not (self.network.cluster_tag or isinstance(request, GetClusterTag | DeclareServerLost)):
             cluster_tag = await self._call_coordinators(
-                GetClusterTag(), 0.0, READ_HEDGE_SECONDS, deadline
+                GetClusterTag(), 0.0, READ_HEDGE_SECONDS, deadline, causes
             )
             self.network.cluster_tag = self.network.cluster_tag or cluster_tag
         start = self._addresses.index(self.address)
         untried = self._addresses[start:] + self._addresses[:start]
         calls: dict[asyncio.Task[Reply], str] = {}
-        causes = []
         deadline = min(deadline, get_loop_time() + self.retry_timeout)
         try:
             while untried or calls:
@@ -179,9 +187,10 @@ class Connection:
                     if not is_retryable(error):
                         self.address = address
                         return task.result()
-                    causes.append(str(error))
+                    causes[str(error)] = causes.pop(str(error), None)
         finally:
             for task in calls:
                 task.cancel()
             await asyncio.gather(*calls, return_exceptions=True)
-        raise UnavailableError(f"the cluster is unavailable: {'; '.join(dict.fromkeys(causes))}")
+        listing = "; ".join(list(causes)[-MAX_CAUSE_COUNT:])
+        raise UnavailableError(f"the cluster is unavailable: {listing}")
