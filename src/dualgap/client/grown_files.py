@@ -7,8 +7,9 @@ from pathlib import PurePosixPath
 
 from msgspec.structs import replace
 
-from dualgap.client.import_changes import COMPRESSION_SUFFIX, Source
+from dualgap.client.import_changes import Source
 from dualgap.client.worker_volumes import WorkerVolumes
+from dualgap.protocol.duplicates import COMPRESSION_SUFFIX
 from dualgap.protocol.file_origins import list_origin_workers
 from dualgap.protocol.import_planning import PartitionPlan, RowPrefix
 from dualgap.protocol.records import Dataset, Partition

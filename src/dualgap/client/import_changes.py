@@ -1,6 +1,5 @@
 """Decides which partitions an import adds and deletes, so that each file's rows are stored once."""
 
-import re
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -9,6 +8,7 @@ from msgspec.structs import replace
 
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.protocol.duplicates import (
+    COMPRESSION_SUFFIX,
     get_rows_digest,
     list_identities,
     number_copies,
@@ -19,7 +19,6 @@ from dualgap.protocol.file_origins import FileOrigin, PartitionOrigins
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
 from dualgap.protocol.records import Dataset, Partition
 
-COMPRESSION_SUFFIX = re.compile(r"\.(gz|bz2|xz|zstd?|lz4|zip)$")
 MAX_PREDECESSOR_COUNT = 64
 
 

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from dualgap.data.locations import sort_naturally
+from dualgap.client.restored_files import find_unrestored_files, sort_by_age
 from dualgap.protocol.duplicates import get_rows_digest
 from dualgap.protocol.file_origins import MAX_RECORDED_WORKERS, FileOrigin, PartitionOrigins
 from dualgap.protocol.records import Dataset, Partition
@@ -44,6 +44,7 @@ class WorkerVolumes:
     ) -> None:
         self.node_ids = set(listings)
         self._assigned, self._listings = assigned, listings
+        self._listed_dataset = dataset
         self._listed_partitions = set(dataset.partitions if dataset else ())
         self._current: dict[Digest, FileOrigin] = {}
         for node_id, listing in sorted(listings.items()):
@@ -64,7 +65,7 @@ class WorkerVolumes:
         self._removed, self._lost, unproven = set[FileOrigin](), set[FileOrigin](), set()
         for node_id, listing in listings.items():
             removed_files = set(listing.removed_files)
-            newest = {origin.mount_point: origin for origin in _sort_by_age(listing.origins)}
+            newest = {origin.mount_point: origin for origin in sort_by_age(listing.origins)}
             rewritten = {
                 (origin.name, origin.modification_time)
                 for origin in assigned[node_id]
@@ -86,7 +87,7 @@ class WorkerVolumes:
     def update_origins(self, dataset: Dataset, seen: PartitionOrigins) -> PartitionOrigins:
         """seen has the files of this import, by the identity of their partition in dataset."""
         updated, matched = {}, _match_identical_files(dataset, seen)
-        self._record_unrestored_files(matched, seen)
+        self._record_unrestored_files(seen)
         for identity, stored in matched.items():
             files = seen.get(identity, ())
             workers = _collect_workers(files)
@@ -133,25 +134,29 @@ class WorkerVolumes:
 
         return list(filter(is_replaceable, partitions))
 
-    def _record_unrestored_files(self, stored: PartitionOrigins, seen: PartitionOrigins) -> None:
-        """A file remains if it has its name, and its modification time or its rows."""
-        successors = {
-            origin: {file.fingerprint for file in seen.get(identity, ())}
-            for identity, origins in stored.items()
-            for origin in origins
-        }
+    def _record_unrestored_files(self, seen: PartitionOrigins) -> None:
+        """A file's successor has its fingerprint, its rows, or its name and modification time."""
+        if not self._listed_dataset:
+            return
+        stored = _match_identical_files(self._listed_dataset, seen)
+        nonempty = (part.identity for part in self._listed_partitions if part.summary.row_count)
+        identities = {origin: key for key in sorted(nonempty) for origin in stored[key]}
         for node_id, listing in self._listings.items():
-            current = {file.name: file for file in listing.origins}
-            files: dict[FileOrigin, FileOrigin | None] = {}
-            for origin in filter(lambda item: item.inode_id, self._assigned[node_id]):
-                file = current.get(origin.name)
-                if (
-                    file is None
-                    or file.modification_time == origin.modification_time
-                    or file.fingerprint in successors.get(origin, ())
-                ):
-                    files[origin] = file
-            self._lost |= self._removed & _find_unrestored_files(files)
+            files = [
+                file for file in self._assigned[node_id] if file.inode_id and file in identities
+            ]
+            by_fingerprint = {file.fingerprint: file for file in listing.origins}
+            by_name = {(file.name, file.modification_time): file for file in listing.origins}
+            successors = {}
+            for file in files:
+                namesake = by_name.get((file.name, file.modification_time), file)
+                candidates = (file, *seen.get(identities[file], ()), namesake)
+                matches = (by_fingerprint.get(item.fingerprint) for item in candidates)
+                if successor := next(filter(None, matches), None):
+                    successors[file] = successor
+            if not self._removed.isdisjoint(files):
+                unrestored = find_unrestored_files(files, listing.origins, successors)
+                self._lost |= self._removed & unrestored
         self._removed -= self._lost
 
     def _may_be_lost(
@@ -169,24 +174,7 @@ class WorkerVolumes:
             return False
         has_restarted = origin.incarnation not in self._incarnations
         is_restored = (newest.name, newest.modification_time) in rewritten
-        return (has_restarted or is_restored) and _sort_by_age([origin, newest])[-1] is origin
-
-
-def _find_unrestored_files(files: Mapping[FileOrigin, FileOrigin | None]) -> set[FileOrigin]:
-    """Return the missing files that are newer than a backup that was restored into their directory.
-
-    files maps each stored origin to the current one. A restored file has another inode.
-    """
-    unrestored = defaultdict[str, set[FileOrigin]](set)
-    is_restored: dict[str, bool] = {}
-    for origin in _sort_by_age(files):
-        directory = origin.name.rpartition("/")[0]
-        if file := files[origin]:
-            is_restored[directory] = file.inode_id != origin.inode_id
-            unrestored[directory].clear()
-        elif is_restored.get(directory):
-            unrestored[directory].add(origin)
-    return set[FileOrigin]().union(*unrestored.values())
+        return (has_restarted or is_restored) and sort_by_age([origin, newest])[-1] is origin
 
 
 def _list_stored_origins(dataset: Dataset) -> PartitionOrigins:
@@ -227,8 +215,3 @@ def _match_identical_files(dataset: Dataset, seen: PartitionOrigins) -> Partitio
 
 def _collect_workers(origins: Iterable[FileOrigin]) -> set[str]:
     return {node_id for origin in origins for node_id in origin.workers}
-
-
-def _sort_by_age(origins: Iterable[FileOrigin]) -> list[FileOrigin]:
-    by_name = sort_naturally(origins, lambda origin: origin.name)
-    return sorted(by_name, key=lambda origin: origin.modification_time)

@@ -1,12 +1,15 @@
 """Recognizes partitions that hold the same rows, so that no row counts twice."""
 
 import itertools
+import re
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from dualgap.errors import ConflictError
 from dualgap.protocol.records import Partition
+
+COMPRESSION_SUFFIX = re.compile(r"\.(gz|bz2|xz|zstd?|lz4|zip)$")
 
 
 def list_identities(partition: Partition) -> list[str]:

@@ -1,0 +1,120 @@
+"""Finds the missing files that a restore from a backup may explain, in place of their removal.
+
+The evidence is what became of the other files of the last listing, which are matched by their rows
+under any name (journal/bug-restore-evidence-depends-on-names.md).
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import PurePosixPath
+
+from dualgap.data.locations import sort_naturally
+from dualgap.protocol.duplicates import COMPRESSION_SUFFIX
+from dualgap.protocol.file_origins import FileOrigin
+
+NUMBER = re.compile(r"[0-9]+")
+# Maps a file of an earlier listing to the current file that has its rows.
+Successors = Mapping[FileOrigin, FileOrigin]
+
+
+def find_unrestored_files(
+    stored: Sequence[FileOrigin], current: Sequence[FileOrigin], successors: Successors
+) -> set[FileOrigin]:
+    """stored and current are the files of one worker in the dataset and in the new listing.
+
+    The innermost directory above a missing file that has any evidence decides about it.
+    """
+    stored_groups = _group_by_ancestor(stored)
+    new_groups = _group_by_ancestor(set(current) - set(successors.values()))
+    undecided, unrestored = set(stored) - successors.keys(), set[FileOrigin]()
+    for key in sorted(stored_groups, key=lambda key: -len(key[1].parts)):
+        files, new_files = sort_by_age(stored_groups[key]), new_groups.get(key, [])
+        if remaining := {file: successors[file] for file in files if file in successors}:
+            unrestored |= undecided.intersection(_list_unproven(files, remaining, new_files))
+        elif _has_expired_file(files, new_files):
+            unrestored |= undecided.intersection(files)
+        else:
+            continue
+        undecided.difference_update(files)
+    return unrestored
+
+
+def sort_by_age(origins: Iterable[FileOrigin]) -> list[FileOrigin]:
+    by_name = sort_naturally(origins, lambda origin: origin.name)
+    return sorted(by_name, key=lambda origin: origin.modification_time)
+
+
+def _list_unproven(
+    files: list[FileOrigin], remaining: Successors, new_files: Sequence[FileOrigin]
+) -> list[FileOrigin]:
+    """Return the files without evidence of a removal. files and remaining are sorted by age.
+
+    A backup that has the newest remaining file had the older ones too. Newer ones were removed if
+    that file has its inode, or was compressed next to a file that has its inode.
+    """
+    *_, newest = remaining
+    intact = {file for file in remaining if file.inode_id == remaining[file].inode_id}
+    was_compressed, is_compressed = (
+        COMPRESSION_SUFFIX.search(file.name) for file in (newest, remaining[newest])
+    )
+    if newest in intact or (intact and is_compressed and not was_compressed):
+        return []
+    return _exclude_series_starts(files[files.index(newest) + 1 :], remaining, new_files)
+
+
+def _exclude_series_starts(
+    missing: list[FileOrigin], remaining: Successors, new_files: Sequence[FileOrigin]
+) -> list[FileOrigin]:
+    """A window that is written again has modification times in any order, so its numbers decide.
+
+    It has slid past a file if the rewritten files of its series, and a new one, have higher ones.
+    """
+    if any(
+        file.name != successor.name or file.modification_time == successor.modification_time
+        for file, successor in remaining.items()
+    ):
+        return missing
+    rewritten, added = _find_number_ranges(remaining), _find_number_ranges(new_files)
+    extended = {key for key in rewritten.keys() & added.keys() if added[key][1] > rewritten[key][1]}
+    new_names = {file.name for file in new_files}
+
+    def has_expired(file: FileOrigin) -> bool:
+        ranges = _find_number_ranges([file])
+        if file.name in new_names or extended.isdisjoint(ranges):
+            return False
+        series = max(ranges.keys() & rewritten.keys(), key=len)
+        return ranges[series][0] < rewritten[series][0]
+
+    return [file for file in missing if not has_expired(file)]
+
+
+def _find_number_ranges(
+    files: Iterable[FileOrigin],
+) -> dict[tuple[str | int, ...], tuple[list[int], list[int]]]:
+    """Return the lowest and highest numbers in the names of each series.
+
+    A series has the names with equal text and equal leading numbers.
+    """
+    groups = defaultdict[tuple[str | int, ...], list[list[int]]](list)
+    for file in files:
+        pattern, numbers = NUMBER.sub("0", file.name), list(map(int, NUMBER.findall(file.name)))
+        for count in range(len(numbers)):
+            groups[(pattern, *numbers[:count])].append(numbers)
+    return {series: (min(group), max(group)) for series, group in groups.items()}
+
+
+def _has_expired_file(files: Sequence[FileOrigin], new_files: Sequence[FileOrigin]) -> bool:
+    """Whether a new file is older than the whole last listing, as in a backup from before it."""
+    times = [file.modification_time for file in files if not file.is_lost]
+    return bool(times and new_files) and sort_by_age(new_files)[0].modification_time < min(times)
+
+
+def _group_by_ancestor(
+    origins: Iterable[FileOrigin],
+) -> dict[tuple[str, PurePosixPath], list[FileOrigin]]:
+    groups = defaultdict(list)
+    for origin in origins:
+        for directory in PurePosixPath(origin.name).parents:
+            groups[origin.mount_point, directory].append(origin)
+    return groups
