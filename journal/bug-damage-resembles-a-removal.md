@@ -4,7 +4,8 @@
 
 **Symptom.** `import --on-workers --replace` deletes stored rows whose file was cut to some of its rows, or was moved to another worker's
 disk and lost there before an import had listed it. So it does after a restore that keeps the directories and the marker, if a newer file
-exists and the restore kept the remaining files' inodes, or if a new file has the lost one's name.
+exists and the restore kept the remaining files' inodes, or if it brought back no listed file and reset the modification times.
+A file that an incomplete restore omits is also deleted if a newer one was restored or is intact.
 
 **Cause.** The disks then hold what they hold after the owner has shortened, removed or overwritten the file, and a replacement must delete those rows.
 

@@ -127,6 +127,20 @@ def test_replacement_keeps_a_concurrently_imported_file_of_its_directory(
     assert sorted(list_names(shared_client, unique_name)) == ["part-0", "part-1", "part-2"]
 
 
+@pytest.mark.parametrize("name", ["part-2.libsvm", "renamed.libsvm"])
+def test_replacement_keeps_a_returned_file_that_a_concurrent_import_skipped(
+    shared_client, paths, tmp_path, unique_name, name
+):
+    def import_returned_file():
+        assert shared_client.import_files(unique_name, hidden.rename(tmp_path / name)).skipped
+
+    shared_client.import_files(unique_name, tmp_path)
+    hidden = Path(paths[2]).rename(tmp_path / ".hidden")
+    with run_before(api.AddPartitions, import_returned_file):
+        shared_client.import_files(unique_name, tmp_path, replace=True)
+    assert sorted(list_names(shared_client, unique_name)) == ["part-0", "part-1", "part-2"]
+
+
 def test_keep_last_applies_to_the_result_of_a_concurrent_replacement(
     shared_client, run_command, paths, unique_name
 ):

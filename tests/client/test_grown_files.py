@@ -68,6 +68,8 @@ def test_file_that_grew_before_its_rotation(import_files, tmp_path):
         ("log.1", "log.2.gz"),
         ("log.9.gz", "log.10.gz"),
         ("log.svm", "log-2026-01-31.svm"),
+        ("web-01.svm", "web-01-2026-01-31.svm"),
+        ("web.svm", "web-2026-01-31T10-00-00.svm"),
         ("log.1.svm", "log.2.svm.gz"),
     ],
 )
@@ -119,6 +121,37 @@ def test_lagging_copy_does_not_replace_a_lost_file(disks):
     assert disks.import_files() == [700]
     write_lines(disks / "b/logs/log", 800)
     assert disks.import_files() == [800]
+
+
+# Each step has the row counts of all files by WORKER/NAME, and is followed by an import.
+MIRROR_HISTORIES = {
+    "unrotated_copy": [{"a/log": 600, "b/log": 600}, {"a/log.1": 600, "b/log": 600}],
+    "both_names": [{"a/log": 600, "b/log": 600}, {"a/log.1": 600, "b/log.1": 600, "b/log": 600}],
+    "both_names_after_growth": [
+        {"a/log": 600, "b/log": 600},
+        {"a/log.1": 900, "b/log.1": 900, "b/log": 600},
+    ],
+    "both_names_on_the_first_worker": [
+        {"a/log": 600, "b/log": 600},
+        {"a/log.1": 900, "b/log.1": 900, "a/log": 600},
+    ],
+    "removed_original": [{"a/log": 900}, {"a/log": 900, "b/log": 600}, {"b/log": 600}],
+    "failover": [{"a/log": 900}, {"a/log": 900, "b/log": 600}, {"b/log": 1000}],
+    "short_copy": [{"a/log": 900, "b/log": 2}, {"a/log": 900, "b/log": 900}],
+    "copy_rotated_first": [{"a/log": 900, "b/log.1": 600}],
+}
+
+
+@pytest.mark.parametrize("history", MIRROR_HISTORIES.values(), ids=MIRROR_HISTORIES)
+def test_mirrored_log_counts_once(disks, history):
+    for files in history:
+        for path in disks.directory.glob("[ab]/logs/*"):
+            path.unlink()
+        for name, row_count in files.items():
+            write_lines(disks / name.replace("/", "/logs/"), row_count)
+        row_counts = disks.import_files(replace=False)
+    expected = max(max(files.values()) for files in history)
+    assert row_counts == disks.import_files(replace=False) == [expected]
 
 
 def test_equal_first_row_on_another_worker_is_no_copy(disks):

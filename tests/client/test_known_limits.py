@@ -41,6 +41,24 @@ def test_file_that_is_moved_and_lost_between_imports_keeps_its_partition(disks):
 
 
 @mark_open_bug("unrecognized-copies-count-twice")
+def test_compressed_file_that_ended_within_a_line_is_superseded(disks):
+    content = write_lines(disks / "rows", 600).read_bytes()
+    (disks / "a/logs/log.gz").write_bytes(gzip.compress(content[:-3]))
+    disks.import_files()
+    write_lines(disks / "a/logs/log.gz", 1000)
+    assert disks.import_files(replace=False) == [1000]
+
+
+@mark_open_bug("unrecognized-copies-count-twice")
+def test_import_between_the_copy_and_the_truncation_of_a_rotation_counts_once(disks):
+    for name in ("log", "log.1"):
+        write_lines(disks / "a/logs" / name, 600)
+        disks.import_files()
+    write_rows(disks / "a/logs/log", 5)
+    assert disks.import_files(replace=False) == [5, 600]
+
+
+@mark_open_bug("unrecognized-copies-count-twice")
 def test_shorter_copy_of_a_removed_file_counts_once(disks):
     path = write_lines(disks / "a/logs/log", 1000)
     disks.import_files()

@@ -15,9 +15,13 @@ ROTATED = "log.{age}"
 LAYOUTS = ["hour-{hour}", "day={hour}/part-0", "{hour}/0/part", ROTATED]
 
 
+def remove_path(path):
+    shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
 def remove_contents(directory):
     for path in directory.iterdir():
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+        remove_path(path)
 
 
 class WindowModel:
@@ -39,7 +43,7 @@ class WindowModel:
 
     def remove_expired_files(self):
         for hour in sorted(self.paths)[:-WINDOW_SIZE]:
-            self.paths.pop(hour).unlink()
+            remove_path(self.logs / self.paths.pop(hour).relative_to(self.logs).parts[0])
 
     def compress_files(self, hours):
         for hour in hours:

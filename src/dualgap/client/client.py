@@ -34,6 +34,7 @@ from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.protocol import api
+from dualgap.protocol.duplicates import strip_compression
 from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, Version
 from dualgap.storage.placement import GetServerSet
 from dualgap.transport.calls import Reply, Request
@@ -116,25 +117,31 @@ class Client:
         listed_identities = set[str]()  # The partitions that are older than the last listing.
 
         async def require_current_listing(
-            sources: list[Source], deleted: Sequence[Partition]
+            listing: LocalFiles, deleted: Sequence[Partition]
         ) -> None:
-            if listed_identities.issuperset(part.identity for part in deleted):
+            """A concurrent import may have added a deleted partition, or skipped its file."""
+            if not deleted:
                 return
-            local_files = LocalFiles(options)
+            missing_names = {strip_compression(part.name) for part in deleted}
+            missing_names -= {strip_compression(item.name) for item in listing.descriptions}
+            has_new_partition = not listed_identities.issuperset(part.identity for part in deleted)
+            digests = {part.identity.partition("-")[0] for part in deleted}
             try:
-                await local_files.describe_files(paths)
-            finally:
-                await local_files.close()
-            if local_files.descriptions != [source.description for source in sources]:
-                raise StaleListingError
-            listed_identities.update(part.identity for part in deleted)
+                changed = await listing.describe_changed_files(paths)
+            except InvalidInputError as error:  # A file is being written or removed.
+                raise StaleListingError from error
+            for item in changed:
+                has_returned = (
+                    item.content_digest in digests or strip_compression(item.name) in missing_names
+                )
+                if has_new_partition or has_returned:
+                    raise StaleListingError
 
-        def run_import(sources: list[Source], volumes: WorkerVolumes | None = None) -> ImportResult:
-            nonlocal read_options
-            if inherited_options := self._inherit_hashing_version(options, sources):
-                read_options = inherited_options
-                raise SpecificationChangedError
-
+        def run_import(
+            sources: list[Source],
+            volumes: WorkerVolumes | None = None,
+            listing: LocalFiles | None = None,
+        ) -> ImportResult:
             def validate_specification(current: FeatureSpecification | None) -> None:
                 is_shared = all(item.description.specification == current for item in sources)
                 assumed = options.dataset_specification
@@ -152,7 +159,7 @@ class Client:
                     read_options.max_invalid_rows,
                     validate_specification,
                     volumes,
-                    partial(require_current_listing, sources) if replace and not volumes else None,
+                    partial(require_current_listing, listing) if replace and listing else None,
                 )
             )
 
@@ -166,8 +173,8 @@ class Client:
 
                     opening = open_worker_files(self._connection, dataset, paths, options)
                     return run_import(*self._run_coroutine(opening))
-                with self._open_local_files(paths, options) as sources:
-                    return run_import(sources)
+                with self._open_local_files(paths, options) as (sources, listing):
+                    return run_import(sources, listing=listing)
         raise SpecificationChangedError(
             f"other commands changed dataset {dataset!r} {MAX_SPECIFICATION_CHANGE_COUNT} times "
             "during the import"
@@ -243,7 +250,7 @@ class Client:
         read_options = self._add_specification(
             read_options, datasets, options.model if options.warm_start else None
         )
-        with self._open_local_files(list_locations(files), read_options) as sources:
+        with self._open_local_files(list_locations(files), read_options) as (sources, _):
             if not (inherited_options := self._inherit_hashing_version(read_options, sources)):
                 return self._run_coroutine(
                     submit_with_sources(
@@ -413,10 +420,10 @@ class Client:
     @contextmanager
     def _open_local_files(
         self, paths: Sequence[AnyLocation], options: ReadOptions
-    ) -> Iterator[list[Source]]:
+    ) -> Iterator[tuple[list[Source], LocalFiles]]:
         local_files = LocalFiles(options)
         try:
             self._run_coroutine(local_files.describe_files(paths))
-            yield local_files.create_sources(self._connection.blobs)
+            yield local_files.create_sources(self._connection.blobs), local_files
         finally:
             self._loop.run_coroutine(local_files.close())

@@ -1,65 +1,29 @@
 """Selects the partitions that may be the first rows of a file, which its parser then compares."""
 
-import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import PurePosixPath
 
 from msgspec.structs import replace
 
 from dualgap.client.import_changes import Source
+from dualgap.client.rotated_names import RotationIndex
 from dualgap.client.worker_volumes import WorkerVolumes
-from dualgap.protocol.duplicates import COMPRESSION_SUFFIX
 from dualgap.protocol.file_origins import list_origin_workers
 from dualgap.protocol.import_planning import PartitionPlan, RowPrefix
 from dualgap.protocol.records import Dataset, Partition
-
-# As in log.1 and log.1.csv. Each rotation increments it.
-ROTATION_INDEX = re.compile(r"\.(0|[1-9]\d{0,2})(?=(\.[A-Za-z]\w*)?$)")
-# As in log-2026-01-31.csv.
-NUMBERS_BEFORE_EXTENSION = re.compile(r"([._-]\d+)+(?=\.[A-Za-z]\w*$)")
-
-
-class _RotationIndex:
-    """Finds the paths that a file may have had before it was rotated or compressed."""
-
-    def __init__(self, paths: Iterable[tuple[int, str]]) -> None:
-        self._entries = defaultdict[str, list[tuple[int, PurePosixPath, int]]](list)
-        for index, name in paths:
-            path = PurePosixPath(name)
-            stem = COMPRESSION_SUFFIX.sub("", path.name)
-            self._entries[stem].append((index, path, 0))
-            if match := ROTATION_INDEX.search(stem):
-                self._entries[ROTATION_INDEX.sub("", stem)].append((index, path, int(match[1]) + 1))
-
-    def find_former_names(self, name: str) -> Iterator[tuple[int, str]]:
-        """Yield the index and the file name of each such path."""
-        path = PurePosixPath(name)
-        stem, directories = COMPRESSION_SUFFIX.sub("", path.name), _list_directories(path)
-        rotation = int(match[1]) if (match := ROTATION_INDEX.search(stem)) else 0
-        stems = {stem[: suffix.start()] for suffix in re.finditer(r"[._-]|$", stem)}
-        stems |= {ROTATION_INDEX.sub("", stem), NUMBERS_BEFORE_EXTENSION.sub("", stem)}
-        for key in sorted(stems, key=lambda key: (len(key), key)):
-            for index, former, min_rotation in self._entries.get(key, ()):
-                if rotation >= min_rotation and all(
-                    map(str.__eq__, directories, _list_directories(former))
-                ):
-                    yield index, former.name
 
 
 def add_prefixes(
     plans: Mapping[int, PartitionPlan],
     sources: Sequence[Source],
+    known: Mapping[int, Partition],
     dataset: Dataset,
     volumes: WorkerVolumes | None,
 ) -> dict[int, PartitionPlan]:
     """Add to each plan the partitions that its file may have had before it grew."""
-    stored = [part for part in dataset.partitions if part.summary.row_count]
-    names = _RotationIndex(
-        (index, name)
-        for index, part in enumerate(stored)
-        for name in {part.name, *(item.name for item in dataset.origins.get(part.identity, ()))}
-    )
+    stored, names = dataset.partitions, _index_stored_names(dataset)
+    owners = {part.identity: sources[index] for index, part in known.items()}
 
     def list_prefixes(source: Source) -> tuple[RowPrefix, ...]:
         workers = set(list_origin_workers(source.origins))
@@ -69,7 +33,9 @@ def add_prefixes(
             part = stored[index]
             # The workers of a file that has grown omit those with a lagging copy.
             if part.predecessors or not (part.workers and other_workers.issuperset(part.workers)):
-                prefixes.append(_create_prefix(part, file_name))
+                owner = owners.get(part.identity)
+                is_rotated = owner and source.has_replaced(owner, part)
+                prefixes.append(_create_prefix(part, "" if is_rotated else file_name))
         return tuple(prefixes)
 
     return {
@@ -79,7 +45,10 @@ def add_prefixes(
 
 
 def list_copy_prefixes(
-    sources: Sequence[Source], known: Mapping[int, Partition], written: Mapping[int, Partition]
+    sources: Sequence[Source],
+    known: Mapping[int, Partition],
+    written: Mapping[int, Partition],
+    dataset: Dataset,
 ) -> dict[int, tuple[RowPrefix, ...]]:
     """Return, by source index, the files of other workers that may be its lagging copies.
 
@@ -95,37 +64,66 @@ def list_copy_prefixes(
     for index in partitions:
         description = sources[index].description
         groups[description.head_digest].append((index, description.name))
-    names = {head_digest: _RotationIndex(paths) for head_digest, paths in groups.items()}
+    names = {head_digest: RotationIndex(paths) for head_digest, paths in groups.items()}
 
-    def find_prefixes(source: Source, part: Partition, is_known: bool) -> Iterator[RowPrefix]:
-        for head_digest in sorted(names.keys() & {source.description.head_digest, ""}):
-            if not (head_digest or part.predecessors):
-                continue
-            for index, file_name in names[head_digest].find_former_names(source.description.name):
-                copy = partitions[index]
-                complete_row_count = copy.summary.row_count - bool(copy.unterminated_byte_count)
+    copies = defaultdict[int, dict[int, str]](dict)
+    for index, part in partitions.items():
+        description = sources[index].description
+        for head_digest in sorted(names.keys() & {description.head_digest, ""}):
+            if head_digest or part.predecessors:
+                for other, file_name in names[head_digest].find_former_names(description.name):
+                    copies[index][other] = file_name
+                    if head_digest:  # The lagging copy may have been rotated first.
+                        copies[other][index] = PurePosixPath(description.name).name
+    stored_names = _index_stored_names(dataset)
+    owned = {part.identity for part in known.values()}
+
+    def find_current_copies(index: int, part: Partition) -> Iterator[RowPrefix]:
+        for other, file_name in copies[index].items():
+            copy = partitions[other]
+            complete_row_count = copy.summary.row_count - bool(copy.unterminated_byte_count)
+            if (
+                complete_row_count < part.summary.row_count
+                and not (index in known and other in known)
+                and copy.identity not in part.predecessors
+                and not sources[index].shares_machine(sources[other])
+            ):
+                yield _create_prefix(copy, file_name)
+
+    def find_former_copies(index: int, part: Partition) -> Iterator[RowPrefix]:
+        """Yield the partitions of copies that may have caught up with the stored part."""
+        if new_workers := set(list_origin_workers(sources[index].origins)) - set(
+            part.workers or ()
+        ):
+            former_names = stored_names.find_former_names(sources[index].description.name)
+            for other, file_name in dict(former_names).items():
+                copy = dataset.partitions[other]
                 if (
-                    complete_row_count < part.summary.row_count
-                    and not (is_known and index in known)
-                    and copy.identity not in part.predecessors
-                    and not source.shares_machine(sources[index])
+                    copy.identity not in owned
+                    and copy.summary.row_count < part.summary.row_count
+                    and new_workers.intersection(copy.workers or ())
                 ):
                     yield _create_prefix(copy, file_name)
 
     return {
         index: prefixes
         for index, part in partitions.items()
-        if (prefixes := tuple(find_prefixes(sources[index], part, index in known)))
+        if (prefixes := (*find_current_copies(index, part), *find_former_copies(index, part)))
     }
 
 
+def _index_stored_names(dataset: Dataset) -> RotationIndex:
+    return RotationIndex(
+        (index, name)
+        for index, part in enumerate(dataset.partitions)
+        if part.summary.row_count
+        for name in {part.name, *(item.name for item in dataset.origins.get(part.identity, ()))}
+    )
+
+
 def _create_prefix(part: Partition, file_name: str) -> RowPrefix:
+    """With an empty file_name, the parser does not check whether the former file still exists."""
     digest = part.rows_identity.partition("-")[0]
     return RowPrefix(
         part.identity, part.summary.row_count, digest, part.unterminated_byte_count, file_name
     )
-
-
-def _list_directories(path: PurePosixPath) -> list[str]:
-    """Return the innermost first, because a path may be relative to any of the others."""
-    return [part for part in reversed(path.parts[:-1]) if part != ".."]

@@ -3,19 +3,20 @@
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
+from posixpath import dirname
 
 from msgspec.structs import replace
 
+from dualgap.client.rotated_names import RotationIndex
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.protocol.duplicates import (
-    COMPRESSION_SUFFIX,
     get_rows_digest,
     list_identities,
     number_copies,
     remove_duplicates,
     require_same_sampling_rate,
 )
-from dualgap.protocol.file_origins import FileOrigin, PartitionOrigins
+from dualgap.protocol.file_origins import FileOrigin, PartitionOrigins, list_origin_workers
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription
 from dualgap.protocol.records import Dataset, Partition
 
@@ -39,6 +40,11 @@ class Source:
     def shares_machine(self, other: "Source") -> bool:
         """Whether the client or one worker has both files, which are therefore no copies."""
         return not self.origins or bool(self.collect_workers() & other.collect_workers())
+
+    def has_replaced(self, other: "Source", stored: Partition) -> bool:
+        """Whether a worker that had the file of stored now has this one, and lacks other."""
+        workers = self.collect_workers() - other.collect_workers()
+        return bool(list_origin_workers(other.origins) and workers & set(stored.workers or ()))
 
 
 @dataclass(frozen=True)
@@ -87,7 +93,7 @@ def plan_changes(
     lagging_copies has the identities of those among them that are the first rows of a source.
     """
     source_partitions = {**known, **written}
-    originals = _find_originals(sources, source_partitions)
+    originals = _find_originals(sources, source_partitions, known, dataset.origins)
     indices = [index for index in written if originals[index] == index]
     numbered = number_copies((written[index] for index in indices), known.values())
     stored = dataset.partitions
@@ -111,16 +117,18 @@ def plan_changes(
     omitted = {part.identity for part in deleted}
     aliases = {source_partitions[index].identity: part for index, part in source_holders.items()}
     find_superseded = _create_predecessor_resolver(stored, sources, source_holders)
+    stored_identities = {part.identity for part in stored}
     grown: dict[str, Partition] = {}
     for index, holder in sorted(source_holders.items(), key=lambda item: item[1].summary.row_count):
         matches = written[index].predecessors if index in written else ()
         predecessors = [
             *filter(None, (find_superseded(sources[index], holders[key]) for key in matches)),
-            *(aliases[key] for key in lagging_copies.get(index, ())),
+            *(aliases.get(key) or holders[key] for key in lagging_copies.get(index, ())),
         ]
         if matches or predecessors:
+            confirmed = holder.predecessors if holder.identity in stored_identities else ()
             grown[holder.identity] = _inherit_predecessors(
-                grown.get(holder.identity) or replace(holder, predecessors=()),
+                grown.get(holder.identity) or replace(holder, predecessors=confirmed),
                 [grown.get(part.identity, part) for part in predecessors],
             )
     new = tuple(grown.get(part.identity, part) for part in new)
@@ -136,7 +144,7 @@ def plan_changes(
     skipped = seen.keys() - omitted
     result = ImportResult(
         tuple(part for part in new if part.identity not in omitted),
-        tuple(part for part in stored if part.identity in skipped),
+        tuple(grown.get(part.identity, part) for part in stored if part.identity in skipped),
         tuple(part for part in stored if part.identity not in skipped),
         tuple(part for part in stored if part.identity in omitted),
     )
@@ -144,18 +152,42 @@ def plan_changes(
 
 
 def _find_originals(
-    sources: Sequence[Source], partitions: Mapping[int, Partition]
+    sources: Sequence[Source],
+    partitions: Mapping[int, Partition],
+    known: Mapping[int, Partition],
+    origins: PartitionOrigins,
 ) -> dict[int, int]:
-    """Map each source to the first of its copies, which workers may have compressed separately."""
-    originals = {}
-    groups = defaultdict[tuple[str, str], dict[int, set[str]]](dict)
+    """Map each source to the first of its copies, which workers compress and rotate separately."""
+    groups, related = defaultdict(list), defaultdict[int, set[int]](set)
     for index, part in partitions.items():
-        workers = sources[index].collect_workers()
-        name = COMPRESSION_SUFFIX.sub("", sources[index].description.name)
-        group = groups[name, get_rows_digest(part)]
-        copies = (other for other in group if workers and workers.isdisjoint(group[other]))
+        if sources[index].origins:
+            groups[get_rows_digest(part)].append((index, sources[index].description.name))
+    for paths in groups.values():
+        names = RotationIndex(paths)
+        for index, name in paths:
+            for other, _ in names.find_former_names(name):
+                if dirname(name) == dirname(sources[other].description.name):
+                    related[index].add(other)
+                    related[other].add(index)
+    originals, copy_workers = {}, dict[int, set[str]]()
+
+    def is_copy(source: Source, original: int) -> bool:
+        first, stored = sources[original], known.get(original)
+        if source.collect_workers().isdisjoint(copy_workers[original]):
+            return True
+        if not stored:
+            return False
+        stored_names = {origin.name for origin in origins.get(stored.identity, ())}
+        return any(
+            former.description.name in stored_names and rotated.has_replaced(former, stored)
+            for former, rotated in ((first, source), (source, first))
+        )
+
+    for index in partitions:
+        candidates = sorted(related[index] & copy_workers.keys())
+        copies = (other for other in candidates if is_copy(sources[index], other))
         originals[index] = next(copies, index)
-        group.setdefault(originals[index], set()).update(workers)
+        copy_workers.setdefault(originals[index], set()).update(sources[index].collect_workers())
     return originals
 
 
@@ -164,8 +196,9 @@ def _create_predecessor_resolver(
 ) -> Callable[[Source, Partition], Partition | None]:
     """Return a function that selects the partition that a source with a stored prefix supersedes.
 
-    The partition of another file on its machine stays. Files with equal rows take their partitions
-    in order, so the source's own is then one with those rows that no file has taken.
+    The partition of another file on its machine stays, unless the source has replaced that file on
+    another worker. Files with equal rows take their partitions in order, so the source's own is
+    one with those rows that no file has taken.
     """
     owners = {part.identity: sources[index] for index, part in holders.items()}
     unowned = {get_rows_digest(part): part for part in stored if part.identity not in owners}
@@ -173,7 +206,8 @@ def _create_predecessor_resolver(
     def find_superseded(source: Source, prefix: Partition) -> Partition | None:
         owner = owners.get(prefix.identity)
         if owner and owner is not source and source.shares_machine(owner):
-            return unowned.get(get_rows_digest(prefix))
+            is_lagging = source.has_replaced(owner, prefix)
+            return unowned.get(get_rows_digest(prefix), prefix if is_lagging else None)
         return prefix
 
     return find_superseded

@@ -116,7 +116,10 @@ async def import_sources(
         record = await find_dataset(connection, dataset)
         validate_specification(record.specification if record else None)
         stored = _get_compatible_dataset(record, dataset, descriptions, not replaces_others)
-        plans = add_prefixes(plan_sources(lease, stored.partitions), sources, stored, volumes)
+        known = find_known_partitions(descriptions, stored.partitions, negative_sampling_rate)
+        plans = add_prefixes(
+            plan_sources(lease, stored.partitions), sources, known, stored, volumes
+        )
         keys = {index: (index, plan.prefixes) for index, plan in plans.items()}
         if indices := [index for index in plans if keys[index] not in cache]:
             writes = (sources[index].write_partition(plans[index]) for index in indices)
@@ -129,7 +132,6 @@ async def import_sources(
                 f"{invalid_count} rows are invalid, more than --max-invalid-rows "
                 f"{max_invalid_rows}; {worst.name} has {worst.invalid_row_count}"
             )
-        known = find_known_partitions(descriptions, stored.partitions, negative_sampling_rate)
         suspects = {
             index: part
             for index, part in known.items()
@@ -158,7 +160,7 @@ async def import_sources(
                 f"the files have no rows, so they cannot replace dataset {dataset!r}"
             )
         new = dict(zip(plans, written, strict=True))
-        comparisons = list_copy_prefixes(sources, known, new).items()
+        comparisons = list_copy_prefixes(sources, known, new, stored).items()
         if pending := [key for key in comparisons if key not in cache]:
             plans = plan_sources(lease, ())
             writes = (
@@ -196,6 +198,7 @@ async def import_sources(
         result = dataclasses.replace(result, skipped=skipped, restored=restored)
         kept = tuple(part.identity for part in (*result.skipped, *result.list_kept_partitions()))
         kept_identities = kept if replaces_others or result.deleted else None
+        unchanged = set(stored.partitions) - set(restored)
         # Also a request that adds nothing, which excludes a delayed deletion.
         return AddPartitions(
             dataset,
@@ -204,7 +207,7 @@ async def import_sources(
             lease.stamp,
             kept_identities,
             origins,
-            restored,
+            tuple(part for part in skipped if part not in unchanged),
         )
 
     await commit_with_lease(connection, plan_import)

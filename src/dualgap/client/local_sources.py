@@ -44,22 +44,33 @@ class LocalFiles:
         self._prefetches: dict[tuple[object, ...], asyncio.Task[list[Segment]]] = {}
 
     async def describe_files(self, paths: Sequence[AnyLocation]) -> None:
+        for file, description in await self._describe_new_files(paths):
+            self._files.append(file)
+            self.descriptions.append(description)
+        self.descriptions, self._options = unify_descriptions(self.descriptions, self._options)
+        byte_count = sum(file.byte_count for file in self._files)
+        self._bytes_per_core = max(1, byte_count / self._pool.process_count)
+
+    async def describe_changed_files(self, paths: Sequence[AnyLocation]) -> list[SourceDescription]:
+        """Return the files that were added or modified since describe_files."""
+        return [description for _, description in await self._describe_new_files(paths)]
+
+    async def _describe_new_files(
+        self, paths: Sequence[AnyLocation]
+    ) -> list[tuple[SourceFile, SourceDescription]]:
         pool = self._pool
         fork_server.start_process(next(map(parse_location, paths), None))
         locations = [os.fsencode(format_location(path)) for path in paths]
         (names,) = await pool.collect_replies(ListFiles(locations))
         batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
         thread_count = math.ceil(pool.process_count / max(1, len(names)))
+        listed = frozenset(self._files)
         requests = (
-            DescribeFiles(names[start : start + batch_size], self._options, thread_count)
+            DescribeFiles(names[start : start + batch_size], self._options, thread_count, listed)
             for start in range(0, len(names), batch_size)
         )
-        for batch in await gather_results(map(pool.collect_replies, requests)):
-            self._files += (file for file, _ in batch)
-            self.descriptions += (description for _, description in batch)
-        self.descriptions, self._options = unify_descriptions(self.descriptions, self._options)
-        byte_count = sum(file.byte_count for file in self._files)
-        self._bytes_per_core = max(1, byte_count / pool.process_count)
+        batches = await gather_results(map(pool.collect_replies, requests))
+        return [reply for batch in batches for reply in batch]
 
     def start_prefetch(self, expected_plans: Mapping[int, PartitionPlan]) -> None:
         """Parse the first files into memory until the first partition is written.

@@ -6,7 +6,7 @@ under any name (journal/bug-restore-evidence-depends-on-names.md).
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import PurePosixPath
 
 from dualgap.data.locations import sort_naturally

@@ -33,9 +33,12 @@ class ListFiles(Request[list[bytes]], frozen=True, tag=True):
 
 
 class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, tag=True):
+    """There is no reply for a file among skipped_files."""
+
     paths: list[bytes]
     options: ReadOptions
     thread_count: int
+    skipped_files: frozenset[SourceFile] = frozenset()
 
 
 class ParseResult(NamedTuple):

@@ -54,10 +54,11 @@ def _compute_replies(request: ListFiles | DescribeFiles | ParseFile) -> Iterator
         case ListFiles(paths):
             files = list_partition_files(list(map(os.fsdecode, paths)))
             yield [os.fsencode(format_location(file)) for file in files]
-        case DescribeFiles(paths, options, thread_count):
+        case DescribeFiles(paths, options, thread_count, skipped_files):
             for path in map(parse_location, map(os.fsdecode, paths)):
                 file = inspect_file(path, format_location(path))
-                yield file, describe_file(path, str(path), options, thread_count)
+                if file not in skipped_files:
+                    yield file, describe_file(path, str(path), options, thread_count)
         case ParseFile(file, options, plan, thread_count):
             yield from encode_file(parse_location(file.name), file, options, plan, thread_count)
 

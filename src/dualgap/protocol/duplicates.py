@@ -12,6 +12,10 @@ from dualgap.protocol.records import Partition
 COMPRESSION_SUFFIX = re.compile(r"\.(gz|bz2|xz|zstd?|lz4|zip)$")
 
 
+def strip_compression(name: str) -> str:
+    return COMPRESSION_SUFFIX.sub("", name)
+
+
 def list_identities(partition: Partition) -> list[str]:
     """Two partitions are duplicates if they share one of these."""
     identities = partition.identity, partition.rows_identity, partition.portable_identity
