@@ -86,7 +86,7 @@ def test_joined_table_sends_blocks_with_their_scales_and_retirement():
     first, *_, last = create_blocks("ab")
     content = msgpack.encode(table.get_encoded_blocks([0, 3]))
     assert msgpack.decode(content, type=list[Block]) == [
-        replace(first, weight_scale=2.0),
-        replace(last, weight_scale=0.5, is_retired=True),
+        replace(first, weight_scale=2.0, has_sampling_offset=True),
+        replace(last, weight_scale=0.5, is_retired=True, has_sampling_offset=True),
     ]
     assert table.get_current_table().partition_indices.tolist() == [0, 0]
