@@ -10,6 +10,6 @@ Found by an independent model tester of the solver.
 
 **Test.** `test_selection_resolves_penalties_with_the_weight_sum_of_the_job` in `tests/client/test_requested_objective.py`. The original
 reproduction samples a logistic job. Its `n` is now the stored weight sum (bug-negative-sampling-overpredicts.md), so its two penalties
-really are equal. The test uses the hinge loss and a half-life.
+really are equal. An independent model tester confirmed that. The test uses the hinge loss and a half-life.
 
 **Cost.** Two more merges of summaries when a selection is submitted.
