@@ -5,7 +5,6 @@ import contextlib
 import os
 import signal
 import subprocess
-import time
 
 import psutil
 
@@ -13,7 +12,7 @@ from dualgap.cluster.ports import PortReservations
 from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.errors import UnavailableError
 from dualgap.transport.tls import load_tls
-from tests.helpers import DUALGAP_COMMAND
+from tests.helpers import DUALGAP_COMMAND, wait_until
 
 
 async def retry_operation(operation, *arguments):
@@ -83,10 +82,12 @@ class EtcdCluster:
         """Stop the supervisor first: a child that it is forking can miss the group's SIGCONT."""
         supervisor = psutil.Process(self.processes[index].pid)
         supervisor.suspend()
-        while supervisor.status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE):
-            time.sleep(0.001)
-        os.killpg(supervisor.pid, signal.SIGSTOP)
         try:
+            wait_until(
+                lambda: supervisor.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE),
+                f"the supervisor with pid={supervisor.pid} to stop",
+            )
+            os.killpg(supervisor.pid, signal.SIGSTOP)
             yield
         finally:
             os.killpg(self.processes[index].pid, signal.SIGCONT)

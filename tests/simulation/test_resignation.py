@@ -88,3 +88,39 @@ def test_leader_remains_while_no_coordinator_reaches_a_worker():
         assert states[-1].root.epoch == epoch
 
     run_with_leader(run_test)
+
+
+@pytest.mark.parametrize(("role", "stopped_count"), [("worker", 2), ("server", 1)])
+def test_leader_resigns_if_its_calls_fail_after_other_nodes_stopped(role, stopped_count):
+    async def run_test(simulation, leader, follower):
+        blocked, *others = simulation.cluster.list_machines(role)
+        for machine in others[:stopped_count]:
+            machine.begin_outage(loses_power=False)
+        await asyncio.sleep(4)
+        block_calls(simulation, lambda *link: link == (leader.address, blocked.address))
+        if role == "worker":
+            await submit_job(simulation)
+        await asyncio.sleep(10)
+        assert simulation.cluster.list_leaders() == [follower]
+        for machine in others[:stopped_count]:
+            machine.end_outage()
+
+    run_with_leader(run_test)
+
+
+@pytest.mark.parametrize("role", ["metadata", "server"])
+def test_drained_leader_remains_until_its_successor_can_lead(role):
+    async def run_test(simulation, leader, follower):
+        states = simulation.history.states
+        epoch = states[-1].root.epoch
+        block_calls(
+            simulation, lambda source, target: source == follower.address and role in target
+        )
+        await simulation.client.send_change(api.DrainNode(leader.node_id, True))
+        await asyncio.sleep(20)
+        assert states[-1].root.epoch == epoch
+        simulation.cluster.bus.rules.clear()
+        await asyncio.sleep(15)
+        assert simulation.cluster.list_leaders() == [follower]
+
+    run_with_leader(run_test)

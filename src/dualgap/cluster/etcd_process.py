@@ -1,7 +1,9 @@
 """The settings, command line and process of one etcd member."""
 
+import asyncio
 import contextlib
 import functools
+import logging
 import os
 import re
 import shutil
@@ -18,9 +20,12 @@ from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.etcd_gateway import GATEWAY_HOST
 from dualgap.consensus.metadata import MAX_VOTER_COUNT, MIN_VOTER_COUNT
 from dualgap.errors import InvalidInputError
+from dualgap.tasks import TaskSet
 from dualgap.transport.addresses import format_address, parse_address
 from dualgap.transport.owner_proxy import run_owner_proxy
 from dualgap.transport.tls import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
+
+logger = logging.getLogger(__name__)
 
 # 3.4 is no longer maintained, and is accepted for existing clusters.
 SUPPORTED_MINOR_VERSIONS = range(4, 8)
@@ -29,6 +34,9 @@ _VERSION_ADVICE = "install etcd 3.5 to 3.7 (Debian: etcd-server)"
 READY_PORT_OFFSET = 50
 # etcd requires that the name of a Unix socket has the form HOST:PORT.
 CLIENT_SOCKET, PEER_SOCKET = "client:0", "peer:0"
+SOCKET_CHECK_INTERVAL = 1.0
+# etcd has this many checks to create its sockets, which it does before it reads its data.
+SOCKET_CREATION_CHECK_COUNT = 30
 
 
 @dataclass(frozen=True)
@@ -190,6 +198,21 @@ def _forward_ports(settings: EtcdSettings) -> Iterator[Path | None]:
         yield directory
 
 
+async def _monitor_sockets(directory: Path, process: subprocess.Popen[bytes]) -> None:
+    """Renew the sockets' timestamps for cleaners of $TMPDIR, and kill etcd if one is removed."""
+    remaining_check_count = SOCKET_CREATION_CHECK_COUNT
+    while remaining_check_count:
+        await asyncio.sleep(SOCKET_CHECK_INTERVAL)
+        try:
+            for path in directory, directory / CLIENT_SOCKET, directory / PEER_SOCKET:
+                os.utime(path)
+            remaining_check_count = 1
+        except OSError:
+            remaining_check_count -= 1
+    logger.warning("etcd_socket_missing directory=%s", directory)
+    process.kill()
+
+
 @contextlib.contextmanager
 def run_etcd(
     settings: EtcdSettings, existing_peer_urls: Sequence[str]
@@ -207,7 +230,10 @@ def run_etcd(
             env=_build_environment(),
             preexec_fn=functools.partial(kill_on_parent_exit, os.getpid()),
         ) as process,
+        TaskSet() as tasks,
     ):
+        if socket_directory is not None:
+            tasks.start_task(_monitor_sockets(socket_directory, process))
         try:
             yield process
         finally:

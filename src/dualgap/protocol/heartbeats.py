@@ -35,7 +35,7 @@ class GetIdentity(Request[NodeIdentity], frozen=True):
 
 
 class CountReachableNodes(Request[int], frozen=True):
-    """Ask a coordinator how many of nodes answer its calls."""
+    """Ask a coordinator how many of nodes answer its calls: 0 if it cannot read the lease."""
 
     nodes: tuple[NodeIdentity, ...]
 
