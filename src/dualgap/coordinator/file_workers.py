@@ -1,4 +1,4 @@
-"""Keeps the workers that an import must ask for files in the root, which outlasts the metadata."""
+"""Keeps the known nodes and the workers with files in the root, which outlasts the metadata."""
 
 from msgspec.structs import replace
 
@@ -12,10 +12,13 @@ class FileWorkers:
     def __init__(self, term: Term) -> None:
         self._term = term
         self._workers_by_dataset: dict[Digest, set[str]] = {}
-        term.registry.add_absent_workers(term.writer.root.file_workers)
+        root = term.writer.root
+        term.registry.add_absent_nodes("worker", root.file_workers, has_import_directory=True)
+        term.registry.add_absent_nodes("worker", root.workers)
+        term.registry.add_absent_nodes("coordinator", root.coordinators)
 
     async def commit_workers(self) -> None:
-        """Make root.file_workers the known workers that have an import directory.
+        """Update root.file_workers, root.workers and root.coordinators from the known nodes.
 
         An expired worker's drain ends, because a later worker at its address has its default id.
         """
@@ -26,7 +29,13 @@ class FileWorkers:
             node_ids = sorted(key for key in members if members[key].identity.has_import_directory)
             expired = expired_workers.union(root.file_workers) - members.keys()
             drained_nodes = tuple(key for key in root.drained_nodes if key not in expired)
-            updated = replace(root, file_workers=tuple(node_ids), drained_nodes=drained_nodes)
+            updated = replace(
+                root,
+                file_workers=tuple(node_ids),
+                drained_nodes=drained_nodes,
+                coordinators=self._term.registry.list_persistent_ids("coordinator"),
+                workers=self._term.registry.list_persistent_ids("worker"),
+            )
             return root if updated == root else updated
 
         writer = self._term.writer

@@ -39,11 +39,20 @@ class NodeRegistry:
     def list_known_nodes(self) -> dict[str, Member]:
         return self._registered | self._membership.members
 
-    def add_absent_workers(self, node_ids: Iterable[str]) -> None:
-        """List workers with an import directory, without an address if the metadata has none."""
+    def add_absent_nodes(
+        self, role: Role, node_ids: Iterable[str], has_import_directory: bool = False
+    ) -> None:
+        """List nodes that the root names, without an address if the metadata has none."""
         for node_id in node_ids:
-            node = NodeIdentity(node_id, "worker", "", "", "", has_import_directory=True)
+            node = NodeIdentity(
+                node_id, role, "", "", "", has_import_directory=has_import_directory
+            )
             self._registered.setdefault(node_id, Member(node, 0.0))
+
+    def list_persistent_ids(self, role: Role) -> tuple[str, ...]:
+        """Return the node ids that the root must hold, because etcd can lose registrations."""
+        nodes = self.list_known_nodes() if self._metadata.replica_count > 1 else {}
+        return tuple(sorted(key for key, node in nodes.items() if node.identity.role == role))
 
     def list_undrained_nodes(self, role: Role) -> list[NodeIdentity]:
         """Include the absent ones, which may return."""

@@ -273,7 +273,8 @@ class Root(msgspec.Struct, frozen=True):
     deleted_names has the hashes of recently deleted names. file_workers have an import directory.
 
     servers holds the node id, address and zone of each server that may have a referenced blob,
-    because a rollback of etcd can lose its registration. It is empty with SQLite.
+    because a rollback of etcd can lose its registration. coordinators and workers hold the node ids
+    of the other known nodes. All three are empty with SQLite.
     """
 
     record_version: ClassVar[int] = 2
@@ -294,6 +295,8 @@ class Root(msgspec.Struct, frozen=True):
     file_workers: tuple[str, ...] = ()
     leased_stamps: tuple[int, ...] = ()
     servers: tuple[tuple[str, str, str], ...] = ()
+    coordinators: tuple[str, ...] = ()
+    workers: tuple[str, ...] = ()
 
     @property
     def protected_stamps(self) -> ProtectedStamps:
