@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
+from dualgap.concurrency import Result, run_blocking
 from dualgap.coordinator.attempt_runner import AttemptRunner
 from dualgap.coordinator.job_planning import recompute_job_sums, restart_job
 from dualgap.coordinator.shard_pool import ShardPool
@@ -41,6 +42,7 @@ from dualgap.storage.records import EncodedRecord
 logger = logging.getLogger(__name__)
 
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 2.0
+MAX_INLINE_DENSE_COUNT = 64
 
 
 async def create_job_runner(term: Term, job: Job) -> "JobRunner":
@@ -122,10 +124,16 @@ class JobRunner:
             self.workers.scheduler.drop_blocks(self._retired_ids)
             self._retired_ids = range(0)
 
+    async def _run_algebra(self, function: Callable[..., Result], *arguments: object) -> Result:
+        """The factorizations of a large dense block can outlast the leader's lease."""
+        if self._problem.dense_count > MAX_INLINE_DENSE_COUNT:
+            return await run_blocking(function, *arguments)
+        return function(*arguments)
+
     async def _run_round(self, stamp: int, timer: PhaseTimer) -> None:
         """Run one attempt, which also evaluates its base. Commit it, or end the job at the base."""
         base = self.workers.manifest
-        parameters = plan_step(self._problem, base.solver)
+        parameters = await self._run_algebra(plan_step, self._problem, base.solver)
         is_last = base.round >= self.job.options.max_rounds
         attempt, bounds = None, None
         # A pass without steps takes half as long, and its update would be discarded.
@@ -216,8 +224,14 @@ class JobRunner:
                 attempt_id, shard, included, parameters.proximal, absent_share
             ),
         )
-        decision = decide_step(
-            self._problem, base.solver, parameters, reports, reductions, not pending_ids
+        decision = await self._run_algebra(
+            decide_step,
+            self._problem,
+            base.solver,
+            parameters,
+            reports,
+            reductions,
+            not pending_ids,
         )
         timer.end_phase("sum")
         timeout = self._timing.get_transfer_timeout()

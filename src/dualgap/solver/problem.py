@@ -47,6 +47,8 @@ _MIN_MAX_WEIGHT = 1e-30
 # Larger values slow a sparse column. To hold all such columns, the block grows to up to this many
 # products in a pass.
 _MAX_SPARSE_VALUE, _MAX_DENSE_PRODUCT_COUNT = 1024.0, 2**30
+# Up to this value, short rows certify sooner with sparse columns than with a block of cubic cost.
+_MAX_SHORT_ROW_VALUE = 2.0**17
 
 
 class Scales(msgspec.Struct, frozen=True):
@@ -144,6 +146,8 @@ def choose_dense_features(summary: RowSummary) -> tuple[int, ...]:
     capacity = min(MAX_LISTED_COLUMN_COUNT, max(_MIN_DENSE_CAPACITY, 2 * row_length))
     features, maxima = sorted(square_sums, key=square_sums.__getitem__), dict(summary.large_columns)
     affordable_count = math.isqrt(_MAX_DENSE_PRODUCT_COUNT // max(1, summary.row_count))
+    if summary.max_absolute_value <= _MAX_SHORT_ROW_VALUE:
+        affordable_count = 0
     max_capacity = min(MAX_LARGE_COLUMN_COUNT, max(capacity, 2 * row_length, affordable_count))
     is_required = [maxima.get(feature, 0) > _MAX_SPARSE_VALUE for feature in features]
     has_too_many = (
