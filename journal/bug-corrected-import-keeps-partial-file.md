@@ -20,3 +20,6 @@ import with the larger bound.
 **Second fix.** A partition of f43e12c whose rows use the last feature does not show that it had a bound. Its file is now
 parsed again in each import without `--features`, if it had invalid rows. If that parse exceeds `--max-invalid-rows`, the
 file is skipped as before. The test is `test_omitted_feature_count_does_not_keep_a_partial_file`.
+
+**Remaining.** A file that is skipped in that way still lacks its rows above the old bound. The last test of
+`tests/client/test_undetected_option_changes.py` is a strict xfail for it.

@@ -16,3 +16,5 @@ if the pass shows at most twice the constant model's objective. Any other job sw
 
 **Remaining.** Another job can publish one model above the limit. If workers were interrupted, the decision rests on the rows that they
 reached. `--method cocoa+` publishes every model. Withholding in all jobs would delay every version by a round.
+`tests/client/test_published_objectives.py` has a strict xfail for each method: squared loss on 500 rows and 1,000 correlated columns.
+With the default method, its second version has 12 times the constant model's objective.

@@ -13,3 +13,6 @@ recognized.
 **Tests.** `test_outage_has_exit_status_4`.
 
 **Cost.** None.
+
+**Remaining.** An outage of GCS or Azure still exits with 2. `tests/data/test_object_store_outages.py` has a strict xfail for
+each, with a mock endpoint that answers with HTTP status 503.

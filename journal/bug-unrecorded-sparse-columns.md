@@ -20,3 +20,4 @@ timed. `SourceDescription` has the optional field `column_choice`.
 **Limit.** With more than 8 numeric columns, only the 64 most similar choices are tried. An omitted
 `--label-column` or `--ignore-columns` cannot be noticed for a new file, because nothing records the old
 choice.
+The first three tests of `tests/client/test_undetected_option_changes.py` are strict xfails for these limits.
