@@ -142,6 +142,11 @@ class Client:
             volumes: WorkerVolumes | None = None,
             listing: LocalFiles | None = None,
         ) -> ImportResult:
+            nonlocal read_options
+            if inherited_options := self._inherit_hashing_version(options, sources):
+                read_options = inherited_options
+                raise SpecificationChangedError
+
             def validate_specification(current: FeatureSpecification | None) -> None:
                 is_shared = all(item.description.specification == current for item in sources)
                 assumed = options.dataset_specification
@@ -250,7 +255,8 @@ class Client:
         read_options = self._add_specification(
             read_options, datasets, options.model if options.warm_start else None
         )
-        with self._open_local_files(list_locations(files), read_options) as (sources, _):
+        files = list_locations(files)
+        with self._open_local_files(files, read_options) as (sources, _):
             if not (inherited_options := self._inherit_hashing_version(read_options, sources)):
                 return self._run_coroutine(
                     submit_with_sources(

@@ -26,7 +26,7 @@ from dualgap.consensus.root_record import (
 )
 from dualgap.consensus.root_register import read_root_record
 from dualgap.consensus.witness_client import PEEK_TIMEOUT, WitnessClient, describe_absent_witness
-from dualgap.errors import ConflictError, UnavailableError
+from dualgap.errors import ConflictError, MissingBlobError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.disk import Disk
 from dualgap.tasks import Batcher
@@ -61,6 +61,7 @@ class WitnessService:
         self._node_id = node_id
         self._file = MarkFile(disk)
         self._metadata = metadata
+        self._blobs = blobs
         self._client = WitnessClient(blobs)
         self._state = WitnessState()
         self._is_vote = True
@@ -204,7 +205,12 @@ class WitnessService:
         if len(outgoing) >= count_majority(record.outgoing_witnesses):
             return None  # They vote on record too.
         if record.cluster_id and not marks:
-            raise UnavailableError("no known server has a mark: start the servers that have data")
+            try:  # Servers that still have the root have lost only their marks.
+                await self._blobs.get_blob(record.pointer.digest or "", PEEK_TIMEOUT)
+            except (MissingBlobError, UnavailableError) as error:
+                raise UnavailableError(
+                    "no known server has a mark: start the servers that have data"
+                ) from error
         if not any(mark.is_beyond(record) for mark in marks.values()):
             return None
         head = chain.select_current_record()
