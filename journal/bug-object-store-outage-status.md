@@ -6,13 +6,11 @@
 
 **Cause.** Every `OSError` of a reader became `InvalidInputError`.
 
-**Fix.** Connection failures, throttling and server errors of S3 raise `UnavailableError`. Refusals and untrusted
-certificates keep status 2. pyarrow gives the kind only as text, and the texts of other object stores are not
-recognized.
+**Fix.** Connection failures, throttling and server errors of S3, Google Cloud Storage and Azure raise
+`UnavailableError`. Refusals and untrusted certificates have status 2; for GCS, the latter had been an uncaught
+`ArrowException`. pyarrow gives the kind only as text.
 
-**Tests.** `test_outage_has_exit_status_4`.
+**Tests.** `test_outage_has_exit_status_4` and `tests/data/test_object_store_outages.py`, with mock endpoints and closed
+ports. No real service was tried. Azure's texts for a broken download were taken from the library and not provoked.
 
 **Cost.** None.
-
-**Remaining.** An outage of GCS or Azure still exits with 2. `tests/data/test_object_store_outages.py` has a strict xfail for
-each, with a mock endpoint that answers with HTTP status 503.

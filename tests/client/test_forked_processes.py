@@ -9,6 +9,7 @@ from tests.client.problems import create_problem
 
 PROLOGUE = """
 import ctypes, os, signal, sys, threading, time
+from unittest import mock
 from dualgap import Client, ModelReader
 from dualgap.errors import DualgapError
 from dualgap.data.parallel import run_in_order
@@ -22,6 +23,16 @@ def fork_without_handlers():
     # The child would deadlock if another thread were waiting for the GIL.
     time.sleep(1)
     return ctypes.PyDLL(None).fork()
+
+def block_thread(*_):
+    is_blocked.set()
+    time.sleep(3600)
+
+def start_blocked_thread(target):
+    threading.Thread(target=target, daemon=True).start()
+    is_blocked.wait()
+
+is_blocked = threading.Event()
 """
 
 
@@ -103,7 +114,6 @@ has_started.wait()
 
 def test_child_of_a_native_fork_does_not_stop_the_shared_cluster():
     program = """
-from unittest import mock
 from dualgap.client import temporary_cluster
 
 cluster = mock.Mock(stop=lambda: print("stopped"))
@@ -113,3 +123,48 @@ with temporary_cluster.SharedCluster().acquire_cluster(1):
 continue_in_child(fork_without_handlers)
 """
     assert run_program(program) == "started"
+
+
+@pytest.mark.parametrize("fork", ["os.fork", "fork_without_handlers"])
+def test_client_closes_in_a_child_that_was_forked_during_a_call(shared_cluster, fork):
+    program = f"""
+with Client(sys.argv[1]) as client:
+    with mock.patch("asyncio.run_coroutine_threadsafe", block_thread):
+        start_blocked_thread(client.get_status)
+    continue_in_child({fork})
+    try:
+        client.get_status()
+    except DualgapError as error:
+        print(error)
+"""
+    assert "before a fork" in run_program(program, shared_cluster.urls[0])
+
+
+@pytest.mark.parametrize("fork", ["os.fork", "fork_without_handlers"])
+def test_child_imports_after_a_fork_during_an_import(shared_cluster, tmp_path, unique_name, fork):
+    program = f"""
+def import_file():
+    with Client(sys.argv[1]) as client:
+        print(len(client.import_files(*sys.argv[2:]).added))
+
+with mock.patch("socket.send_fds", block_thread):
+    start_blocked_thread(import_file)
+continue_in_child({fork})
+import_file()
+"""
+    (path := tmp_path / "rows.svm").write_text("1 0:1\n")
+    assert run_program(program, shared_cluster.urls[0], unique_name, str(path)) == "1"
+
+
+@pytest.mark.parametrize("fork", ["os.fork", "fork_without_handlers"])
+def test_child_computes_a_property_that_another_thread_was_computing(fork):
+    program = f"""
+from dualgap.data.model_file import Model
+
+model = Model([0, 1], 0, None)
+with mock.patch("numpy.count_nonzero", block_thread):
+    start_blocked_thread(lambda: model.weight_density)
+continue_in_child({fork})
+print(model.weight_density)
+"""
+    assert run_program(program) == "0.5"

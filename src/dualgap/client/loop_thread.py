@@ -34,7 +34,7 @@ class LoopThread:
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         """Thread-safe. A KeyboardInterrupt in the caller cancels the coroutine."""
-        with self._lock:
+        with self._get_lock():
             if not self._is_running():
                 coroutine.close()
                 raise DualgapError("the client is closed, or was created before a fork")
@@ -50,7 +50,7 @@ class LoopThread:
                 self._futures.remove(future)
 
     def close(self) -> None:
-        with self._lock:
+        with self._get_lock():
             if not self._is_running():
                 return
             self._is_closed = True
@@ -58,6 +58,10 @@ class LoopThread:
                 future.cancel()
             self._loop.call_soon_threadsafe(self._stop_event.set)
         self._thread.join()
+
+    def _get_lock(self) -> threading.Lock:
+        """A forked child may have inherited the lock from a thread that it does not have."""
+        return self._lock if self._process_id == os.getpid() else threading.Lock()
 
     def _is_running(self) -> bool:
         """After a fork from C, is_alive still reports the threads of the parent."""

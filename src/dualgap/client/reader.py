@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from dualgap.client.connection import DEFAULT_RETRY_TIMEOUT, Connection
 from dualgap.client.downloads import download_model
 from dualgap.client.loop_thread import LoopThread
+from dualgap.data.caching import cache_property
 from dualgap.data.model_file import Model
 from dualgap.errors import ConflictError, DualgapError, InvalidInputError
 from dualgap.protocol.api import GetVersion
@@ -143,7 +144,7 @@ class ModelReader:
         """Like predict_table for one row of raw cells, in microseconds."""
         return self._row_scorer(row, self.model)
 
-    @functools.cached_property
+    @cache_property
     def _row_scorer(self) -> Callable[[Mapping[Any, Any], Model], float]:
         from dualgap.data.row_scoring import predict_row
 

@@ -23,7 +23,8 @@ class ForkServer:
     """
 
     def __init__(self) -> None:
-        self._lock = threading.RLock()
+        self._locks: dict[int, threading.RLock] = {}
+        self._parent_process_id = 0
         self._control: socket.socket | None = None
         self._process: ChildProcess | None = None
         self._environment: dict[str, str] = {}
@@ -33,9 +34,10 @@ class ForkServer:
 
         A new server also loads the reader for the format of sample_path.
         """
-        with self._lock:
+        with self._get_lock():
             if self._control and self._process and _is_closed_by_peer(self._control):
-                self._process.wait()
+                if self._parent_process_id == os.getpid():
+                    self._process.wait()
                 self._control.close()
                 self._control = None
             if self._control and self._environment != dict(os.environ):
@@ -50,17 +52,21 @@ class ForkServer:
                     self._process = start_module(
                         "dualgap.cluster.parser_process", arguments, streams
                     )
-                self._control = control
+                self._control, self._parent_process_id = control, os.getpid()
                 atexit.register(control.close)
             return self._control
 
     def fork_parser(self) -> socket.socket:
         connection, remote = socket.socketpair()
         connection.setblocking(False)
-        with remote, self._lock:
+        with remote, self._get_lock():
             remote.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
             socket.send_fds(self.start_process(), [b"\0"], [remote.fileno()])
         return connection
+
+    def _get_lock(self) -> "threading.RLock":
+        """Each process has its own, because an inherited lock may never be released."""
+        return self._locks.setdefault(os.getpid(), threading.RLock())
 
 
 def _is_closed_by_peer(control: socket.socket) -> bool:

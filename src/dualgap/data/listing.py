@@ -28,11 +28,14 @@ TABLE_LOGS = {
     "_spark_metadata": "Spark Structured Streaming",
     "metadata": "Apache Iceberg",
 }
-# pyarrow reports the kind of an S3 error only as text. curl's codes 60 and 77 are untrusted
+# pyarrow reports the kind of an error only as text. curl's codes 60 and 77 are untrusted
 # certificates and unreadable authorities, which a retry does not repair.
 _OUTAGE_PATTERN = re.compile(
     r"AWS Error (NETWORK_CONNECTION(?!.*curlCode: (60|77),)|SERVICE_UNAVAILABLE|INTERNAL_FAILURE"
     r"|SLOW_DOWN|THROTTLING|REQUEST_TIMEOUT|UNKNOWN \(HTTP status (429|50[0234])\))"
+    r"|google::cloud::Status\((UNAVAILABLE|INTERNAL|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED):"
+    r"|Azure Error: \[\w*\] (408|429|50[0234]|Fail to get a new connection(?!.*\. .*SSL.* cert)"
+    r"|Error while (sending|reading|polling)|Timeout waiting|Connection (was )?closed)"
 )
 
 
@@ -142,3 +145,8 @@ def translate_errors(path: Location) -> Iterator[None]:
         zlib.error,
     ) as error:
         raise InvalidInputError(f"{path}: cannot decode: {error}") from error
+    except Exception as error:
+        if type(error).__name__ != "ArrowException":  # pyarrow is slow to import.
+            raise
+        # GCS reports an untrusted certificate with this base class.
+        raise InvalidInputError(f"{path}: cannot read: {error}") from error

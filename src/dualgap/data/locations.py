@@ -12,6 +12,7 @@ from pathlib import Path, PurePosixPath
 from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import quote, unquote, urlsplit
 
+from dualgap.data.caching import cache_property
 from dualgap.errors import InvalidInputError
 
 Item = TypeVar("Item")
@@ -111,12 +112,12 @@ class RemotePath:
         file_system, path = self._locate()
         return file_system.open_input_file(path)
 
-    @functools.cached_property
+    @cache_property
     def _info(self) -> Any:
         file_system, path = self._locate()
         return self.listed_info or file_system.get_file_info(path)
 
-    @functools.cached_property
+    @cache_property
     def _is_directory_marker(self) -> bool:
         """Some writers create an empty object with the name of each prefix."""
         return bool(self._info.is_file) and not self._info.size and self.is_also_prefix()

@@ -1,6 +1,5 @@
 """model.npz, which docs/model-file.md describes."""
 
-import functools
 import io
 import math
 from dataclasses import dataclass
@@ -11,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.caching import cache_property
 from dualgap.data.objective import Objective
 from dualgap.data.output_files import open_output
 from dualgap.data.rows import Rows, compute_margins
@@ -68,12 +68,12 @@ class Model:
         """Return the positive class's probabilities for the logistic loss, else the margins."""
         return compute_sigmoid(margins) if self.metadata.objective.loss == "logistic" else margins
 
-    @functools.cached_property
+    @cache_property
     def weight_density(self) -> float:
         """The fraction of the weights that are not 0."""
         return int(np.count_nonzero(self.weights)) / max(1, len(self.weights))
 
-    @functools.cached_property
+    @cache_property
     def penalty(self) -> float:
         """The penalty term of the objective."""
         objective = self.metadata.objective

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from dualgap.data.caching import cache_property
 from dualgap.data.formats.kinds import ColumnKind, infer_text_kind
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import quote_text
@@ -55,7 +56,7 @@ class TableSchema:
         kinds = [*self.kinds, *(infer_text_kind([text]) for text in constants.values())]
         return TableSchema([*self.names, *constants], kinds, self.has_header, constants)
 
-    @functools.cached_property
+    @cache_property
     def positions(self) -> dict[str, int]:
         """Maps each name, and each position that is not also a name, to a position."""
         by_position = {str(position): position for position in range(len(self.names))}

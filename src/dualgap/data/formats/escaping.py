@@ -1,11 +1,11 @@
 r"""Finds the ends of CSV rows, and converts Spark's dialect, which has \" and \\ within quotes."""
 
-import functools
 import re
 
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.data.caching import cache_property
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import CARRIAGE_RETURN, LINE_FEED, find_last_line_end, open_text
 from dualgap.data.limits import MAX_TABLE_ROW_BYTE_COUNT
@@ -68,7 +68,7 @@ class Quoting:
 
         return self._cell_pattern.sub(convert_cell, text)
 
-    @functools.cached_property
+    @cache_property
     def _cell_pattern(self) -> re.Pattern[bytes]:
         """Matches a quoted cell in the file's dialect, which the end of the text may truncate.
 
