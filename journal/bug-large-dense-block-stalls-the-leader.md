@@ -8,7 +8,7 @@ Found by an independent model tester of the solver fixes, before any release.
 
 **Fix.** Short rows grow the block only if a value exceeds `2^17`. Above 64 columns, the leader plans and decides a step in a thread.
 
-**Test.** `tests/solver/test_dense_capacity.py`. The thread has no test of its own.
+**Test.** `tests/solver/test_dense_capacity.py`. `tests/node/test_dense_algebra.py` fails without the thread.
 
 **Cost.** Two thread switches per round with a large block. Jobs that need such a block still have slow rounds.
 With values near 1e6 the same table had no election, but was uncertified after 45 s.

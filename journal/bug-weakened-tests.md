@@ -21,3 +21,15 @@ The three expected failures concern only speed.
 was at 6e-11 after 5,250 rounds. Its target of 1e-12 lies between two multiples of the summation error, which do not depend on timing.
 
 **Cost.** About a minute of CPU time in the test suite.
+
+**A second reading** found checks that the fixes themselves had weakened.
+
+| Check | Weakness | Now |
+|---|---|---|
+| The simulator's client | It accepted a stale refusal after any other change, and retried without a bound | A refusal must match a committed change of one of the request's names. A mutation tests this |
+| Three mutations | Each also removed a newer safeguard | Every safeguard has its own mutation and a test that depends on it alone. The combined mutations remain |
+| A server without its id | Marks were suppressed | It is tested with and without marks |
+| The straggler | Only mean durations; the expected failures accepted any assertion | Random durations again, in 12 seeds. The expected failures accept only the known delay |
+
+None of them exposed a bug. The two scheduling delays are intended: a further attempt costs about a round, so a report is awaited
+for as long, and a failed trial delays all workers, so its interval grows with their number.

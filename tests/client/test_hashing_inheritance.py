@@ -44,9 +44,13 @@ def test_new_dataset_fits_a_model_whose_dataset_was_deleted(
     assert shared_client.train_model(unique_name, unique_name, warm_start=True).certified
 
 
-def test_model_of_new_files_fits_a_stored_holdout(shared_client, unique_name, write_table):
+@pytest.mark.parametrize("create_files", [str, lambda path: iter([path])], ids=["path", "iterator"])
+def test_model_of_new_files_fits_a_stored_holdout(
+    shared_client, unique_name, write_table, create_files
+):
     shared_client.import_files(unique_name, write_table("old"), PREVIOUS_DEFAULTS)
-    shared_client.submit_job(create_job_options(unique_name, (), unique_name), write_table("new"))
+    files = create_files(write_table("new"))
+    shared_client.submit_job(create_job_options(unique_name, (), unique_name), files)
     shared_client.wait_for_job(unique_name)
     assert shared_client.evaluate_version(unique_name, unique_name)["auc"] > 0.5
 

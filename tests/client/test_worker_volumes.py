@@ -161,7 +161,7 @@ def test_unmounted_file_system_is_no_removal(tmp_path, monkeypatch):
     path.unlink()
     assert create_listing(tmp_path, request, "").removed_files == (origins[0].fingerprint,)
     mounts.clear()
-    (path.parent / MARKER_NAME).unlink()
+    (path.parent / MARKER_NAME).unlink(missing_ok=True)
     assert not create_listing(tmp_path, request, "").removed_files
 
 

@@ -1,6 +1,7 @@
 """Servers that are started with an empty store or with another cluster's, in the simulator."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from dualgap.consensus.root_record import RootRecord
 from dualgap.consensus.witness_client import WitnessClient
 from dualgap.errors import DualgapError, UnavailableError
-from dualgap.node.cluster_binding import CLUSTER_FILE
+from dualgap.node.cluster_binding import CLUSTER_FILE, STORE_FILE_PREFIX
 from dualgap.node.retries import retry_unavailable
 from dualgap.protocol import api
 from dualgap.storage.blob_owner import (
@@ -38,7 +39,17 @@ async def call_new_coordinator(cluster, request):
     return await retry_unavailable(lambda: network.call("new-coordinator-0", request, 5.0), 10.0)
 
 
-def test_witness_does_not_fork_its_cluster_into_an_empty_store():
+def corrupt_cluster_file(server):
+    server.disks[1].corrupt_byte(CLUSTER_FILE, 0)
+
+
+def delete_store_file(server):
+    """Earlier releases wrote none."""
+    server.disks[1].delete_file(STORE_FILE_PREFIX + server.metadata.store_id)
+
+
+@pytest.mark.parametrize("damage_disk", [None, delete_store_file, corrupt_cluster_file])
+def test_witness_does_not_fork_its_cluster_into_an_empty_store(damage_disk):
     """Empty servers with its peers' ids would catch up from it. On its return, it would impose
     the mark of that fork on its own cluster.
     """
@@ -49,6 +60,8 @@ def test_witness_does_not_fork_its_cluster_into_an_empty_store():
     async def visit_empty_store():
         await wait_until(lambda: simulation.history.states[-1].datasets)
         coordinator, _, *servers = copy_to_empty_store(cluster)
+        if damage_disk:
+            damage_disk(witness)
         witness.restart_with_store(coordinator.metadata)
         for machine in coordinator, *servers:
             for disk in machine.disks:
@@ -82,19 +95,17 @@ def test_servers_without_their_cluster_file_restore_an_empty_store():
     simulation.run_scenario(move_cluster)
 
 
-def corrupt_cluster_file(server):
-    server.disks[1].corrupt_byte(CLUSTER_FILE, 0)
-
-
 def delete_id_files(server):
     (cluster_id,) = list_owner_ids(server.disks[0])
     server.disks[0].delete_file(OWNER_FILE_PREFIX + cluster_id)
     server.disks[1].delete_file(CLUSTER_FILE)
 
 
-@pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.parametrize(("replica_count", "has_marks"), [(1, True), (1, False), (3, True)])
 @pytest.mark.parametrize("remove_id", [corrupt_cluster_file, delete_id_files])
-def test_server_without_its_id_keeps_its_blobs_in_another_cluster(remove_id, replica_count):
+def test_server_without_its_id_keeps_its_blobs_in_another_cluster(
+    remove_id, replica_count, has_marks
+):
     """The job needs every blob, after the servers have returned to their own cluster."""
     scenario = Scenario(
         0, replica_count, server_count=replica_count, target_gap=0.01, constants=EAGER_COLLECTION
@@ -109,7 +120,8 @@ def test_server_without_its_id_keeps_its_blobs_in_another_cluster(remove_id, rep
         await use_foreign_store(cluster, "other-", servers, 10.0)
 
     # A mark also refuses other stores, but the SQLite clusters of earlier releases have none.
-    with mock.patch.object(WitnessClient, "broadcast_mark"):
+    omit_marks = mock.patch.object(WitnessClient, "broadcast_mark")
+    with contextlib.nullcontext() if has_marks else omit_marks:
         simulation.run_scenario(visit_other_cluster)
     assert simulation.count_events()["jobs_certified"] == 1
 

@@ -114,8 +114,13 @@ def test_briefly_slow_worker_sends_a_partial_pass_and_keeps_its_blocks(experimen
     assert not experiment.evicted_ids
 
 
-def check_straggler_is_interrupted(experiment, factor):
-    """Slow down worker-0 in a job's last evaluation, which other workers must complete."""
+class KnownDelayError(Exception):
+    """The only failure that an xfail accepts, so that it hides no violation."""
+
+
+def is_straggler_interrupted(factor, seed=0):
+    """Slow down worker-0 in a job's last evaluation. Tell whether other workers complete it."""
+    outcomes = []
 
     async def run_jobs():
         last_round = len(await experiment.run_job("first"))
@@ -123,27 +128,34 @@ def check_straggler_is_interrupted(experiment, factor):
         await experiment.run_job("second")
         request, ready = experiment.list_attempts("worker-0")[-1]
         *_, last_request = (call for _, call, _ in experiment.calls if isinstance(call, RunAttempt))
-        assert ready.completed_fraction < 1
         assert last_request.phase == "evaluation"
-        assert last_request.attempt_id > request.attempt_id
+        outcomes.append(ready.completed_fraction < 1)
+        assert last_request.attempt_id > request.attempt_id or not outcomes[0]
 
-    experiment.simulation.run_scenario(run_jobs)
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        experiment = Experiment(monkeypatch, seed)
+        experiment.simulation.run_scenario(run_jobs)
+    return outcomes[0]
+
+
+def test_certificate_does_not_wait_for_a_straggler():
+    """The durations are random: in about one of eight seeds, the straggler is not interrupted."""
+    assert sum(is_straggler_interrupted(60, seed) for seed in range(12)) > 6
 
 
 @pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
+    raises=KnownDelayError,
     reason="a straggler may delay an evaluation by up to one round before it is interrupted",
 )
-def test_certificate_does_not_wait_for_a_straggler():
-    """The durations are random, so the outcome of one seed changes with unrelated messages."""
+def test_certificate_never_waits_for_a_moderate_straggler():
     for seed in range(50):
-        with pytest.MonkeyPatch.context() as monkeypatch:
-            check_straggler_is_interrupted(Experiment(monkeypatch, seed), factor=25)
+        if not is_straggler_interrupted(25, seed):
+            raise KnownDelayError(f"the evaluation waited for the straggler with {seed=}")
 
 
 @pytest.mark.parametrize("factor", [25, 60])
-def test_certificate_does_not_wait_beyond_the_time_limit(experiment, monkeypatch, factor):
+def test_certificate_does_not_wait_beyond_the_time_limit(monkeypatch, factor):
     def draw_mean_if_slow(loop):
         """After a short random duration, the straggler's pass would precede its time limit."""
         mean_seconds = loop._scheduler.blocking_seconds * loop.slowdown_factor / 2
@@ -151,7 +163,7 @@ def test_certificate_does_not_wait_beyond_the_time_limit(experiment, monkeypatch
 
     draw_seconds = ProcessLoop._draw_blocking_seconds
     monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_mean_if_slow)
-    check_straggler_is_interrupted(experiment, factor)
+    assert is_straggler_interrupted(factor)
 
 
 def test_nobody_is_evicted_when_all_workers_become_slow(experiment):
@@ -255,11 +267,14 @@ def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(
 
 @pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
+    raises=KnownDelayError,
     reason="the only idle worker waits for IDLE_ROUNDS rounds per active worker",
 )
 def test_worker_that_misses_an_attempt_gets_a_trial_within_the_job(experiment):
-    assert WORKER_COUNT in count_workers_after_missed_attempt(experiment, 5.0, job_count=1)[9:]
+    counts = count_workers_after_missed_attempt(experiment, 5.0, job_count=1)
+    assert counts[5:9] == [WORKER_COUNT - 1] * 4
+    if WORKER_COUNT not in counts[9:]:
+        raise KnownDelayError(f"worker-0 stayed idle: included_workers={counts}")
 
 
 def test_new_leader_knows_the_slow_worker(experiment):

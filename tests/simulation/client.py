@@ -5,7 +5,6 @@ request and the reply.
 """
 
 import asyncio
-import itertools
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,11 +14,12 @@ from dualgap.errors import (
     CollectedError,
     ConflictError,
     DualgapError,
+    ForgottenRequestError,
     NotFoundError,
     StaleRequestError,
     UnavailableError,
 )
-from dualgap.protocol import api
+from dualgap.protocol import api, transitions
 from dualgap.protocol.transitions import count_responses
 from tests.simulation.cluster import DownloadModel
 from tests.simulation.network import MemoryNetwork
@@ -39,7 +39,7 @@ class CheckedClient:
         self.addresses = [machine.address for machine in cluster.list_machines("coordinator")]
         self.reply_count = 0
         self._history = history
-        self._counter = itertools.count()
+        self._changes = {}
         self._random = cluster.random
 
     async def send_request(self, request, address=None):
@@ -55,18 +55,22 @@ class CheckedClient:
         """Return the change with a request id. From now on it may take effect."""
         request = replace(
             request,
-            request_id=f"request-{next(self._counter)}",
+            request_id=f"request-{len(self._changes)}",
             min_response_index=count_responses(self._history.states[-1].root),
         )
+        self._changes[request.request_id] = request
         self._history.open_requests.append(request)
         return request
 
     async def send_change(self, request, is_repeated=True):
-        """After UnavailableError the request stays open, because it may still take effect."""
+        """After UnavailableError the request stays open, because it may still take effect.
+
+        The retries are bounded, because each refusal must match another committed change.
+        """
         request = self.open_request(request)
         reply = await (self.send_request if is_repeated else self.call_coordinator)(request)
         self._history.open_requests.remove(request)
-        if isinstance(reply, StaleRequestError) or "may have been applied" in str(reply):
+        if isinstance(reply, StaleRequestError | ForgottenRequestError):
             return await self.send_change(request, is_repeated)
         return reply
 
@@ -76,6 +80,8 @@ class CheckedClient:
         sequence = len(self._history.states) - 1 if sequence is None else sequence
         reply = await self._call_node(address, request, timeout)
         is_correct = is_error_correct if isinstance(reply, DualgapError) else is_reply_correct
+        if isinstance(reply, StaleRequestError | ForgottenRequestError):
+            is_correct = self._is_stale_error_correct
         if not self._history.observe_state(sequence, lambda item: is_correct(item, request, reply)):
             raise Violation(
                 "linearizability",
@@ -100,6 +106,21 @@ class CheckedClient:
             )
         require_property(is_correct, "model", f"{address} answered {request} with {reply!r:.200}")
 
+    def _is_stale_error_correct(self, state, request, error):
+        """One of the request's names must have changed since min_response_index."""
+        root, index, changed_names = state.root, request.min_response_index, set()
+        for earlier in (*self._history.states[: root.sequence], state):
+            if count_responses(earlier.root) > index:
+                # A commit adds at most one response.
+                change = self._changes[next(reversed(earlier.root.responses))]
+                changed_names |= get_accessed_names(change)[0]
+        has_conflict = not changed_names.isdisjoint(set.union(*get_accessed_names(request)))
+        return (
+            (has_conflict or len(changed_names) > transitions.RETAINED_NAME_COUNT)
+            and request.request_id not in root.responses
+            and isinstance(error, ForgottenRequestError) == (index < root.forgotten_response_count)
+        )
+
     async def _call_node(self, address, request, timeout):
         try:
             return await self.network.call(address, request, timeout)
@@ -107,6 +128,27 @@ class CheckedClient:
             raise
         except DualgapError as error:
             return error
+
+
+def get_accessed_names(request):
+    """Return the written and the read names, independently of the request's own methods."""
+    match request:
+        case api.AddPartitions() | api.DeleteDataset():
+            return {("dataset", request.dataset)}, set()
+        case api.SubmitJob(options=options):
+            datasets = {
+                ("dataset", name) for name in (*options.datasets, options.validation_dataset)
+            }
+            return {("model", options.model), ("job", options.job_id)}, datasets
+        case api.CancelJob():
+            return {("job", request.job_id)}, set()
+        case api.PromoteVersion():
+            return {("model", request.model)}, {("model", request.source_model)}
+        case api.DeleteModel() | api.PinVersion():
+            return {("model", request.model)}, set()
+        case api.DrainNode():
+            return {("node", request.node_id)}, set()
+    raise TypeError(f"the names of {request} are unknown")
 
 
 def is_reply_correct(state, request, reply):
@@ -147,14 +189,6 @@ def is_reply_correct(state, request, reply):
 def is_error_correct(state, request, error):
     active_models = [job.options.model for job in state.jobs if job.is_active]
     match request, error:
-        case api.Change(), StaleRequestError():
-            root, index = state.root, request.min_response_index
-            is_unapplied = request.request_id not in root.responses
-            return is_unapplied and root.forgotten_response_count <= index < count_responses(root)
-        case api.Change(), ConflictError() if (
-            request.min_response_index < state.root.forgotten_response_count
-        ):
-            return True
         case api.GetVersion() | DownloadModel(), NotFoundError() | CollectedError():
             return state.find_version(request.model, request.selector) is None
         case api.GetJob() | api.CancelJob(), NotFoundError():

@@ -27,7 +27,11 @@ from dualgap.storage.placement import ServerSet
 from dualgap.worker import job as worker_job
 from dualgap.worker.row_store import RowStore
 from tests.consensus import test_root_register
-from tests.node import test_cluster_binding
+from tests.node import (
+    test_cluster_binding,
+    test_commit_durability,
+    test_redundant_safeguards,
+)
 from tests.node import test_replication_status as status_tests
 from tests.simulation import test_double_faults
 from tests.simulation.metadata import MetadataClient
@@ -173,21 +177,38 @@ def collect_referenced_blob(monkeypatch):
 
 def delete_rewritten_blob(monkeypatch):
     """A server applies a delayed deletion without comparing stamps."""
+    replace_protected_stamps(monkeypatch, horizon=2**62, leased_stamps=())
+
+
+def delete_recent_blob(monkeypatch):
+    replace_protected_stamps(monkeypatch, horizon=2**62)
+
+
+def delete_leased_blob(monkeypatch):
+    replace_protected_stamps(monkeypatch, leased_stamps=())
+
+
+def replace_protected_stamps(monkeypatch, **fields):
     original = BlobService._delete_blobs
 
     def delete_blobs(service, request):
-        return original(service, replace(request, horizon=2**62, protected_stamps=None))
+        stamps = replace(request.protected_stamps, **fields)
+        return original(service, replace(request, protected_stamps=stamps))
 
     monkeypatch.setattr(BlobService, "_delete_blobs", delete_blobs)
 
 
 def commit_expired_import(monkeypatch):
     monkeypatch.setattr(root_writer, "validate_stamp", lambda root, stamp: None)
+
+
+def commit_collected_import(monkeypatch):
+    """Either check prevents the loss. SCRIPTED_MUTATIONS removes them separately."""
+    commit_expired_import(monkeypatch)
     skip_durability_check(monkeypatch)
 
 
 def skip_durability_check(monkeypatch):
-    """That check would refuse most of the commits that another broken safeguard permits."""
     monkeypatch.setattr(root_writer.RootWriter, "_require_durable_blobs", skip_check)
 
 
@@ -197,6 +218,11 @@ def apply_request_twice(monkeypatch):
 
 def apply_forgotten_request(monkeypatch):
     monkeypatch.setattr(transitions, "require_recent_request", lambda *_: None)
+
+
+def refuse_request_after_any_change(monkeypatch):
+    monkeypatch.setattr(transitions, "_hash_name", lambda name: 0)
+    monkeypatch.setattr(transitions, "was_deleted", lambda *_: False)
 
 
 async def skip_check(*arguments):
@@ -226,8 +252,11 @@ def store_blobs_before_cluster_id(monkeypatch):
     monkeypatch.setattr(cluster_binding.ClusterBinding, "admit_write", lambda *_: None)
 
 
-def forget_store_id(monkeypatch):
+def ignore_store_file(monkeypatch):
     monkeypatch.setattr(cluster_binding.ClusterBinding, "_bind_etcd", skip_check)
+
+
+def forget_store_id(monkeypatch):
     original = cluster_binding.read_record_file
 
     def read_record_file(*arguments):
@@ -238,8 +267,17 @@ def forget_store_id(monkeypatch):
 
 
 def admit_duplicate_node(monkeypatch):
-    for module in leader_link, leader:
-        monkeypatch.setattr(module, "require_stopped_process", skip_check)
+    monkeypatch.setattr(leader, "require_stopped_process", skip_check)
+
+
+def register_duplicate_node(monkeypatch):
+    monkeypatch.setattr(leader_link, "require_stopped_process", skip_check)
+
+
+def commit_to_duplicate_server(monkeypatch):
+    """Data is lost only without all three checks, each of which also has its own test."""
+    admit_duplicate_node(monkeypatch)
+    register_duplicate_node(monkeypatch)
     skip_durability_check(monkeypatch)
 
 
@@ -321,23 +359,46 @@ MUTATIONS = [
     (report_gap_from_partial_sum, ["kill", "pause"], ["gap"]),
     (collect_referenced_blob, ["pause"], ["durability"]),
     (delete_rewritten_blob, ["late_message"], ["durability"]),
-    (commit_expired_import, ["late_message"], ["durability"]),
+    (commit_collected_import, ["late_message"], ["durability"]),
     (apply_request_twice, ["duplication"], ["history"]),
     (apply_forgotten_request, ["duplication"], ["history"]),
+    (refuse_request_after_any_change, ["delay"], ["linearizability"]),
     (ignore_store_id, ["cluster_copy"], ["durability", "history"]),
     (forget_cluster_id, ["foreign_store"], ["durability"]),
 ]
 # Defects that only a specific schedule exposes, and the test that has that schedule.
 SCRIPTED_MUTATIONS = {
     serve_read_from_deposed_leader: read_from_deposed_leader,
-    admit_duplicate_node: run_duplicate_of_the_only_server,
-    forget_store_id: (
-        test_cluster_binding.test_witness_does_not_fork_its_cluster_into_an_empty_store
+    commit_expired_import: (
+        test_redundant_safeguards.test_expired_import_is_refused_although_its_blobs_exist
+    ),
+    skip_durability_check: (
+        test_commit_durability.test_commit_copies_new_blobs_from_draining_servers
+    ),
+    delete_recent_blob: test_redundant_safeguards.test_deletion_keeps_a_blob_with_a_protected_stamp,
+    delete_leased_blob: test_redundant_safeguards.test_deletion_keeps_a_blob_with_a_protected_stamp,
+    admit_duplicate_node: partial(
+        test_redundant_safeguards.test_duplicate_of_a_running_node_exits_without_registering,
+        "worker-0",
+    ),
+    register_duplicate_node: partial(
+        test_redundant_safeguards.test_duplicate_of_a_running_node_exits_without_registering,
+        "server-0",
+    ),
+    commit_to_duplicate_server: run_duplicate_of_the_only_server,
+    forget_store_id: partial(
+        test_cluster_binding.test_witness_does_not_fork_its_cluster_into_an_empty_store,
+        test_cluster_binding.delete_store_file,
+    ),
+    ignore_store_file: partial(
+        test_cluster_binding.test_witness_does_not_fork_its_cluster_into_an_empty_store,
+        test_cluster_binding.corrupt_cluster_file,
     ),
     adopt_unidentified_blobs: partial(
         test_cluster_binding.test_server_without_its_id_keeps_its_blobs_in_another_cluster,
         test_cluster_binding.delete_id_files,
         1,
+        has_marks=False,
     ),
     store_blobs_before_cluster_id: (
         test_cluster_binding.test_server_stores_no_blob_before_its_cluster_id
