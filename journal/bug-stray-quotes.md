@@ -20,6 +20,10 @@ file valid again: 1,000 of 2,000 rows were lost. A cell is now refused if at lea
 complete rows with a numeric label, or over 90% of 16 or more lines are complete. More cells of free text are inspected
 in Python; that was not timed. The test is `test_stray_quotes_around_an_irregular_line_are_refused`.
 
-**What remains.** A well-formed pair over 2 lines, or fewer than 16 without numeric labels, is read as one cell. A CSV
-writer produces the same bytes for a valid cell, so a refusal would reject correct files.
-`test_stray_quotes_over_few_lines_are_invalid[2]` is expected to fail.
+**Third fix.** A quote within an unquoted cell shows that the writer does not escape quotes. If the first MiB has one,
+a cell is refused from 2 complete rows on, with or without labels. That costs one more regular expression over the
+sample. The test is `test_stray_quotes_are_refused_in_a_file_with_unescaped_quotes`.
+
+**Not a bug.** In other files, a well-formed pair over 2 lines, or fewer than 16 without numeric labels, is one cell.
+RFC 4180 says so, and Python's `csv.writer` produces exactly those bytes for such a cell. No other quoting of it exists, so a
+refusal would have no remedy. `test_cell_of_two_lines_is_valid_in_a_standard_file` replaces the expected failure.

@@ -14,12 +14,18 @@ scoring and evaluation of files. No key changes.
 **Rejected.** Refusing all typed columns would stop the right predictions of models that were trained
 on Parquet. Substituting the other spelling would guess.
 
-**Open.** If most weights are nonzero, the model holds no evidence of its spelling. Timestamps that were
-trained in a zone other than UTC are not recognized. Imports into a version 1 dataset, and the evaluation of
+**Second fix.** A typed cell has no spelling that its caller chose, so it is also refused where the weights cannot
+tell: a boolean if another spelling has as many weights, and a timestamp if most weights are nonzero. Models that were
+trained on Parquet can be refused too; the remedies are text, and `--hashing-version 1` for files. Timestamps are also
+looked up in the cell's own zone, and the probability of collisions is exact instead of a bound.
+
+**Open.** One weight at another spelling of a timestamp is either that timestamp or a collision, and both can give the same
+model file. With 1% of nonzero weights, refusing it would stop about a third of all new timestamps at whole minutes. Text in a
+model with mostly nonzero weights is taken as spelled. Imports into a version 1 dataset, and the evaluation of
 its stored rows, are not checked. The remedy is a new dataset and model.
 
-**Tests.** `test_version_1_*` in `tests/data/test_key_regressions.py`. The dense model is an expected failure.
+**Tests.** `test_version_1_*` in `tests/data/test_key_regressions.py`. The isolated timestamp is an expected failure.
 
 **Cost.** Only for version 1: each categorical column is encoded twice in scoring, and an unknown
-timestamp takes up to 42 hashes. Collisions can cause a false refusal, for timestamps with a probability
+timestamp takes 42 hashes, and 20 more with a zone. Collisions can cause a false refusal, for timestamps with a probability
 of about 2e-4 per batch at worst.

@@ -1,4 +1,4 @@
-# Open: hashing version 2 has two keys for some values
+# Partly open: hashing version 2 has two keys for some values
 
 **Found by** an independent model tester of imports.
 
@@ -7,9 +7,16 @@
 
 **Cause.** Version 2 does not normalize these spellings. Version 3 does.
 
-**Rejected.** Normalizing them in scoring changes the predictions of stored models. Choosing the spelling that
-has a weight is wrong if training saw both, or after a hash collision.
+**Fix.** `data/legacy_keys.py` looks up such cells, and values that differ from them in one digit, in eight spellings.
+Scoring is refused if collisions can explain the weights of the given spelling, but not those of another. No key changes.
 
-**Workaround.** Import a new dataset, and retrain.
+**Test.** `test_hashing_version_2_refuses_another_spelling`.
 
-**Test.** `test_hashing_version_2_gives_a_value_one_key` is expected to fail.
+**Cost.** With version 2, scoring encodes the first 1,000 categorical cells of each column and batch twice.
+
+**Why one key is impossible.** If training saw both spellings, they have different weights, so any common key changes a
+prediction of the stored model. `test_hashing_version_2_gives_a_value_one_key` is expected to fail.
+
+**Not detected.** A weight for `NaN` does not show that training lacked empty cells. A few values among many weights
+look like collisions. A number in free text, or a string in `predict_row`, may just be a new category. The remedy is a new
+dataset and model.

@@ -2,13 +2,17 @@
 
 import csv
 import enum
+from datetime import time
 
+import numpy as np
 import pandas as pd
 import pytest
 
-from dualgap import predict_row, predict_table
+from dualgap import ReadOptions, predict_row, predict_table
+from dualgap.data.readers import describe_source
+from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import InvalidInputError
-from tests.data.comparison import hash_key, list_entries, read_file, write_file
+from tests.data.comparison import create_model, hash_key, list_entries, read_file, write_file
 from tests.data.test_row_accounting import create_table_model, predict_content
 
 
@@ -17,8 +21,12 @@ def path(tmp_path):
     return tmp_path / "rows"
 
 
-def mark_open_bug(name, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bug-{name}.md")
+def create_trained_model(path, content, keys, **options):
+    """Return a model in which only keys have weights."""
+    specification = describe_source(write_file(path, content), ReadOptions(**options)).specification
+    weights = np.zeros(2**20)
+    weights[list(map(hash_key, keys))] = 1
+    return create_model(weights, "squared", specification)
 
 
 @pytest.mark.parametrize(("label", "line_count"), [("1", 4), ("1", 100), ("?", 16)])
@@ -33,10 +41,26 @@ def test_stray_quotes_around_an_irregular_line_are_refused(path, label, line_cou
         predict_content(path, "\n".join(["label,query,site", *lines, ""]), model)
 
 
-@pytest.mark.parametrize("line_count", [pytest.param(2, marks=mark_open_bug("stray-quotes")), 3])
-def test_stray_quotes_over_few_lines_are_invalid(path, line_count):
-    write_file(path, 'label,query\n0,a\n1,"red\n' + "1,b\n" * (line_count - 2) + '0,27"\n')
-    assert read_file(path, max_invalid_rows=line_count).row_count == 1
+def test_stray_quotes_over_three_lines_are_invalid(path):
+    write_file(path, 'label,query\n0,a\n1,"red\n1,b\n0,27"\n')
+    assert read_file(path, max_invalid_rows=3).row_count == 1
+
+
+def test_cell_of_two_lines_is_valid_in_a_standard_file(path):
+    cells = ['5" disk', "red\n0,27"]
+    with path.open("w", newline="") as stream:
+        csv.writer(stream).writerows([("label", "query"), *((1, cell) for cell in cells)])
+    assert list_entries(read_file(path)) == [{hash_key(f"query={cell}"): 1} for cell in cells]
+
+
+@pytest.mark.parametrize(("label", "line_count"), [("1", 2), ("?", 2), ("?", 15)])
+def test_stray_quotes_are_refused_in_a_file_with_unescaped_quotes(path, label, line_count):
+    model = create_table_model(path, "label,query\n1,a\n")
+    cells = '"red', *"a" * (line_count - 2), '27"', '5" disk'
+    content = "label,query\n" + "".join(f"{label},{cell}\n" for cell in cells)
+    with pytest.raises(InvalidInputError, match=f"line 2: .* joins {line_count} lines"):
+        predict_content(path, content, model)
+    assert len(predict_content(path, 'label,query\n1,"a\nb, c"\n1,5" disk\n', model)) == 2
 
 
 def test_prose_with_commas_is_one_cell(path):
@@ -75,14 +99,51 @@ def test_title_of_a_headerless_file_is_not_scored(path):
     assert len(predict_content(path, "?,,,\n" + content, model)) == 3
 
 
-@mark_open_bug("ambiguous-first-row", InvalidInputError)
-def test_first_row_of_unique_words_is_scored(path):
-    model = create_table_model(path, "1,us,6\n")
-    assert len(predict_content(path, "de,unknown\nus,2\n", model, is_label_absent=True)) == 2
+@pytest.mark.parametrize("row", ["us,2", "us,web"])
+def test_first_row_of_unique_words_is_scored_if_the_model_has_them(path, row):
+    model = create_trained_model(path, f"1,{row}\n", ["1=de", "2=unknown"])
+    content = "de,unknown\n" + f"{row}\n" * 30
+    assert len(predict_content(path, content, model, is_label_absent=True)) == 31
 
 
-@mark_open_bug("ambiguous-first-row", pytest.fail.Exception)
-def test_header_above_text_columns_is_not_scored(path):
+@pytest.mark.parametrize(
+    ("header", "row", "row_count"),
+    [
+        ("geo,site", "us,web", 10),
+        ("geo", "us", 100),
+        ("C1,C2", "a1,b2", 10),
+        (",Report", "a,b", 10),
+        ("sep=,", "a,b", 10),
+    ],
+)
+def test_header_above_text_columns_is_not_scored(path, header, row, row_count):
+    model = create_trained_model(path, f"1,{row}\n", ["1=us", "2=web"])
+    content, options = f"{header}\n" + f"{row}\n" * row_count, {"is_label_absent": True}
+    with pytest.raises(InvalidInputError, match="remove line 1, or use --no-header"):
+        predict_content(path, content, model, **options)
+    assert len(predict_content(path, content, model, header=False, **options)) == row_count + 1
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "fr,tv\nus,web\n",
+        "fr,web\n" + "us,web\n" * 200,
+        "fr,tv\nit,car\n" + "us,web\n" * 200,
+        "".join(f"u{index},s{index}\n" for index in range(200)),
+        "u9,s9\n" + "u1,s1\n" * 200,
+    ],
+    ids=range(5),
+)
+def test_first_row_with_new_categories_is_scored(path, content):
+    model = create_trained_model(path, "1,us,web\n", ["1=us", "2=web"])
+    assert len(predict_content(path, content, model, is_label_absent=True)) == content.count("\n")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-ambiguous-first-row.md"
+)
+def test_header_above_one_row_of_text_is_not_scored(path):
     model = create_table_model(path, "1,us,web\n")
     with pytest.raises(InvalidInputError):
         predict_content(path, "geo,site\nus,web\n", model, is_label_absent=True)
@@ -96,13 +157,71 @@ def test_table_model_scores_tab_separated_times(path):
             predict_content(path, content, model)
 
 
-@mark_open_bug("times-resemble-libsvm")
-def test_tab_separated_times_are_a_table(path):
-    rows = read_file(write_file(path, "1\t12:30\n"))
-    assert list_entries(rows) == [{hash_key("1=12:30:00"): 1}]
+@pytest.mark.parametrize(
+    "content", ["1\t12:30\n", "1\t09:05\t13:00\r\n0\t\t45:10\r\n", "1\t\n" * 30 + "0\t12:30\n"]
+)
+def test_tab_separated_times_need_a_format(path, content):
+    with pytest.raises(InvalidInputError, match="--format csv or --format libsvm"):
+        read_file(write_file(path, content))
+    assert describe_source(path, ReadOptions(file_format="csv")).specification.hashing
 
 
-@mark_open_bug("version-2-spellings")
+@pytest.mark.parametrize(
+    ("content", "options", "is_table"),
+    [
+        ("label\ttime\n1\t12:30\n", {}, True),
+        ("1\t12:30\t13:00\tus\n", {}, True),
+        ("1\t12:30\n", {"header": False}, True),
+        ("1\t12:30\n", {"label_column": "0"}, True),
+        ("1\t12:30\n", {"index_base": 0}, False),
+        ("1\t12:30\n", {"dataset_specification": FeatureSpecification()}, False),
+        ("1\t12:30\n" * 50 + "0\t12:1\n", {}, False),
+        ("1\t12:30\n0\t12:30\t13:30\n", {}, False),
+        ("1\tqid:1\t12:30\n", {}, False),
+        ("# rows\n1\t12:30\n", {}, False),
+        ("1 12:30\n", {}, False),
+    ],
+)
+def test_content_or_options_decide_the_format_of_times(path, content, options, is_table):
+    properties = describe_source(write_file(path, content), ReadOptions(**options))
+    assert bool(properties.specification.hashing) == is_table
+
+
+@pytest.mark.parametrize(
+    ("trained_format", "convert_digit"),
+    [
+        ("7,{}", lambda digit: float(f"7.{digit}")),
+        ("7,{}0", "7.{}".format),
+        ("7.{}", "7,{}".format),
+        (".{}0", lambda digit: digit / 10),
+        ("1{}:30", lambda digit: time(10 + digit, 30)),
+        ("1{}:30:00", "1{}:30".format),
+        (r"a\\{}", r"a\{}".format),
+    ],
+)
+def test_hashing_version_2_refuses_another_spelling(path, trained_format, convert_digit):
+    texts = [trained_format.format(digit) for digit in range(1, 10)]
+    cells = [convert_digit(digit) for digit in range(1, 10)]
+    keys = [f"a={text}" for text in texts]
+    model = create_trained_model(path, "label,a\n1,x\n", keys, hashing_version=2)
+    assert set(predict_table({"a": texts}, model)) == {1 + model.intercept}
+    pd.DataFrame({"a": cells}).to_parquet(path)
+    with pytest.raises(InvalidInputError, match="version 2 and was trained on"):
+        predict_content(path, path.read_bytes(), model)
+    with pytest.raises(InvalidInputError, match="version 2 and was trained on"):
+        predict_table({"a": cells}, model)
+    if not isinstance(cells[0], str):
+        with pytest.raises(InvalidInputError, match="version 2 and was trained on"):
+            predict_row({"a": cells[0]}, model)
+
+    # One such cell of free text is a new category, and training may have had both spellings.
+    assert predict_table({"a": [str(cells[0]), *texts]}, model)[0] == model.intercept
+    keys += [f"a={cell}" for cell in cells[1:]]
+    model = create_trained_model(path, "label,a\n1,x\n", keys, hashing_version=2)
+    assert predict_table({"a": cells[:1]}, model)[0] == model.intercept
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-version-2-spellings.md")
 @pytest.mark.parametrize(
     "cells", [("7,5", 7.5), (".50", 0.5), ("12:30", "12:30:00"), ("NaN", None), (r"a\\b", r"a\b")]
 )

@@ -123,10 +123,13 @@ def test_duration_is_refused(path):
 def test_released_specification_keeps_its_bytes_and_keys(path):
     specification = msgspec.json.decode(RELEASED_SPECIFICATION, type=FeatureSpecification)
     assert msgspec.json.encode(specification) == RELEASED_SPECIFICATION
-    model = create_model(np.arange(2**20), "squared", specification)
-    assert model.metadata.format_version == 1
     cells = {"True": "True", "true": True, "0.50": "0.50", "7": "7.0", "12345678901": 12345678901.0}
     cells["2024-01-02 03:04:05.600000"] = INSTANT
+    weights = np.zeros(2**20)  # Typed cells are refused if every spelling has a weight.
+    indices = [hash_key(f"a={text}") for text in cells]
+    weights[[*indices, hash_key("a=false")]] = *indices, 1
+    model = create_model(weights, "squared", specification)
+    assert model.metadata.format_version == 1
     for text, cell in cells.items():
         expected = hash_key(f"a={text}") + model.intercept
         assert predict_table({"a": [cell]}, model)[0] == predict_row({"a": cell}, model) == expected

@@ -1,8 +1,9 @@
 """Keys and roles do not depend on chunks, neighboring cells or containers."""
 
+import contextlib
 import csv
 import io
-from datetime import date, datetime, timedelta
+from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 
 import numpy as np
@@ -11,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from dualgap import predict_row, predict_table
+from dualgap import predict_files, predict_row, predict_table
 from dualgap.data.formats import delimited
 from dualgap.data.readers import describe_source
 from dualgap.data.specification import ReadOptions
@@ -89,16 +90,7 @@ def create_version_1_model(path, texts, other_weight_count):
     return create_model(weights, "squared", specification)
 
 
-@pytest.mark.parametrize(
-    "other_weight_count",
-    [
-        0,
-        10_000,
-        pytest.param(
-            2**20, marks=pytest.mark.xfail(strict=True, reason="every spelling has a weight")
-        ),
-    ],
-)
+@pytest.mark.parametrize("other_weight_count", [0, 10_000])
 @pytest.mark.parametrize("cells", [[True, False], HOURS], ids=["boolean", "timestamp"])
 def test_version_1_refuses_another_spelling(path, cells, other_weight_count):
     model = create_version_1_model(path, map(str, cells), other_weight_count)
@@ -111,6 +103,36 @@ def test_version_1_refuses_another_spelling(path, cells, other_weight_count):
     ):
         with pytest.raises(InvalidInputError, match=f"version 1 and was trained on '{cells[0]}'"):
             predict(argument, model)
+
+
+@pytest.mark.parametrize("cells", [[True, False], HOURS], ids=["boolean", "timestamp"])
+def test_version_1_refuses_typed_cells_if_every_spelling_has_a_weight(path, cells):
+    model = create_version_1_model(path, map(str, cells), 2**20)
+    assert set(predict_table({"a": list(map(str, cells))}, model)) == {1 + model.intercept}
+    assert predict_row({"a": str(cells[0])}, model) == 1 + model.intercept
+    pq.write_table(pa.table({"a": cells}), path)
+    for predict, argument in (
+        (predict_file, path),
+        (predict_table, {"a": cells}),
+        (predict_row, {"a": cells[0]}),
+    ):
+        with pytest.raises(InvalidInputError, match="do not show how training spelled"):
+            predict(argument, model)
+    assert len(next(predict_files(path, model, ReadOptions(hashing_version=1)))) == len(cells)
+
+
+def test_version_1_refuses_another_spelling_of_a_zone(path):
+    cells = [hour.replace(tzinfo=timezone(timedelta(hours=9))) for hour in HOURS]
+    model = create_version_1_model(path, map(str, cells), 0)
+    with pytest.raises(InvalidInputError, match=r"trained on '2024-01-02 00:00:00\+09:00'"):
+        predict_table({"a": cells}, model)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-version-1-spellings.md")
+def test_version_1_does_not_lose_an_isolated_timestamp(path):
+    model = create_version_1_model(path, [str(HOURS[1])], 10_000)
+    with contextlib.suppress(InvalidInputError):
+        assert predict_row({"a": HOURS[1]}, model) == 1 + model.intercept
 
 
 @pytest.mark.parametrize("other_weight_count", [0, 10_000, 500_000])

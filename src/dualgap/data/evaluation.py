@@ -48,7 +48,9 @@ def evaluate_files(
             class_labels=metadata.class_labels,
             group_column=group_column,
         )
-        source.validate_columns = partial(validate_column_spellings, model=model)
+        source.validate_columns = partial(
+            validate_column_spellings, model=model, options=source.request.options
+        )
         for batch in read_batches(source, count_cores()):
             rows = batch.rows
             sums, columns = metrics.sum_sampled_metrics(

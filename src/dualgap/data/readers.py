@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -82,11 +82,18 @@ def open_source(
     needs_labels: bool = True,
     class_labels: tuple[float, float] | None = None,
     group_column: str | None = None,
+    has_trained_cells: Callable[[Mapping[str, str]], bool] = lambda cells: False,
 ) -> Source:
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
     path = parse_location(location)
     request = ReadRequest(
-        path, options, model_specification, needs_labels, class_labels, group_column
+        path,
+        options,
+        model_specification,
+        needs_labels,
+        class_labels,
+        group_column,
+        has_trained_cells,
     )
     with translate_errors(path):
         source = load_source_factory(detect_format(request))(request)

@@ -53,9 +53,10 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
         # Most cells are identifiers, which need no conversion unless they could spell a boolean.
         is_identifier = type(text) is str and text.isascii() and text.isalnum()
         if not (is_identifier and len(text) > BOOLEAN_LENGTH):
+            is_typed = not isinstance(text, str)
             text = format_category(format_cell(text, name, version), version)
-            if version == 1:
-                validate_spellings([text], name, model)
+            if version == 1 or (version == 2 and is_typed and ("." in text or ":" in text)):
+                validate_spellings([text], name, model, is_typed)
         column_keys[name] = text and f"{name}={text}"
     keys = list(filter(None, map(column_keys.__getitem__, hashing.categorical_columns)))
     for cross in hashing.crosses:

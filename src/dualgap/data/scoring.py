@@ -12,6 +12,7 @@ from dualgap.data.model_file import Model
 from dualgap.data.parallel import count_cores
 from dualgap.data.readers import list_partition_files, open_source, read_source
 from dualgap.data.specification import ReadOptions
+from dualgap.data.trained_keys import has_trained_cells
 
 
 def predict_files(
@@ -21,10 +22,18 @@ def predict_files(
     specification = model.metadata.specification
     # Opening every file first refuses a mismatch before there is any output.
     sources = [
-        open_source(path, options or ReadOptions(), specification, needs_labels=False)
+        open_source(
+            path,
+            options or ReadOptions(),
+            specification,
+            needs_labels=False,
+            has_trained_cells=partial(has_trained_cells, model=model),
+        )
         for path in list_partition_files(list_locations(paths), keep_duplicates=True)
     ]
     for source in sources:
-        source.validate_columns = partial(validate_column_spellings, model=model)
+        source.validate_columns = partial(
+            validate_column_spellings, model=model, options=source.request.options
+        )
         for rows in read_source(source, count_cores()):
             yield model.predict(rows)

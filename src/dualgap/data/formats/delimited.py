@@ -76,7 +76,13 @@ class DelimitedSource(TableSource):
         if has_quoting(delimiter):
             label = self.hashing.label_column
             label_index = names.index(label) if label in names else None
-            refuse_joined_rows(np.frombuffer(text, np.uint8), delimiter, len(names), label_index)
+            refuse_joined_rows(
+                np.frombuffer(text, np.uint8),
+                delimiter,
+                len(names),
+                label_index,
+                self._layout.has_unescaped_quote,
+            )
 
     def _list_row_starts(self, lines: list[bytes]) -> Sequence[int]:
         starts = np.ones(len(lines) + 1, bool)

@@ -4,8 +4,8 @@ import re
 from collections.abc import Callable
 from pathlib import PurePath
 
-from dualgap.data.formats.source import EmptySource, ReadRequest, Source
-from dualgap.data.formats.text import read_sample
+from dualgap.data.formats.source import TABLE_OPTIONS, EmptySource, ReadRequest, Source
+from dualgap.data.formats.text import quote_text, read_sample
 from dualgap.data.specification import FileFormat
 from dualgap.errors import InvalidInputError
 
@@ -34,7 +34,7 @@ UNREAD_SIGNATURES = {
 UNREAD_CODECS = {".snappy", ".lz4", ".lzo", ".lzo_deflate", ".deflate", ".br"}
 SAMPLE_BYTE_COUNT = 2**16
 SAMPLE_LINE_COUNT = 20
-TIME_CELL = re.compile(rb"(?<![^\t])[0-2]?\d:[0-5]\d(?![^\t])")
+TIME_CELL = re.compile(rb"(?<![^\t])\d?\d:[0-5]\d(?![^\t])")
 LIBSVM_LINE_START = re.compile(
     rb"((,?[-+]?[.\d]++([eE][-+]?\d++)?(?=[,\s]))+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)"
 )
@@ -92,9 +92,36 @@ def detect_format(request: ReadRequest) -> FileFormat | None:
     lines = [content for content in contents if content][:SAMPLE_LINE_COUNT]
     if request.known_specification.hashing:  # A table is expected, so 12:30 is no index and value.
         lines = [TIME_CELL.sub(b"time", line) for line in lines]
+    elif _is_table_of_times(sample, request):
+        return "csv"
     if any(LIBSVM_LINE_START.match(line) for line in lines):
         return "libsvm"
     if request.model_hashing:
         return "csv"  # A table with one feature and no label has no delimiter.
     # A delimiter after index:value is more likely a malformed LIBSVM value than a table.
     return "csv" if any(re.match(rb"[^:]*[\t,;]", line) for line in lines) else "libsvm"
+
+
+def _is_table_of_times(sample: bytes, request: ReadRequest) -> bool:
+    """Return whether cells like 12:30 between tabs are times, and not LIBSVM entries.
+
+    Raise InvalidInputError if neither sample nor request excludes one of these formats.
+    """
+    options = request.options
+    if request.model_specification or options.dataset_specification:
+        return False
+    lines = sample.splitlines()[: -1 if len(sample) == SAMPLE_BYTE_COUNT else None]
+    lines = [line for line in lines if line.strip()]
+    tab_counts = {line.count(b"\t") for line in lines}
+    if len(tab_counts) != 1 or 0 in tab_counts or options.index_base is not None:
+        return False
+    cells = b"\t".join(lines)
+    if not (time := TIME_CELL.search(cells)) or re.search(rb"[:#]", TIME_CELL.sub(b"", cells)):
+        return False
+    has_table_option = any(getattr(options, name) not in (None, ()) for name in TABLE_OPTIONS)
+    if has_table_option or re.search(rb"\t[A-Za-z]", lines[0]):
+        return True
+    raise InvalidInputError(
+        f"{quote_text(time[0].decode())} can be a time in a TSV table, or an index and a value in "
+        "LIBSVM; pass --format csv or --format libsvm"
+    )

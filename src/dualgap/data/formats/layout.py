@@ -2,10 +2,11 @@
 
 import csv
 import itertools
+import math
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from dualgap.data.formats.cells import BOOLEAN_NUMBERS, MISSING_NUMBERS
 from dualgap.data.formats.columns import (
@@ -15,7 +16,7 @@ from dualgap.data.formats.columns import (
     normalize_name,
     validate_column_count,
 )
-from dualgap.data.formats.escaping import Quoting, has_quoting
+from dualgap.data.formats.escaping import QUOTE, STANDARD_CONTENT, Quoting, has_quoting
 from dualgap.data.formats.kinds import NUMBER, ColumnKind, infer_text_kind
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import read_sample
@@ -29,6 +30,8 @@ KIND_SAMPLE_ROW_COUNT = 1000
 # A first row 0,1,... of up to this many cells may be data, so later rows decide.
 MAX_AMBIGUOUS_POSITION_COUNT = 3
 MIN_POSITION_SAMPLE_ROW_COUNT = 10
+# A first row of unique words is taken for a header if such a row is less probable than this.
+MAX_OUTLIER_PROBABILITY = 0.01
 # A quoted cell between any of DELIMITERS.
 QUOTED_CELL = re.compile(rb'"(?<![^\t;,|\r\n]")(?:[^"\t\r\n]|"")*"(?![^\t;,|\r\n])')
 DIGITS = re.compile(r"\d+")
@@ -57,6 +60,7 @@ class TextLayout:
     header_cells: Sequence[str]
     skipped_line_count: int
     skipped_byte_count: int
+    has_unescaped_quote: bool = False  # Whether an unquoted cell of the sample contains a quote.
 
 
 def split_records(
@@ -96,11 +100,13 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     validate_column_count(column_count)
     first = _skip_titles(records, column_count, request)
     later_records = records[records.index(first) + 1 :]
+    has_unescaped_quote = _has_unescaped_quote(text, delimiter)
 
     if not _is_header(first, later_records, request):
         if request.model_hashing and first is not records[0]:
             _is_header(records[0], records[1:], request)  # Raises for a title, which is no row.
-        return _create_positional_layout(delimiter, records, len(first.cells), request)
+        layout = _create_positional_layout(delimiter, records, len(first.cells), request)
+        return replace(layout, has_unescaped_quote=has_unescaped_quote)
     names = [normalize_name(cell) for cell in first.cells]
     if any("\N{REPLACEMENT CHARACTER}" in name or "\0" in name for name in names):
         raise InvalidInputError(
@@ -112,17 +118,34 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     schema = TableSchema(names, kinds, True)
     complete_names = _list_complete_names(later_records, names)
     return TextLayout(
-        delimiter, schema, names, complete_names, first.cells, first.stop_line, skipped_byte_count
+        delimiter,
+        schema,
+        names,
+        complete_names,
+        first.cells,
+        first.stop_line,
+        skipped_byte_count,
+        has_unescaped_quote,
     )
+
+
+def _has_unescaped_quote(text: bytes, delimiter: str) -> bool:
+    pattern = rb'"(?<![^%b\r\n]")%b"?' % (re.escape(delimiter.encode()), STANDARD_CONTENT % b"")
+    return has_quoting(delimiter) and QUOTE in text and QUOTE in re.sub(pattern, b"", text)
+
+
+def _list_positional_names(cell_count: int, request: ReadRequest) -> tuple[list[str], list[str]]:
+    """Return the names of all columns, and those without an absent label column."""
+    label = request.model_hashing.label_column if request.model_hashing else ""
+    absent_names = [label] if request.options.is_label_absent and label.isdigit() else []
+    names = [str(position) for position in range(cell_count + len(absent_names))]
+    return names, [name for name in names if name not in absent_names][:cell_count]
 
 
 def _create_positional_layout(
     delimiter: str, records: Sequence[Record], cell_count: int, request: ReadRequest
 ) -> TextLayout:
-    label = request.model_hashing.label_column if request.model_hashing else ""
-    absent_names = [label] if request.options.is_label_absent and label.isdigit() else []
-    names = [str(position) for position in range(cell_count + len(absent_names))]
-    stored_names = [name for name in names if name not in absent_names][:cell_count]
+    names, stored_names = _list_positional_names(cell_count, request)
     kinds = dict(zip(stored_names, _infer_kinds(records, cell_count), strict=True))
     schema = TableSchema(names, [kinds.get(name, "other") for name in names], False)
     complete_names = _list_complete_names(records, stored_names)
@@ -210,7 +233,7 @@ def _is_header(record: Record, later_records: Sequence[Record], request: ReadReq
         has_label = label_column in positions and not request.options.is_label_absent
         is_complete = has_label and len(names) == hashing.positional_column_count
         label_index = int(label_column) if is_complete else None
-        if _resembles_header(record, later_records, label_index) or _resembles_positions(
+        if _resembles_header(record, later_records, label_index, request) or _resembles_positions(
             record, later_records, None if has_label else label_column
         ):
             raise InvalidInputError(
@@ -226,7 +249,7 @@ def _is_header(record: Record, later_records: Sequence[Record], request: ReadReq
 
 
 def _resembles_header(
-    record: Record, later_records: Sequence[Record], label_index: int | None
+    record: Record, later_records: Sequence[Record], label_index: int | None, request: ReadRequest
 ) -> bool:
     """Return whether the first row to score is a header, although none is expected."""
 
@@ -239,15 +262,33 @@ def _resembles_header(
         return is_name(cell) and cell not in columns[label_index]
     pairs = [pair for pair in zip(record.cells, columns, strict=True) if pair[0]]
     named = [(cell, column) for cell, column in pairs if is_name(cell)]
+    different_columns = [
+        column for cell, column in zip(record.cells, columns, strict=True) if cell not in column
+    ]
+    stored_names = _list_positional_names(len(record.cells), request)[1]
     return (
         2 * len(named) > len(pairs)
-        and any(infer_text_kind(column) == "integer" for _, column in named)
         and not any(cell in column for cell, column in pairs)
         and all(
             DIGITS.sub("0", cell) not in {DIGITS.sub("0", text) for text in column}
             for cell, column in named
         )
+        and (
+            any(infer_text_kind(column) == "integer" for _, column in named)
+            or _is_unique_row_improbable(different_columns)
+        )
+        and not request.has_trained_cells(dict(zip(stored_names, record.cells, strict=True)))
     )
+
+
+def _is_unique_row_improbable(columns: Sequence[Sequence[str]]) -> bool:
+    """Return whether no row has only unique cells, and a further row hardly would."""
+    masks = [
+        [counts[cell] == 1 for cell in column]
+        for column, counts in zip(columns, map(Counter, columns), strict=True)
+    ]
+    probability = math.prod((sum(mask) + 1) / (len(mask) + 2) for mask in masks)
+    return probability < MAX_OUTLIER_PROBABILITY and not any(map(all, zip(*masks, strict=True)))
 
 
 def _resembles_positions(

@@ -35,6 +35,7 @@ class ReadRequest:
 
     Without needs_labels, labels may be absent and row weights are not read, so no row is dropped.
     With class_labels, a row of another class is an error. group_column is returned as text.
+    has_trained_cells tells whether training evidently saw a row's categories, keyed by column name.
     """
 
     path: Location
@@ -43,6 +44,7 @@ class ReadRequest:
     needs_labels: bool
     class_labels: tuple[float, float] | None
     group_column: str | None = None
+    has_trained_cells: Callable[[Mapping[str, str]], bool] = lambda cells: False
 
     @property
     def known_specification(self) -> FeatureSpecification:

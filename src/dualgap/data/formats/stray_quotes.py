@@ -15,22 +15,29 @@ SPACE, TAB = b" \t"
 # label as well.
 MIN_LABELED_LINE_COUNT, MIN_UNLABELED_LINE_COUNT = 3, 16
 MIN_LABELED_SHARE, MIN_UNLABELED_SHARE = 0.5, 0.9
+# Replaces both line counts if the file has a quote in an unquoted cell, which RFC 4180 forbids.
+MIN_NONSTANDARD_LINE_COUNT = 2
 
 
 def refuse_joined_rows(
-    text: NDArray[np.uint8], delimiter: str, column_count: int, label_index: int | None
+    text: NDArray[np.uint8],
+    delimiter: str,
+    column_count: int,
+    label_index: int | None,
+    has_unescaped_quote: bool,
 ) -> None:
     """Raise InvalidRowError with the index of the line in text on which such a cell starts."""
+    min_line_count = MIN_NONSTANDARD_LINE_COUNT if has_unescaped_quote else MIN_LABELED_LINE_COUNT
     end = -1
     while True:
         row_start, end, is_malformed = _find_suspect_row(
-            text, end + 1, ord(delimiter), column_count
+            text, end + 1, ord(delimiter), column_count, min_line_count
         )
         if row_start < 0:
             return
         lines = text[row_start:end].tobytes().splitlines()
         rows = [line.decode(errors="replace").split(delimiter) for line in lines if line]
-        if is_malformed or _are_complete_rows(rows, column_count, label_index):
+        if is_malformed or _are_complete_rows(rows, column_count, label_index, has_unescaped_quote):
             raise InvalidRowError(
                 f"an unbalanced quote joins {len(lines)} lines into one row; enclose a cell that "
                 "contains a quote in quotes, and double that quote",
@@ -38,19 +45,22 @@ def refuse_joined_rows(
             )
 
 
-def _are_complete_rows(rows: list[list[str]], column_count: int, label_index: int | None) -> bool:
+def _are_complete_rows(
+    rows: list[list[str]], column_count: int, label_index: int | None, has_unescaped_quote: bool
+) -> bool:
     complete = [cells for cells in rows if len(cells) == column_count]
-    if len(rows) >= MIN_UNLABELED_LINE_COUNT and len(complete) > MIN_UNLABELED_SHARE * len(rows):
+    labels = [] if label_index is None else [cells[label_index] for cells in complete]
+    labeled_count = sum(is_number(label.strip(' \t"')) for label in labels)
+    is_long = len(rows) >= MIN_UNLABELED_LINE_COUNT or (has_unescaped_quote and not labeled_count)
+    if is_long and len(complete) > MIN_UNLABELED_SHARE * len(rows):
         return True
-    if label_index is None:
-        return False
-    labeled_count = sum(is_number(cells[label_index].strip(' \t"')) for cells in complete)
-    return labeled_count >= MIN_LABELED_LINE_COUNT and labeled_count > MIN_LABELED_SHARE * len(rows)
+    min_line_count = MIN_NONSTANDARD_LINE_COUNT if has_unescaped_quote else MIN_LABELED_LINE_COUNT
+    return labeled_count >= min_line_count and labeled_count > MIN_LABELED_SHARE * len(rows)
 
 
 @compile_kernel()
 def _find_suspect_row(
-    text: NDArray[np.uint8], start: int, delimiter: int, column_count: int
+    text: NDArray[np.uint8], start: int, delimiter: int, column_count: int, min_line_count: int
 ) -> tuple[int, int, bool]:
     """Return the start and end of the next row with a suspect cell of several lines, or -1 twice.
 
@@ -73,7 +83,7 @@ def _find_suspect_row(
         elif byte == QUOTE and can_open_quote:
             is_quoted = True
         elif is_line_end or byte == delimiter:
-            if line_end_count + 1 >= MIN_LABELED_LINE_COUNT:
+            if line_end_count + 1 >= min_line_count:
                 is_suspect |= 0 < line_end_count * (column_count - 1) <= 2 * delimiter_count
             if is_line_end:
                 if is_suspect or is_malformed:

@@ -1,0 +1,44 @@
+"""Infers from a model's weights which categories its training saw.
+
+A key that training never produced has weight 0, unless it collides with another key.
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+
+from dualgap.data.categories import format_category
+from dualgap.data.formats.hashing import hash_keys
+from dualgap.data.model_file import Model
+
+MAX_ROW_COLLISION_PROBABILITY = 0.01  # That hash collisions alone make a header count as a row.
+MAX_CELL_COUNT = 100  # Keeps the binomial coefficients within the range of a float.
+
+
+def count_weights(texts: Iterable[str], name: str, model: Model) -> int:
+    """Return how many of these categories of the column have a nonzero weight."""
+    hashing = model.metadata.specification.hashing
+    assert hashing
+    indices = hash_keys([f"{name}={text}".encode() for text in texts], hashing).tolist()
+    return sum(index < len(model.weights) and bool(model.weights[index]) for index in indices)
+
+
+def compute_collision_probability(weight_count: int, key_count: int, model: Model) -> float:
+    """Return the probability that at least weight_count of key_count unseen keys have weights."""
+    density = model.weight_density
+    return sum(
+        math.comb(key_count, count) * density**count * (1 - density) ** (key_count - count)
+        for count in range(weight_count, key_count + 1)
+    )
+
+
+def has_trained_cells(cells: Mapping[str, str], model: Model) -> bool:
+    """Return whether most categorical cells of a row have weights that are hardly collisions."""
+    hashing = model.metadata.specification.hashing
+    assert hashing
+    counts = [
+        count_weights([format_category(cells[name], hashing.version)], name, model)
+        for name in hashing.categorical_columns
+        if cells.get(name)
+    ][:MAX_CELL_COUNT]
+    probability = compute_collision_probability(sum(counts), len(counts), model)
+    return 2 * sum(counts) > len(counts) and probability < MAX_ROW_COLLISION_PROBABILITY
