@@ -1,9 +1,9 @@
-"""Jobs that publish each model before its objective is known."""
+"""No version has more than twice the objective of the best constant model."""
 
 import numpy as np
 import pytest
 
-from dualgap import Client, LocalCluster
+from dualgap import Client, LocalCluster, create_job_options
 from tests.client.problems import compute_objective
 from tests.client.test_uncertified_versions import run_job
 
@@ -15,15 +15,52 @@ def client():
         yield client
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the model is not withheld")
-@pytest.mark.parametrize("method", ["anchored", "cocoa+"])
-def test_published_objective_is_at_most_twice_the_constant_objective(client, unique_name, method):
+def create_correlated_rows():
     generator = np.random.default_rng(0)
     matrix = generator.normal(size=(500, 1)) + generator.normal(size=(500, 1000))
-    labels = np.resize([0.0, 1.0], 500)
-    rows, constant_objective = (matrix, labels), labels.var() / 2
+    return matrix, np.resize([0.0, 1.0], 500)
+
+
+def download_models(client, name):
+    versions = client.list_versions(name)
+    assert versions
+    return [client.download_model(name, version.version) for version in versions]
+
+
+@pytest.mark.parametrize("method", ["anchored", "cocoa+"])
+def test_published_objective_is_at_most_twice_the_constant_objective(client, unique_name, method):
+    rows = create_correlated_rows()
     run_job(client, unique_name, rows, loss="squared", l1=0, l2=1e-6, method=method, max_rounds=3)
-    for version in client.list_versions(unique_name):
-        model = client.download_model(unique_name, version.version)
+    for model in download_models(client, unique_name):
         objective = compute_objective(*rows, model.weights, model.intercept, "squared", 0, 1e-6)
+        assert objective <= rows[1].var()
+    versions = [record.version for record in client.get_job(unique_name).rounds]
+    assert min(version.primal for version in versions if not version.version) > rows[1].var()
+
+
+@pytest.mark.parametrize("method", ["anchored", "cocoa+"])
+@pytest.mark.parametrize(("loss", "constant_objective"), [("logistic", np.log(2)), ("hinge", 1)])
+def test_large_offset_does_not_raise_the_limit(
+    client, unique_name, method, loss, constant_objective
+):
+    matrix, labels = create_correlated_rows()
+    name, offsets = unique_name, np.r_[np.zeros(499), 1e6]
+    client.import_matrix(name, matrix, labels, offsets=offsets)
+    options = {"loss": loss, "l2": 1e-6, "method": method, "max_rounds": 3}
+    client.submit_job(create_job_options(name, name, name, **options))
+    client.wait_for_job(name)
+    rows = matrix[:-1], labels[:-1]  # The loss of the last row is 0.
+    for model in download_models(client, name):
+        objective = compute_objective(*rows, model.weights, model.intercept, loss, 0, 1e-6)
         assert objective <= 2 * constant_objective
+
+
+def test_warm_start_withholds_starting_weights_with_a_large_penalty(client, unique_name):
+    name, rows = unique_name, create_correlated_rows()
+    source = run_job(client, name, rows, l2=1e-2).evaluated_version
+    client.submit_job(
+        create_job_options(name, name, f"{name}-warm", l2=100.0, warm_start=True, max_rounds=1)
+    )
+    job = client.wait_for_job(f"{name}-warm")
+    assert (job.state, job.round_count, job.evaluated_version) == ("failed", 1, None)
+    assert client.get_version(name, "latest") == source

@@ -13,7 +13,7 @@ from dualgap.coordinator.job_planning import recompute_job_sums, restart_job
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
-from dualgap.errors import DualgapError, NotCertifiedError
+from dualgap.errors import DualgapError, NotCertifiedError, UnavailableError
 from dualgap.node.committed_state import find_manifest
 from dualgap.node.phase_timer import PhaseTimer
 from dualgap.protocol import measurements, transitions
@@ -43,6 +43,8 @@ logger = logging.getLogger(__name__)
 
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 2.0
 MAX_INLINE_DENSE_COUNT = 64
+# After this many consecutive models that passes evaluated only partly, a round waits for all rows.
+MAX_UNEVALUATED_MODEL_COUNT = 4
 
 
 async def create_job_runner(term: Term, job: Job) -> "JobRunner":
@@ -88,7 +90,7 @@ class JobRunner:
         self._shards = ShardPool(term, self._timing, plan.problem)
         self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
         self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
-        self._commit_seconds = 0.0
+        self._commit_seconds, self._unevaluated_model_count = 0.0, 0
         term.get_elapsed_seconds(job)  # Starts this term's clock for the job.
         self._retired_ids = range(table.current_count, len(table))
         self._start_from(manifest)
@@ -146,6 +148,8 @@ class JobRunner:
                 bounds = self._evaluation.compute_bounds()
                 if bounds is None and self._evaluation.is_probably_certified():
                     bounds = await self._evaluate_head(stamp, parameters)
+                elif self._unevaluated_model_count >= MAX_UNEVALUATED_MODEL_COUNT:
+                    bounds = await self._evaluate_owned_blocks(stamp, parameters)
         timer.end_phase("workers")
         timer.split_phase("workers", "assign", attempt.wait_seconds if attempt else 0.0)
         if reason := self._evaluation.find_failure_reason():
@@ -202,6 +206,15 @@ class JobRunner:
                 "evaluation", stamp, parameters, self._evaluation.get_missing_blocks()
             )
         return bounds
+
+    async def _evaluate_owned_blocks(self, stamp: int, parameters: StepParameters) -> Bounds | None:
+        """Like _evaluate_head, but return None instead of waiting for an absent worker's blocks."""
+        evaluation, scheduler = self._evaluation, self.workers.scheduler
+        with contextlib.suppress(UnavailableError):
+            while evaluation.get_missing_blocks() and not scheduler.count_unowned_blocks():
+                block_ids = evaluation.get_missing_blocks()
+                await self._run_phase("evaluation", stamp, parameters, block_ids)
+        return evaluation.compute_bounds()
 
     async def _aggregate_updates(self, attempt: Attempt, stamp: int, timer: PhaseTimer) -> Manifest:
         """Have the shards apply the included updates durably, and return the next manifest."""
@@ -287,9 +300,10 @@ class JobRunner:
         if manifest.solver.is_model:
             records.append(EncodedRecord.create(create_weight_index(self._plan, manifest)))
             number = transitions.get_model(self._term.writer.root, options.model).next_version
+            is_constant = not (self._problem.is_warm or self.workers.manifest.solver.is_model)
             version = Version(
                 model=options.model,
-                version=0 if self._should_withhold_version() else number,
+                version=number if is_constant else 0,
                 job=options.job_id,
                 round=manifest.round,
                 manifest=head,
@@ -318,6 +332,8 @@ class JobRunner:
             return transitions.commit_round(root, options.job_id, base, head, record)
 
         root = await self._term.writer.commit_change(add_round, stamp, records)
+        is_unevaluated = transitions.is_head_withheld(self.job) and record.unevaluated_block_count
+        self._unevaluated_model_count = self._unevaluated_model_count + 1 if is_unevaluated else 0
         self.job = transitions.get_job_at(root, options.job_id, head)
         timer.end_phase("commit")
         self._commit_seconds = timer.phase_seconds["commit"]
@@ -327,25 +343,11 @@ class JobRunner:
         self.workers.record_commit(manifest)
         self._start_from(manifest)
 
-    def _should_withhold_version(self) -> bool:
-        """With hinge loss or large values, a single step can multiply the objective."""
-        problem = self._problem
-        if problem.method != "anchored" or not self.workers.manifest.solver.is_model:
-            return False
-        return (
-            problem.objective.loss == "hinge"
-            or problem.has_large_values
-            or self._evaluation.has_diverged()
-            or transitions.is_head_withheld(self.job)
-        )
-
     def _record_evaluation(self, root: Root, bounds: Bounds | None) -> Root:
         job_id, head = self.job.options.job_id, self.job.head
-        if transitions.is_head_withheld(self.job):
-            if self._is_certified(bounds) or self._evaluation.is_publishable():
-                root = transitions.publish_head(root, job_id, head)
-            else:
-                bounds = None
+        is_publishable = self._is_certified(bounds) or self._evaluation.is_publishable()
+        if is_publishable and transitions.is_head_withheld(self.job):
+            root = transitions.publish_head(root, job_id, head)
         return transitions.record_evaluation(root, job_id, head, bounds, self._commit_seconds)
 
     async def _finish_job(self, bounds: Bounds | None, failure_reason: str = "") -> None:

@@ -9,7 +9,7 @@ from dualgap.protocol.messages import WorkerResult
 from dualgap.solver.certificate.bounds import Bounds, compute_bounds
 from dualgap.solver.certificate.row_sums import SUM_COUNT, WEIGHT_SUM
 from dualgap.solver.problem import Problem
-from dualgap.solver.steps import SolverState, estimate_gap, estimate_objective, summarize_model
+from dualgap.solver.steps import SolverState, estimate_gap, summarize_model
 from dualgap.storage.digests import Digest
 
 # A job with an unreachable target runs until its gap is this share of the objective, or this
@@ -73,17 +73,13 @@ class Evaluation:
             f"so gap={target_gap:g} is unreachable"
         )
 
-    def has_diverged(self) -> bool:
-        """Tell whether the rows so far show that the version is far worse than a constant model."""
-        problem = self._problem
-        sums = self.row_sums if self._is_evaluated.all() else self._sampled_sums
-        # The constant_loss of a classification omits the base margins, which add at most this.
-        max_objective = _MAX_OBJECTIVE_RATIO * problem.constant_loss + 2 * problem.max_base_margin
-        has_rows = bool(sums[WEIGHT_SUM])
-        return has_rows and estimate_objective(problem, self._state, sums) > max_objective
-
     def is_publishable(self) -> bool:
-        return bool(self._sampled_sums[WEIGHT_SUM]) and not self.has_diverged()
+        """This requires all rows, because a single row can dominate the objective."""
+        problem, bounds = self._problem, self.compute_bounds()
+        if (constant_loss := problem.constant_loss_with_offsets) is None:
+            constant_loss = problem.constant_loss + problem.max_base_margin
+        max_objective = _MAX_OBJECTIVE_RATIO * constant_loss + problem.target_gap
+        return bounds is not None and bounds.primal <= max_objective
 
     def is_probably_certified(self) -> bool:
         """Tell whether evaluating the missing blocks is likely to end the job."""

@@ -20,7 +20,6 @@ from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
 from dualgap.solver.certificate.bounds import estimate_rounding_error
-from dualgap.solver.constant_model import fit_constant_model
 from dualgap.solver.problem import Problem, create_problem, find_class_labels
 from dualgap.storage.digests import Digest
 from dualgap.storage.weights import WeightIndex
@@ -87,7 +86,7 @@ def create_plan(
 
     problem = create_problem_for_gap(options.gap or NOMINAL_GAP)
     if options.gap is None:
-        _, constant_loss = fit_constant_model(objective, summary, class_labels)
+        constant_loss = problem.constant_loss_with_offsets or 0.0
         problem = create_problem_for_gap(
             compute_default_gap(constant_loss, estimate_rounding_error(problem, constant_loss))
         )

@@ -242,7 +242,7 @@ def record_evaluation(
     if bounds is not None and record.version is not None and record.version.manifest == head:
         version = _add_bounds(record.version, bounds, job.evaluated_version)
         record = replace(record, version=version)
-        job = replace(job, evaluated_version=version)
+        job = job if is_head_withheld(job) else replace(job, evaluated_version=version)
         root = _store_version(root, version)
     return replace_job(root, replace(job, recent_rounds=(*job.recent_rounds[:-1], record)))
 

@@ -74,7 +74,8 @@ class Problem(msgspec.Struct, frozen=True):
 
     With has_sampling_offsets, a negative sampling rate changes margins instead of weights. With
     has_residual_labels, base margins are subtracted from the labels, and only the rounding error
-    of that remains in the margins. Releases before 0.3.0 set neither.
+    of that remains in the margins. The constant_loss of a classification omits the base margins,
+    and constant_loss_with_offsets includes them. Releases before 0.3.0 set none of these three.
     """
 
     objective: Objective
@@ -98,6 +99,7 @@ class Problem(msgspec.Struct, frozen=True):
     keeps_sums: bool = False
     has_sampling_offsets: bool = False
     has_residual_labels: bool = False
+    constant_loss_with_offsets: float | None = None
 
     @property
     def dense_count(self) -> int:
@@ -204,6 +206,8 @@ def create_problem(
         if len(summary.label_weights) == 2 and summary.label_weights[1][0] == class_labels[1]:
             mean_label = max(mean_label, summary.label_weights[1][1] / summary.weight_sum)
     constant_margin, constant_loss, curvature = _fit_constant_model(objective, summary, mean_label)
+    intercept, constant_loss_with_offsets = fit_constant_model(objective, summary, class_labels)
+    constant_margin = intercept if summary.max_base_margin else constant_margin
     max_dual, max_base_margin = 1.0, summary.max_base_margin
     if class_labels is None:
         deviation = max(residuals.maximum - constant_margin, constant_margin - residuals.minimum)
@@ -244,6 +248,7 @@ def create_problem(
         inherited_dual_factor=previous.scales.dual_unit / scales.dual_unit if previous else 1.0,
         keeps_sums=keeps_sums,
         has_residual_labels=class_labels is None,
+        constant_loss_with_offsets=constant_loss_with_offsets,
     )
 
 
@@ -272,21 +277,20 @@ def _fit_constant_model(
 ) -> tuple[float, float, float]:
     """Return the intercept, the mean loss (kept positive, as a scale) and the mean curvature.
 
-    With base margins, those of a classification are estimates.
+    Those of a classification omit the base margins.
     """
-    mean_base_margin = summary.base_margin_sum / summary.weight_sum
     if objective.loss == "squared":
         intercept, loss = fit_constant_model(objective, summary, None)
         return intercept, max(loss, 5e-16 * intercept**2, 5e-101), 1.0
     mean_label = min(1 - EPSILON, max(1e-100, mean_label))
     rate = min(mean_label, 1 - mean_label)
     if objective.loss == "hinge":
-        margin = math.copysign(1.0, mean_label - 0.5) - mean_base_margin
+        margin = math.copysign(1.0, mean_label - 0.5)
         return (margin, 2 * rate, 0.3) if objective.fit_intercept else (0.0, 1.0, 0.3)
     if not objective.fit_intercept:
         return 0.0, math.log(2), rate * (1 - rate)
     entropy = -rate * math.log(rate) - (1 - rate) * math.log1p(-rate)
-    return math.log(mean_label / (1 - mean_label)) - mean_base_margin, entropy, rate * (1 - rate)
+    return math.log(mean_label / (1 - mean_label)), entropy, rate * (1 - rate)
 
 
 def _covers_columns(kept: tuple[int, ...], chosen: tuple[int, ...], summary: RowSummary) -> bool:
