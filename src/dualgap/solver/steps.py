@@ -34,7 +34,7 @@ from dualgap.solver.controller.rules import (
     update_controller,
 )
 from dualgap.solver.controller.signals import Residuals, Signals
-from dualgap.solver.dense.algebra import compute_factor
+from dualgap.solver.dense.algebra import merge_factors
 from dualgap.solver.dense.block import (
     DenseBlock,
     DenseRepair,
@@ -268,10 +268,10 @@ def decide_step(
     if sum(item.row_count for item in reports) == problem.row_count:
         matrices = (decode_matrix(report.dense_matrix) for report in reports)
         if parameters.resets_metric:
-            updated = replace(dense, factor=compute_factor(*matrices).tobytes())
+            updated = replace(dense, factor=merge_factors(matrices).tobytes())
             state = replace(state, metric=MetricSchedule(), dense=updated)
         elif parameters.measures_gram:
-            factor = compute_factor(*matrices)
+            factor = merge_factors(matrices)
     step_count = state.controller.safeguard.step_count
     if factor is not None and state.metric.is_due(problem, state.controller.safeguard):
         objective = estimate_objective(problem, state, row_sums)

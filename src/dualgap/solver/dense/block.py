@@ -25,6 +25,7 @@ from dualgap.solver.certificate.bounds import (
 from dualgap.solver.dense.algebra import (
     compute_factor,
     compute_whitening_transform,
+    merge_factors,
     multiply_vector,
     solve_proximal_problem,
 )
@@ -154,6 +155,7 @@ class DenseBlock:
         diagonal = self._l2 + ~is_penalized * proximal.intercept_rho + _RIDGE**2 * self._hessians
         self._rho_root = math.sqrt(proximal.dense_share) * self._root
         self._factor = compute_factor(self._rho_root, np.diag(np.sqrt(diagonal) + _MIN_NORM))
+        self._solutions: dict[bytes, tuple[Floats, Floats]] = {}
 
     def create_parameters(self) -> DenseParameters:
         transform = compute_whitening_transform(self._factor)
@@ -168,8 +170,8 @@ class DenseBlock:
             change = np.frombuffer(report.dense_sums, np.int64)
             limbs.ravel()[: len(change)] += change
         if kind == StepKind.STATISTICS:
-            matrices = (decode_matrix(report.dense_matrix) for report in reports)
-            factor = compute_factor(decode_matrix(state.factor), *matrices)
+            contents = [state.factor, *(report.dense_matrix for report in reports)]
+            factor = merge_factors(map(decode_matrix, contents))
             # Retired rows stay in the factor until a pass resets it. Scale it to the new weight.
             if self.intercept_count and factor[0, 0]:
                 square_sums, _ = create_dense_sums(self.problem, limbs).compute_square_sums()
@@ -243,11 +245,13 @@ class DenseBlock:
         return multiply_vector(self._factor, target - self.weights)
 
     def _solve_problem(self, shared: Floats) -> tuple[Floats, Floats]:
-        center = self.anchor[CENTER]
-        weights, subgradient = solve_proximal_problem(
-            self._factor, shared - self._l2 * center, center, self._l1
-        )
-        return weights, subgradient + self._l2 * weights
+        center, key = self.anchor[CENTER], shared.tobytes()
+        if key not in self._solutions:
+            self._solutions[key] = solve_proximal_problem(
+                self._factor, shared - self._l2 * center, center, self._l1
+            )
+        weights, subgradient = self._solutions[key]
+        return weights.copy(), subgradient + self._l2 * weights
 
 
 def choose_dense_repair(problem: Problem, state: DenseState) -> DualRepair:

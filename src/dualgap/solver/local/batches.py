@@ -68,6 +68,8 @@ ADDRESS, POSITION, BLOCK = range(3)
 # Prefetch distances in rows. The second stage reads what the first has fetched.
 ROW_DISTANCE, _RECORD_DISTANCE = 80, 4
 _UNCACHED_ENTRY_COUNT = 4
+# transform_dense skips the zeros of a batch with more columns and a smaller share of nonzeros.
+_MIN_WIDE_COLUMN_COUNT, _MAX_SPARSE_SHARE = 64, 0.25
 # A run is block << RUN_SHIFT | the index of its first row in that block.
 RUN_SHIFT, _ROW_MASK = 32, 2**32 - 1
 
@@ -309,9 +311,29 @@ def sum_dense_products(
 
 
 @compile_kernel(_nrt=False)
+def _transform_nonzeros(transposed: Floats, dense: Floats, size: int, result: Floats) -> None:
+    for index in range(size):
+        for lane in range(transposed.shape[1]):
+            result[index, lane] = 0.0
+    for column in range(len(dense)):
+        for index in range(size):
+            value = dense[column, index]
+            if value != 0:
+                for lane in range(transposed.shape[1]):
+                    result[index, lane] += transposed[column, lane] * value
+
+
+@compile_kernel(_nrt=False)
 def transform_dense(transposed: Floats, dense: Floats, size: int, result: Floats) -> None:
     """Give result a row T x_i for each row of the batch. transposed is padded to whole vectors."""
-    width = transposed.shape[1]
+    width, nonzero_count = transposed.shape[1], 0
+    if len(dense) > _MIN_WIDE_COLUMN_COUNT:
+        for column in range(len(dense)):
+            for index in range(size):
+                nonzero_count += dense[column, index] != 0
+        if nonzero_count < _MAX_SPARSE_SHARE * size * len(dense):
+            _transform_nonzeros(transposed, dense, size, result)
+            return
     for index in range(0, size, 4):  # Four rows share each load of T.
         for lane in range(0, width, LANE_COUNT):
             first = second = third = fourth = create_zeros(np.float64, LANE_COUNT)

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dualgap.kernels import compile_inline_kernel, compile_kernel
+from dualgap.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import add_factor_rows
 from dualgap.solver.kernels.arrays import Floats, Integers
@@ -139,7 +139,7 @@ def add_slack_factor(scan: Scan, duals: Integers, factor: Floats) -> None:
         _add_weighted_rows(batch, SCRATCH, size, dense, factor)
 
 
-@compile_inline_kernel
+@compile_kernel()
 def _add_weighted_rows(batch: Floats, field: int, size: int, dense: Floats, factor: Floats) -> None:
     """field has the weights. This overwrites it and dense."""
     for index in range(size):
