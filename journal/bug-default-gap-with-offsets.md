@@ -18,5 +18,7 @@ classes, Jensen's inequality makes the estimate a lower bound; it was up to 12% 
 **Cost.** Four numbers in each summary, and up to 126 bins of three for rows with offsets. An import sorts each batch's offsets.
 Datasets and plans have record version 2.
 
-**Remaining.** A summary stored by f43e12c has no `offset_bins`, so a classification on it still uses the mean offset. In the strict xfails of
-`tests/protocol/test_default_gap_without_offset_bins.py`, the gap is 4 times too loose for the logistic loss and 9 times for the hinge loss.
+**Partitions of earlier releases.** A summary stored by f43e12c has no `offset_bins`, which left the gap 4 times too loose for the logistic loss
+and 9 times for the hinge loss. Its sums give no useful lower bound: that of the hinge loss is 0. The leader therefore reads the blocks of such
+partitions when it plans a classification with offsets. Above 2^25 rows plus nonzeros it reads a random sample of that size, with at least 16 blocks,
+so the gap is then an estimate. Each submission pays for that read. `tests/client/test_default_gap_without_offset_bins.py` shows it.

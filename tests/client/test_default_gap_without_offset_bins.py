@@ -1,0 +1,57 @@
+"""The default gap on partitions of release 0.2.0, whose summaries have no offset_bins."""
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from dualgap import create_job_options
+from dualgap.coordinator.offset_sampling import complete_summaries
+from dualgap.data.matrices import create_rows
+from dualgap.data.objective import Objective
+from dualgap.data.offset_statistics import create_offset_bins
+from dualgap.data.summary import merge_summaries, summarize_rows
+from dualgap.ingest import importer
+from dualgap.protocol.records import Partition
+from dualgap.solver.constant_model import fit_constant_model
+from tests.protocol.test_default_gap import compute_constant_loss
+
+
+def merge_like_second_release(summaries):
+    return structs.replace(merge_summaries(summaries), residuals=None, offset_bins=())
+
+
+def generate_labels_and_offsets():
+    generator = np.random.default_rng(0)
+    offsets = generator.choice([-7.0, 5.0], 20_000)
+    return 1.0 * (offsets + generator.logistic(size=20_000) > 0), offsets
+
+
+@pytest.mark.parametrize("loss", ["logistic", "hinge"])
+def test_default_gap_includes_offsets_without_offset_bins(
+    monkeypatch, shared_client, unique_name, loss
+):
+    client, name, (labels, offsets) = shared_client, unique_name, generate_labels_and_offsets()
+    matrix = np.eye(10_000, 2)
+    client.import_matrix(name, matrix, labels[::2], name="new", offsets=offsets[::2])
+    monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+    (partition,) = client.import_matrix(name, matrix, labels[1::2], offsets=offsets[1::2]).added
+    assert not partition.summary.offset_bins
+    job = client.submit_job(create_job_options(name, name, name, loss=loss))
+    expected_gap = 1e-3 * compute_constant_loss(loss, labels, offsets, None, fit_intercept=True)
+    assert 0.99 * expected_gap <= job.target_gap <= (1 + 1e-9) * expected_gap
+    assert client.wait_for_job(name).state == "certified"
+    assert client.audit_version(name).is_match
+
+
+def test_classes_and_partitions_outside_the_sample_use_the_offsets_of_the_others():
+    labels, offsets = generate_labels_and_offsets()
+    rows = create_rows(np.eye(len(labels), 2), labels, None, offsets)
+    summary = merge_like_second_release([summarize_rows(rows)])
+    partitions = {index: Partition(str(index), "", "", summary, 2) for index in range(3)}
+    samples = {
+        label: create_offset_bins(*np.array([offsets, labels, rows.weights])[:, labels == label])
+        for label in (0, 1)
+    }
+    merged = merge_summaries(complete_summaries(partitions, samples, (0.0, 1.0)).values())
+    _, loss = fit_constant_model(Objective("logistic", 0.0, 1.0, True), merged, (0.0, 1.0))
+    assert loss == pytest.approx(compute_constant_loss("logistic", labels, offsets, None, True))
