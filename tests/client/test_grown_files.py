@@ -135,6 +135,13 @@ MIRROR_HISTORIES = {
         {"a/log": 600, "b/log": 600},
         {"a/log.1": 900, "b/log.1": 900, "a/log": 600},
     ],
+    "partly_grown_copy": [
+        {"a/log": 600, "b/log": 600},
+        {"a/log.1": 900, "b/log.1": 900, "b/log": 700},
+    ],
+    "outgrown_rotated_copy": [{"a/log.1": 600}, {"a/log": 900}],
+    "late_rotated_copy": [{"a/log": 900}, {"b/log.1.gz": 600}],
+    "late_unrotated_copy": [{"a/log.1": 900}, {"b/log": 600}, {"b/log": 700}],
     "removed_original": [{"a/log": 900}, {"a/log": 900, "b/log": 600}, {"b/log": 600}],
     "failover": [{"a/log": 900}, {"a/log": 900, "b/log": 600}, {"b/log": 1000}],
     "short_copy": [{"a/log": 900, "b/log": 2}, {"a/log": 900, "b/log": 900}],

@@ -99,3 +99,77 @@ def test_each_row_of_a_growing_log_is_stored_once(disks, operations, seed):
         getattr(model, model.random.choice(operations.split()))()
         if (draw := model.random.random()) < 0.4:
             model.import_files(replace=draw < 0.1)
+
+
+class MirrorModel:
+    """Worker a rotates a log by copy and truncation. Worker b receives parts of its files.
+
+    A generation is the rows that the log has between two rotations.
+    """
+
+    def __init__(self, disks, seed, is_compressed):
+        self.disks, self.random, self.is_compressed = disks, random.Random(seed), is_compressed
+        self.generation = 0
+        self.files = {"a/logs/log": (0, 200)}  # The generation and row count of each path.
+        self.unterminated_paths, self.imported_counts = set(), {}
+
+    def set_file(self, path, generation, row_count):
+        self.files[path] = generation, row_count
+        self.unterminated_paths.discard(path)
+        if self.random.random() < 0.3:
+            self.unterminated_paths.add(path)
+
+    def grow_log(self):
+        row_count = self.files["a/logs/log"][1] + self.random.randint(1, 60)
+        self.set_file("a/logs/log", self.generation, row_count)
+
+    def advance_rotation(self):
+        rotated = f"a/logs/log-{20260101 + self.generation}"
+        if rotated in self.files:
+            self.generation += 1
+            self.set_file("a/logs/log", self.generation, 200)
+        else:
+            self.set_file(rotated, *self.files["a/logs/log"])
+
+    def copy_first_rows(self, node_id="b"):
+        path = self.random.choice([path for path in self.files if path.startswith("a")])
+        generation, row_count = self.files[path]
+        row_count = self.random.choice([row_count, self.random.randint(150, row_count)])
+        self.set_file(node_id + path[1:], generation, row_count)
+
+    def truncate_file(self):
+        self.copy_first_rows("a")
+
+    def remove_file(self):
+        if paths := [path for path in self.files if path != "a/logs/log"]:
+            del self.files[self.random.choice(paths)]
+
+    def import_files(self):
+        paths = set()
+        for path, (generation, row_count) in self.files.items():
+            start = 100_000 * (generation + 1)
+            values = list(range(start, start + row_count))
+            log = Log(values, path in self.unterminated_paths, self.is_compressed)
+            paths.add(log.write_file(self.disks / path))
+            self.imported_counts[generation] = max(
+                row_count, self.imported_counts.get(generation, 0)
+            )
+        for path in set(self.disks.directory.glob("[ab]/logs/*")) - paths:
+            path.unlink()
+        assert self.disks.import_files(replace=False) == sorted(self.imported_counts.values())
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_each_generation_of_a_mirrored_log_is_stored_once(disks, is_compressed, seed):
+    model = MirrorModel(disks, seed, is_compressed)
+    operations = {
+        model.grow_log: 3,
+        model.advance_rotation: 2,
+        model.copy_first_rows: 3,
+        model.truncate_file: 1,
+        model.remove_file: 2,
+        model.import_files: 5,
+    }
+    for operation in model.random.choices(list(operations), operations.values(), k=STEP_COUNT):
+        operation()

@@ -7,8 +7,9 @@ from pathlib import PurePosixPath
 from msgspec.structs import replace
 
 from dualgap.client.import_changes import Source
-from dualgap.client.rotated_names import RotationIndex
+from dualgap.client.rotated_names import RotationIndex, strip_rotation
 from dualgap.client.worker_volumes import WorkerVolumes
+from dualgap.protocol.duplicates import is_distinctive, may_be_shorter, strip_compression
 from dualgap.protocol.file_origins import list_origin_workers
 from dualgap.protocol.import_planning import PartitionPlan, RowPrefix
 from dualgap.protocol.records import Dataset, Partition
@@ -24,12 +25,18 @@ def add_prefixes(
     """Add to each plan the partitions that its file may have had before it grew."""
     stored, names = dataset.partitions, _index_stored_names(dataset)
     owners = {part.identity: sources[index] for index, part in known.items()}
+    rotated = defaultdict[str, dict[int, str]](dict)  # A log can outgrow its rotated copy.
+    for index, part in enumerate(stored):
+        if part.first_row_digest and is_distinctive(part) and part.identity not in owners:
+            for name in sorted(dataset.collect_file_names(part)):
+                rotated[strip_rotation(name)][index] = PurePosixPath(name).name
 
     def list_prefixes(source: Source) -> tuple[RowPrefix, ...]:
         workers = set(list_origin_workers(source.origins))
         other_workers = volumes.node_ids - workers if volumes and workers else set()
-        prefixes = []
-        for index, file_name in dict(names.find_former_names(source.description.name)).items():
+        name, prefixes = source.description.name, []
+        file_names = rotated[strip_compression(name)] | dict(names.find_former_names(name))
+        for index, file_name in file_names.items():
             part = stored[index]
             # The workers of a file that has grown omit those with a lagging copy.
             if part.predecessors or not (part.workers and other_workers.issuperset(part.workers)):
@@ -50,15 +57,13 @@ def list_copy_prefixes(
     written: Mapping[int, Partition],
     dataset: Dataset,
 ) -> dict[int, tuple[RowPrefix, ...]]:
-    """Return, by source index, the files of other workers that may be its lagging copies.
+    """Return, by source index, the other files that may be its lagging copies.
 
     Unrelated files can start with a few equal rows, so one that is too short for a head_digest
     is compared only with a file that is known to grow.
     """
     partitions = {
-        index: part
-        for index, part in {**known, **written}.items()
-        if part.summary.row_count and sources[index].origins
+        index: part for index, part in {**known, **written}.items() if part.summary.row_count
     }
     groups = defaultdict(list)
     for index in partitions:
@@ -81,14 +86,15 @@ def list_copy_prefixes(
     def find_current_copies(index: int, part: Partition) -> Iterator[RowPrefix]:
         for other, file_name in copies[index].items():
             copy = partitions[other]
-            complete_row_count = copy.summary.row_count - bool(copy.unterminated_byte_count)
             if (
-                complete_row_count < part.summary.row_count
+                may_be_shorter(copy, part)
                 and not (index in known and other in known)
                 and copy.identity not in part.predecessors
-                and not sources[index].shares_machine(sources[other])
             ):
-                yield _create_prefix(copy, file_name)
+                if sources[index].may_be_rotation_copy(sources[other]):
+                    yield _create_prefix(copy, "")
+                elif not sources[index].shares_machine(sources[other]):
+                    yield _create_prefix(copy, file_name)
 
     def find_former_copies(index: int, part: Partition) -> Iterator[RowPrefix]:
         """Yield the partitions of copies that may have caught up with the stored part."""
@@ -117,7 +123,7 @@ def _index_stored_names(dataset: Dataset) -> RotationIndex:
         (index, name)
         for index, part in enumerate(dataset.partitions)
         if part.summary.row_count
-        for name in {part.name, *(item.name for item in dataset.origins.get(part.identity, ()))}
+        for name in dataset.collect_file_names(part)
     )
 
 

@@ -7,7 +7,7 @@ from posixpath import dirname
 
 from msgspec.structs import replace
 
-from dualgap.client.rotated_names import RotationIndex
+from dualgap.client.rotated_names import RotationIndex, is_rotation_of
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.protocol.duplicates import (
     get_rows_digest,
@@ -38,8 +38,18 @@ class Source:
         return {node_id for origin in self.origins for node_id in origin.workers}
 
     def shares_machine(self, other: "Source") -> bool:
-        """Whether the client or one worker has both files, which are therefore no copies."""
+        """Whether the client or one worker has both files."""
         return not self.origins or bool(self.collect_workers() & other.collect_workers())
+
+    def may_be_rotation_copy(self, other: "Source") -> bool:
+        """Whether a rotation may have copied one file to the other, and not yet emptied the first.
+
+        Any other two files on one machine are distinct.
+        """
+        first, second = self.description, other.description
+        return first.head_digest == second.head_digest != "" and (
+            is_rotation_of(first.name, second.name) or is_rotation_of(second.name, first.name)
+        )
 
     def has_replaced(self, other: "Source", stored: Partition) -> bool:
         """Whether a worker that had the file of stored now has this one, and lacks other."""
@@ -85,12 +95,14 @@ def plan_changes(
     known: Mapping[int, Partition],
     written: Mapping[int, Partition],
     lagging_copies: Mapping[int, Sequence[str]],
+    longer_partitions: Mapping[int, str],
     volumes: WorkerVolumes | None,
     replaces_others: bool,
 ) -> tuple[ImportResult, PartitionOrigins | None]:
     """known and written have the stored or new partition of each source, by its index.
 
     lagging_copies has the identities of those among them that are the first rows of a source.
+    longer_partitions has the identity of a stored partition whose first rows a source is.
     """
     source_partitions = {**known, **written}
     originals = _find_originals(sources, source_partitions, known, dataset.origins)
@@ -109,16 +121,29 @@ def plan_changes(
         source_holders[index] = holder
         seen[holder.identity] += sources[index].origins
         empty_files += () if part.summary.row_count else sources[index].origins
+    grown: dict[str, Partition] = {}
+    for index, identity in longer_partitions.items():
+        longer = grown.get(identity, holders[identity])
+        grown[identity] = _inherit_predecessors(longer, [source_holders[index]])
     deleted = [part for part in stored if replaces_others and part.identity not in seen]
     origins = None
     if volumes:
         origins = volumes.update_origins(replace(dataset, partitions=stored + new), seen)
         deleted = volumes.list_replaceable(deleted, origins, empty_files)
+        files = {
+            key: seen[part.identity]
+            for part in source_holders.values()
+            for key in list_identities(part)
+        }
+        deleted = [
+            part
+            for part in deleted
+            if not _is_truncated(grown.get(part.identity, part), origins, files)
+        ]
     omitted = {part.identity for part in deleted}
     aliases = {source_partitions[index].identity: part for index, part in source_holders.items()}
     find_superseded = _create_predecessor_resolver(stored, sources, source_holders)
     stored_identities = {part.identity for part in stored}
-    grown: dict[str, Partition] = {}
     for index, holder in sorted(source_holders.items(), key=lambda item: item[1].summary.row_count):
         matches = written[index].predecessors if index in written else ()
         predecessors = [
@@ -132,7 +157,8 @@ def plan_changes(
                 [grown.get(part.identity, part) for part in predecessors],
             )
     new = tuple(grown.get(part.identity, part) for part in new)
-    for part in [item for item in (*stored, *grown.values()) if item.identity not in omitted]:
+    # Partitions that differ in their last rows can precede each other. The first one stays.
+    for part in (item for item in (*grown.values(), *stored) if item.identity not in omitted):
         for predecessor in filter(None, map(holders.get, part.predecessors)):
             # A file that has only gained a line ending has the rows that it had.
             if (
@@ -142,13 +168,21 @@ def plan_changes(
                 require_same_sampling_rate(part.name, part.negative_sampling_rate, predecessor)
                 omitted.add(predecessor.identity)
     skipped = seen.keys() - omitted
+    stored = tuple(grown.get(part.identity, part) for part in stored)
     result = ImportResult(
         tuple(part for part in new if part.identity not in omitted),
-        tuple(grown.get(part.identity, part) for part in stored if part.identity in skipped),
+        tuple(part for part in stored if part.identity in skipped),
         tuple(part for part in stored if part.identity not in skipped),
         tuple(part for part in stored if part.identity in omitted),
     )
     return result, origins
+
+
+def _is_truncated(partition: Partition, origins: PartitionOrigins, files: PartitionOrigins) -> bool:
+    """Whether a worker that had its file now has only the first rows. files are the import's."""
+    workers = {node_id for item in origins.get(partition.identity, ()) for node_id in item.workers}
+    prefixes = (file for identity in partition.predecessors for file in files.get(identity, ()))
+    return any(workers.intersection(file.workers) for file in prefixes)
 
 
 def _find_originals(
@@ -160,9 +194,8 @@ def _find_originals(
     """Map each source to the first of its copies, which workers compress and rotate separately."""
     groups, related = defaultdict(list), defaultdict[int, set[int]](set)
     for index, part in partitions.items():
-        if sources[index].origins:
-            groups[get_rows_digest(part)].append((index, sources[index].description.name))
-    for paths in groups.values():
+        groups[get_rows_digest(part)].append((index, sources[index].description.name))
+    for paths in (group for group in groups.values() if len(group) > 1):
         names = RotationIndex(paths)
         for index, name in paths:
             for other, _ in names.find_former_names(name):
@@ -173,7 +206,8 @@ def _find_originals(
 
     def is_copy(source: Source, original: int) -> bool:
         first, stored = sources[original], known.get(original)
-        if source.collect_workers().isdisjoint(copy_workers[original]):
+        is_mirror = source.origins and source.collect_workers().isdisjoint(copy_workers[original])
+        if is_mirror or source.may_be_rotation_copy(first):
             return True
         if not stored:
             return False
@@ -196,9 +230,9 @@ def _create_predecessor_resolver(
 ) -> Callable[[Source, Partition], Partition | None]:
     """Return a function that selects the partition that a source with a stored prefix supersedes.
 
-    The partition of another file on its machine stays, unless the source has replaced that file on
-    another worker. Files with equal rows take their partitions in order, so the source's own is
-    one with those rows that no file has taken.
+    The partition of another file on its machine stays, unless that is a rotation's copy, or the
+    source has replaced it on another worker. Files with equal rows take their partitions in order,
+    so the source's own is one with those rows that no file has taken.
     """
     owners = {part.identity: sources[index] for index, part in holders.items()}
     unowned = {get_rows_digest(part): part for part in stored if part.identity not in owners}
@@ -206,7 +240,7 @@ def _create_predecessor_resolver(
     def find_superseded(source: Source, prefix: Partition) -> Partition | None:
         owner = owners.get(prefix.identity)
         if owner and owner is not source and source.shares_machine(owner):
-            is_lagging = source.has_replaced(owner, prefix)
+            is_lagging = source.has_replaced(owner, prefix) or source.may_be_rotation_copy(owner)
             return unowned.get(get_rows_digest(prefix), prefix if is_lagging else None)
         return prefix
 

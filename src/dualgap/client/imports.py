@@ -22,6 +22,8 @@ from dualgap.client.partition_repair import (
     find_source_indices,
     rewrite_partition,
 )
+from dualgap.client.stored_copies import StoredCopies
+from dualgap.client.stored_rows import RowComparator
 from dualgap.client.unrecorded_columns import confirm_columns
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.concurrency import gather_results
@@ -98,6 +100,7 @@ async def import_sources(
         raise InvalidInputError("there are no files to import")
     descriptions = [source.description for source in sources]
     result = ImportResult((), (), ())
+    comparator = RowComparator(connection.blobs)
 
     def plan_sources(lease: ImportLease, stored: Sequence[Partition]) -> dict[int, PartitionPlan]:
         return plan_partitions(
@@ -132,6 +135,13 @@ async def import_sources(
                 f"{invalid_count} rows are invalid, more than --max-invalid-rows "
                 f"{max_invalid_rows}; {worst.name} has {worst.invalid_row_count}"
             )
+        copies = StoredCopies(comparator, stored, sources, known, written)
+        new = {
+            index: await copies.add_predecessors(
+                await copies.inherit_rows_digest(part), plan.prefixes
+            )
+            for (index, plan), part in zip(plans.items(), written, strict=True)
+        }
         suspects = {
             index: part
             for index, part in known.items()
@@ -159,7 +169,6 @@ async def import_sources(
             raise InvalidInputError(
                 f"the files have no rows, so they cannot replace dataset {dataset!r}"
             )
-        new = dict(zip(plans, written, strict=True))
         comparisons = list_copy_prefixes(sources, known, new, stored).items()
         if pending := [key for key in comparisons if key not in cache]:
             plans = plan_sources(lease, ())
@@ -169,9 +178,13 @@ async def import_sources(
             )
             cache.update(zip(pending, await gather_results(writes), strict=True))
             return None
-        lagging_copies = {key[0]: cache[key].predecessors for key in comparisons}
+        lagging_copies = {
+            index: (await copies.add_predecessors(cache[index, prefixes], prefixes)).predecessors
+            for index, prefixes in comparisons
+        }
+        longer = await copies.find_longer_partitions(new, volumes, replaces_others)
         result, origins = plan_changes(
-            stored, sources, known, new, lagging_copies, volumes, replaces_others
+            stored, sources, known, new, lagging_copies, longer, volumes, replaces_others
         )
         specification = confirm_columns(stored.specification, descriptions, new, result)
         if validate_deletions:
@@ -196,8 +209,8 @@ async def import_sources(
         restored = tuple(cache[part.identity] for part in result.skipped if part.identity in cache)
         skipped = tuple(cache.get(part.identity, part) for part in result.skipped)
         result = dataclasses.replace(result, skipped=skipped, restored=restored)
-        kept = tuple(part.identity for part in (*result.skipped, *result.list_kept_partitions()))
-        kept_identities = kept if replaces_others or result.deleted else None
+        kept = (*result.skipped, *result.list_kept_partitions())
+        kept_identities = tuple(part.identity for part in kept)
         unchanged = set(stored.partitions) - set(restored)
         # Also a request that adds nothing, which excludes a delayed deletion.
         return AddPartitions(
@@ -205,9 +218,9 @@ async def import_sources(
             specification,
             result.added,
             lease.stamp,
-            kept_identities,
+            kept_identities if replaces_others or result.deleted else None,
             origins,
-            tuple(part for part in skipped if part not in unchanged),
+            tuple(part for part in kept if part not in unchanged),
         )
 
     await commit_with_lease(connection, plan_import)

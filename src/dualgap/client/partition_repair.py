@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from dualgap.client.import_changes import Source
-from dualgap.protocol.duplicates import list_identities
+from dualgap.protocol.duplicates import list_digests
 from dualgap.protocol.import_planning import PartitionPlan
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.storage.blob_client import BlobClient
@@ -47,10 +47,6 @@ def find_source_indices(
     partitions: Sequence[Partition], source_partitions: Mapping[int, Partition]
 ) -> list[int]:
     """Return for each of partitions the index of a source with the same content or rows."""
-
-    def list_digests(partition: Partition) -> list[str]:
-        return [identity.partition("-")[0] for identity in list_identities(partition)]
-
     items = source_partitions.items()
     indices = {digest: index for index, part in items for digest in list_digests(part)}
     return [

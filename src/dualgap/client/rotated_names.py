@@ -11,6 +11,24 @@ from dualgap.protocol.duplicates import strip_compression
 ROTATION_INDEX = re.compile(r"\.(0|[1-9]\d{0,2})(?=(\.[A-Za-z]\w*)?$)")
 # As in log-2026-01-31.csv and log-2026-01-31T10:00:00Z.csv. It matches before each of the numbers.
 NUMBERS_BEFORE_EXTENSION = re.compile(r"(?=[._-]\d+(?:[._:T+-]\d+)*Z?(\.[A-Za-z]\w*)$)")
+# As in log-20260131 and log-2026-01-31T10:00:00Z.csv.
+ROTATION_DATE = re.compile(r"[._-]\d{4}-?\d\d-?\d\d[\d._:T+-]*Z?(?=(\.[A-Za-z]\w*)?$)")
+
+
+def strip_rotation(path: str) -> str:
+    """Return path without compression and a rotation's index or date, or "" if it has neither.
+
+    Other suffixes also name shards.
+    """
+    for pattern in (ROTATION_DATE, ROTATION_INDEX):
+        stem, count = pattern.subn("", strip_compression(path))
+        if count:
+            return stem
+    return ""
+
+
+def is_rotation_of(rotated_path: str, path: str) -> bool:
+    return strip_rotation(rotated_path) == strip_compression(path)
 
 
 class RotationIndex:

@@ -84,6 +84,9 @@ class WorkerVolumes:
     def get_origin(self, fingerprint: Digest) -> FileOrigin:
         return self._current[fingerprint]
 
+    def has_file(self, origin: FileOrigin) -> bool:
+        return origin.fingerprint in self._current
+
     def update_origins(self, dataset: Dataset, seen: PartitionOrigins) -> PartitionOrigins:
         """seen has the files of this import, by the identity of their partition in dataset."""
         updated, matched = {}, _match_identical_files(dataset, seen)
@@ -129,8 +132,7 @@ class WorkerVolumes:
                 return True
             if not (files := origins.get(partition.identity)):
                 return partition.volume_id is None  # A client read its rows.
-            exists = any(origin.fingerprint in self._current for origin in files)
-            return exists or all(map(is_removed, files))
+            return any(map(self.has_file, files)) or all(map(is_removed, files))
 
         return list(filter(is_replaceable, partitions))
 

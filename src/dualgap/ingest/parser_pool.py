@@ -49,6 +49,8 @@ class ParseResult(NamedTuple):
     predecessors: tuple[str, ...]
     portable_identity: str
     stated_feature_count: int
+    first_row_digest: str
+    is_compressed_text: bool
 
     def complete_partition(self, partition: Partition) -> Partition:
         return replace(partition, **self._asdict())

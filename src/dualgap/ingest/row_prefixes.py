@@ -2,8 +2,31 @@
 
 from collections.abc import Iterable, Iterator
 
+import numpy as np
+
 from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows, slice_rows
+from dualgap.storage.digests import compute_digest
+
+FIRST_ROW_DIGEST_LENGTH = 12
+
+
+def list_row_fields(rows: Rows, index: int) -> dict[int | str, str]:
+    """Return the numbers of a row by feature or name, rounded so that all CPUs agree on them."""
+    row = slice_rows(rows, index, index + 1)
+    offset = 0.0 if row.base_margins is None else row.base_margins[0]
+    keys = ["label", "weight", "offset", *row.binary_indices.tolist(), *row.valued_indices.tolist()]
+    numbers = row.labels, row.weights, [offset], np.ones(len(row.binary_indices)), row.values
+    return dict(zip(keys, map("{:.7g}".format, np.concatenate(numbers).tolist()), strict=True))
+
+
+def hash_first_row(batches: Iterable[Rows], digests: list[str]) -> Iterator[Rows]:
+    """Yield batches unchanged, and append Partition.first_row_digest to digests."""
+    for rows in batches:
+        if rows.row_count and not digests:
+            digest = compute_digest(repr(list_row_fields(rows, 0)).encode())
+            digests.append(digest[:FIRST_ROW_DIGEST_LENGTH])
+        yield rows
 
 
 def hash_prefixes(

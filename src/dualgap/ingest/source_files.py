@@ -24,8 +24,9 @@ from dualgap.data.specification import (
 from dualgap.errors import InvalidInputError
 from dualgap.ingest.importer import Segment
 from dualgap.ingest.parser_pool import ParseResult
-from dualgap.ingest.row_prefixes import hash_prefixes
+from dualgap.ingest.row_prefixes import hash_first_row, hash_prefixes
 from dualgap.ingest.segments import encode_segments
+from dualgap.protocol.duplicates import depends_on_cpu
 from dualgap.protocol.import_planning import (
     ColumnChoice,
     PartitionPlan,
@@ -129,6 +130,8 @@ def encode_file(
     digests: dict[int, str] = {}
     row_counts = {prefix.row_count for prefix in plan.prefixes}
     batches = hash_prefixes(read_source(source, thread_count), row_counts, digests)
+    first_row_digests: list[str] = []
+    batches = hash_first_row(batches, first_row_digests)
     yield from encode_segments(batches, plan.rows_per_block, thread_count)
 
     is_text = source.position_unit == "line"
@@ -148,7 +151,9 @@ def encode_file(
         has_same_bytes = prefix.identity.partition("-")[0] in content_digests
         return has_same_bytes or digests.get(prefix.row_count) == prefix.digest
 
-    is_unterminated = is_text and _ends_within_line(path, file.byte_count)
+    is_compressed, is_unterminated = (
+        _inspect_text(path, file.byte_count) if is_text else (False, False)
+    )
     predecessors = tuple(
         prefix.identity
         for prefix in plan.prefixes
@@ -165,6 +170,8 @@ def encode_file(
         predecessors,
         portable_digest,
         options.feature_count or 0,
+        "".join(first_row_digests),
+        is_compressed,
     )
 
 
@@ -175,8 +182,6 @@ def _create_content_hasher(row_parameters: dict[str, str]) -> xxhash.xxh3_128:
 
 
 def _hash_head(path: Location) -> str:
-    if isinstance(path, RemotePath):  # All workers read the same object, so no copy lags.
-        return ""
     with translate_errors(path), open_decompressed(path) as (stream, _):
         head = stream.read(HEAD_BYTE_COUNT)
     return compute_digest(head) if len(head) == HEAD_BYTE_COUNT else ""
@@ -239,8 +244,7 @@ def _find_unsized_prefixes(source: Source, prefixes: list[RowPrefix]) -> Iterato
 
 def _hash_untransformed_rows(source: Source, thread_count: int) -> str:
     """The logarithms of hashing version 1 depend on the CPU, so its copies need another digest."""
-    hashing = source.specification.hashing
-    if hashing is None or (hashing.version, hashing.numeric_transform) != (1, "log"):
+    if not depends_on_cpu(source.specification):
         return ""
     options = msgspec.structs.replace(source.request.options, numeric_transform="identity")
     hasher, row_count = RowHasher(), 0
@@ -263,9 +267,9 @@ def _read_revision(path: Location) -> str:
     return repr([metadata.get(key) for key in REVISION_KEYS])
 
 
-def _ends_within_line(path: Location, byte_count: int) -> bool:
-    """Whether a writer may have been within the last line of an uncompressed file."""
+def _inspect_text(path: Location, byte_count: int) -> tuple[bool, bool]:
+    """Return whether the file is compressed, and whether it is not and ends within a line."""
     with translate_errors(path), path.open("rb", SIGNATURE_BYTE_COUNT) as file:
-        is_compressed = COMPRESSION_SIGNATURE.match(file.read(SIGNATURE_BYTE_COUNT))
+        is_compressed = bool(COMPRESSION_SIGNATURE.match(file.read(SIGNATURE_BYTE_COUNT)))
         file.seek(max(0, byte_count - 1))
-        return not is_compressed and file.read(1) not in b"\r\n"
+        return is_compressed, not is_compressed and file.read(1) not in b"\r\n"

@@ -48,7 +48,7 @@ class SourceDescription(msgspec.Struct, frozen=True):
     """What is known of a file or matrix before parsing. feature_count is 0 unless declared.
 
     revision is the ETag or version that an object had before it was hashed. head_digest hashes
-    the first decompressed bytes of a local file, and is empty if it has too few.
+    the first decompressed bytes of a file, and is empty if it has too few.
     """
 
     name: str

@@ -42,6 +42,7 @@ class Partition(msgspec.Struct, frozen=True):
     line, otherwise 0, and None up to release 0.2.0. predecessors are the identities that the file
     had before it grew, and those of its lagging copies. portable_identity supplements a
     rows_identity that depends on the CPU. stated_feature_count is --features, or 0.
+    first_row_digest is empty for a matrix, and up to release 0.2.0.
     """
 
     identity: str
@@ -59,6 +60,8 @@ class Partition(msgspec.Struct, frozen=True):
     predecessors: tuple[str, ...] = ()
     portable_identity: str = ""
     stated_feature_count: int = 0
+    first_row_digest: str = ""
+    is_compressed_text: bool = False
 
     def lacks_read_options(self) -> bool:
         """Whether a release up to 0.2.0 wrote it, and stored no --features or sparse columns."""
@@ -81,6 +84,10 @@ class Dataset(msgspec.Struct, frozen=True):
 
     def compute_partition_digest(self) -> str:
         return compute_digest(" ".join(part.identity for part in self.partitions).encode())
+
+    def collect_file_names(self, partition: Partition) -> set[str]:
+        """Return the paths that the file of partition had at its import and in the last listing."""
+        return {partition.name, *(item.name for item in self.origins.get(partition.identity, ()))}
 
     def replace_origins(self, origins: PartitionOrigins) -> "Dataset":
         """Omit the origins of deleted partitions, and update the workers of the others."""
