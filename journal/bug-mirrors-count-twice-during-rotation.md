@@ -13,4 +13,4 @@
 
 **Tests.** `test_mirrored_log_counts_once` and `test_rotation_may_change_a_suffix` in `tests/client/test_grown_files.py`.
 
-**Cost.** A file is parsed once more when a short copy catches up. [Other copies](bug-unrecognized-copies-count-twice.md) still count twice.
+**Cost.** A file is parsed once more when a short copy catches up. [Other copies](bug-unrecognized-copies-count-twice.md) needed a later fix.
