@@ -18,8 +18,9 @@ refused, with the partition to delete, if more rows are valid now.
 import with the larger bound.
 
 **Second fix.** A partition of f43e12c whose rows use the last feature does not show that it had a bound. Its file is now
-parsed again in each import without `--features`, if it had invalid rows. If that parse exceeds `--max-invalid-rows`, the
-file is skipped as before. The test is `test_omitted_feature_count_does_not_keep_a_partial_file`.
+parsed again in each import without `--features`, if it had invalid rows. The test is
+`test_omitted_feature_count_does_not_keep_a_partial_file`.
 
-**Remaining.** A file that is skipped in that way still lacks its rows above the old bound. The last test of
-`tests/client/test_undetected_option_changes.py` is a strict xfail for it.
+**Third fix.** If that parse exceeded `--max-invalid-rows`, the file was still skipped. It now allows as many invalid rows
+as the partition has, through the optional field `PartitionPlan.max_invalid_rows`. A worker of 0.2.0 ignores the field and
+refuses the file. The test is `test_omitted_feature_count_does_not_keep_a_partial_file_with_a_malformed_row`.

@@ -17,7 +17,13 @@ old partition has weights. Default columns are stored only when an old partition
 **Cost.** Up to 64 more hashes of each file in the same read, until the columns are stored; that was not
 timed. `SourceDescription` has the optional field `column_choice`.
 
-**Limit.** With more than 8 numeric columns, only the 64 most similar choices are tried. An omitted
-`--label-column` or `--ignore-columns` cannot be noticed for a new file, because nothing records the old
-choice.
-The first three tests of `tests/client/test_undetected_option_changes.py` are strict xfails for these limits.
+**Second fix.** A new file was still read with `label` or `features` if `--label-column` or `--ignore-columns` was omitted.
+If an unused column fits the range of the stored labels or the size of the stored vectors, an old file must confirm the
+default: one in the import, or one that is still on the client's disk and gives the stored rows. Otherwise the import is refused until
+the option is stated once. The tests are in `tests/client/test_undetected_option_changes.py`.
+
+**Cost.** A correct import can need the option once. Until the columns are stored, unused columns are scanned, and up to three
+old files are parsed in the client. `ColumnChoice` has two more optional fields.
+
+**Limit.** Stated columns are trusted. With more than 8 numeric columns, a known file is compared with only the 64 choices
+that are most similar to them.

@@ -1,7 +1,4 @@
-"""Changes of read options that an import into a dataset of release 0.2.0 does not detect.
-
-Each test accepts either a refusal or a correct import.
-"""
+"""Changes of read options that a dataset of release 0.2.0 did not store."""
 
 import contextlib
 
@@ -25,7 +22,6 @@ def write_row(path, **values):
     return path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 stored no label column")
 def test_new_file_does_not_use_another_label_column(
     shared_client, tmp_path, unique_name, import_like_second_release
 ):
@@ -37,7 +33,6 @@ def test_new_file_does_not_use_another_label_column(
         assert partition.summary.label_sum == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 stored no vector column")
 def test_new_file_does_not_use_an_ignored_column(
     shared_client, tmp_path, unique_name, import_like_second_release
 ):
@@ -50,7 +45,6 @@ def test_new_file_does_not_use_an_ignored_column(
         assert partition.summary.max_absolute_value == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 64 choices are compared")
 def test_file_with_many_numeric_columns_does_not_count_twice(
     shared_client, tmp_path, unique_name, import_like_second_release
 ):
@@ -63,7 +57,6 @@ def test_file_with_many_numeric_columns_does_not_count_twice(
         assert not shared_client.import_files(unique_name, path, other_options).added
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed parse skips the file")
 def test_omitted_feature_count_does_not_keep_a_partial_file_with_a_malformed_row(
     shared_client, tmp_path, unique_name, import_like_second_release
 ):
@@ -72,3 +65,56 @@ def test_omitted_feature_count_does_not_keep_a_partial_file_with_a_malformed_row
     with contextlib.suppress(InvalidInputError):
         (partition,) = shared_client.import_files(unique_name, path).list_partitions()
         assert partition.summary.row_count == 3
+
+
+@pytest.mark.parametrize(
+    ("values", "options"),
+    [
+        ({"indices": [1], "click": 1}, ReadOptions(label_column="label")),
+        (
+            {name: {"type": 1, "values": [len(name)]} for name in ("features", "scaled")},
+            ReadOptions(ignore_columns="scaled"),
+        ),
+    ],
+)
+@pytest.mark.parametrize("has_old_file", [False, True])
+def test_default_column_is_stated_once_unless_an_old_file_confirms_it(
+    shared_client, tmp_path, unique_name, import_like_second_release, values, options, has_old_file
+):
+    paths = [tmp_path / f"{index}.parquet" for index in range(3)]
+    for row_count, path in enumerate(paths, 1):
+        table = pq.read_table(write_row(path, label=1, **values))
+        pq.write_table(pa.concat_tables([table] * row_count), path)
+    import_like_second_release(paths[0])
+    if not has_old_file:
+        paths[0].unlink()
+        with pytest.raises(InvalidInputError, match="does not store"):
+            shared_client.import_files(unique_name, paths[1])
+    assert shared_client.import_files(
+        unique_name, paths[1], ReadOptions() if has_old_file else options
+    ).added
+    paths[0].unlink(missing_ok=True)
+    assert shared_client.import_files(unique_name, paths[2]).added
+
+
+def test_columns_that_do_not_fit_the_stored_rows_need_no_option(
+    shared_client, tmp_path, unique_name, import_like_second_release
+):
+    values = {"id": 7, "site": "a", "raw": {"type": 1, "values": [1, 2]}}
+    path = write_row(tmp_path / "a.parquet", label=1, features={"type": 1, "values": [1]}, **values)
+    import_like_second_release(path)
+    path.unlink()
+    path = write_row(tmp_path / "b.parquet", label=1, features={"type": 1, "values": [2]}, **values)
+    assert shared_client.import_files(unique_name, path).added
+
+
+def test_digest_without_the_label_column_does_not_confirm_the_default(
+    shared_client, tmp_path, unique_name, import_like_second_release
+):
+    """For a vector, the fixture stores the digest of the content alone, as release 0.1.0 did."""
+    path = write_row(tmp_path / "a.parquet", label=0, click=1, features={"type": 1, "values": [1]})
+    options = ReadOptions(label_column="click")
+    import_like_second_release(path, options)
+    with pytest.raises(InvalidInputError, match="state --label-column"):
+        shared_client.import_files(unique_name, path)
+    assert not shared_client.import_files(unique_name, path, options).added

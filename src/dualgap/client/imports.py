@@ -149,7 +149,12 @@ async def import_sources(
         }
         if indices := [index for index in suspects if index not in cache]:
             plans = plan_sources(lease, ())
-            parses = (_parse_again(sources[index], plans[index], known[index]) for index in indices)
+            parses = (
+                sources[index].write_partition(
+                    replace(plans[index], max_invalid_rows=known[index].invalid_row_count)
+                )
+                for index in indices
+            )
             cache.update(zip(indices, await gather_results(parses), strict=True))
             return None
         for index, part in suspects.items():
@@ -186,7 +191,7 @@ async def import_sources(
         result, origins = plan_changes(
             stored, sources, known, new, lagging_copies, longer, volumes, replaces_others
         )
-        specification = confirm_columns(stored.specification, descriptions, new, result)
+        specification = await confirm_columns(stored.specification, descriptions, new, result)
         if validate_deletions:
             await validate_deletions(result.deleted)
         if replaces_others and result.list_kept_partitions():
@@ -225,17 +230,6 @@ async def import_sources(
 
     await commit_with_lease(connection, plan_import)
     return result
-
-
-async def _parse_again(source: Source, plan: PartitionPlan, stored: Partition) -> Partition:
-    """Return stored if the file is still invalid, and nothing shows that it had a --features."""
-    try:
-        return await source.write_partition(plan)
-    except InvalidInputError:
-        is_bounded = stored.feature_count > stored.summary.feature_count
-        if is_bounded or stored.stated_feature_count or source.description.feature_count:
-            raise
-        return stored
 
 
 async def submit_with_sources(

@@ -41,12 +41,15 @@ class SourceProperties(NamedTuple):
     feature_count: int
     row_parameters: dict[str, str]
     alternative_parameters: list[dict[str, str]]
+    label_ranges: dict[str, tuple[float, float]]
+    vector_sizes: dict[str, int]
 
 
 def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties:
     source = open_source(path, options)
     with translate_errors(source.request.path):
         row_count = source.estimate_row_count()
+        label_ranges, vector_sizes = source.find_label_ranges(), source.find_vector_sizes()
     feature_count = options.feature_count or source.feature_count
     return SourceProperties(
         source.specification,
@@ -54,6 +57,8 @@ def describe_source(path: AnyLocation, options: ReadOptions) -> SourceProperties
         feature_count,
         source.row_parameters,
         source.alternative_parameters,
+        label_ranges,
+        vector_sizes,
     )
 
 

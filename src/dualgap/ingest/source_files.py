@@ -82,9 +82,8 @@ def describe_file(
             return file.read(min(HASH_CHUNK_BYTES, offsets.stop - offset))
 
     revision = _read_revision(path)
-    specification, row_count, feature_count, parameters, alternatives = describe_source(
-        path, options
-    )
+    properties = describe_source(path, options)
+    specification, row_count, feature_count, parameters, alternatives = properties[:5]
     others = [other for other in alternatives if other != parameters]
     hashers = list(map(_create_content_hasher, [parameters, *others]))
     with translate_errors(path), path.open("rb") as file:
@@ -102,6 +101,8 @@ def describe_file(
             options.weight_column is None
             and any("--weight-column" in other for other in others)
             and "--weight-column" not in parameters,
+            properties.label_ranges,
+            properties.vector_sizes,
         )
     return SourceDescription(
         name, digest, specification, row_count, feature_count, revision, _hash_head(path), choice
@@ -114,7 +115,8 @@ def _list_default_fields(
     stored = options.dataset_specification or FeatureSpecification()
     if not (stored.target_columns or options.label_column) and options.weight_column is None:
         yield "target_columns"
-    if not stored.vector_column and specification.vector_column == DEFAULT_VECTOR_COLUMN:
+    is_default_vector = specification.vector_column == DEFAULT_VECTOR_COLUMN
+    if is_default_vector and not (stored.vector_column or options.ignore_columns):
         yield "vector_column"
 
 
@@ -122,7 +124,8 @@ def encode_file(
     path: Location, file: SourceFile, options: ReadOptions, plan: PartitionPlan, thread_count: int
 ) -> Iterator[Segment | ParseResult]:
     """Raises at the end if the file has changed since inspect_file, and so since it was hashed."""
-    source = open_source(path, options)
+    max_invalid_rows = max(options.max_invalid_rows, plan.max_invalid_rows)
+    source = open_source(path, msgspec.structs.replace(options, max_invalid_rows=max_invalid_rows))
     if plan.source.estimated_row_count:
         require_same_specification(
             source.specification, plan.source.specification, str(path), "the import"

@@ -36,12 +36,15 @@ class ColumnChoice(msgspec.Struct, frozen=True):
 
     alternative_digests are the file's content digests for other choices. default_fields are those
     of its FeatureSpecification that no option decided. may_omit_weights is set if --weight-column
-    is not stated and a numeric column is unused.
+    is not stated and a numeric column is unused. label_ranges and vector_sizes describe the other
+    columns that an omitted --label-column or --ignore-columns could have selected.
     """
 
     alternative_digests: tuple[Digest, ...]
     default_fields: tuple[str, ...]
     may_omit_weights: bool
+    label_ranges: dict[str, tuple[float, float]] = {}
+    vector_sizes: dict[str, int] = {}
 
 
 class SourceDescription(msgspec.Struct, frozen=True):
@@ -80,6 +83,7 @@ class PartitionPlan(msgspec.Struct, frozen=True):
 
     traffic_share is a lower bound on the share of the import's rows that its writer sends.
     prefixes are those of the partitions that the source may have been before it grew.
+    max_invalid_rows applies if it exceeds that of the import.
     """
 
     source: SourceDescription
@@ -90,6 +94,7 @@ class PartitionPlan(msgspec.Struct, frozen=True):
     leader_address: str = ""
     traffic_share: float = 0.0
     prefixes: tuple[RowPrefix, ...] = ()
+    max_invalid_rows: int = 0
 
 
 def compute_identities(

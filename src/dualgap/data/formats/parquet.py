@@ -270,9 +270,8 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         else:
             description = f"Parquet files with a vector column {vector_column}"
             request.refuse_options((*HASHING_OPTIONS, "index_base"), description)
-            for cells in itertools.islice(self._scan_column(vector_column, 1), 1):
-                vector = cells[0].as_py()
-                column_count = (vector["size"] or len(vector["values"] or ())) if vector else 0
+            if metadata.num_rows:
+                column_count = self._read_vector_size(vector_column)
             self.specification = FeatureSpecification(vector_column=vector_column)
         self.feature_count = min(
             max(0, column_count - self.specification.index_base), MAX_FEATURE_COUNT
@@ -304,6 +303,37 @@ class SparseParquetSource(ParquetSource, IndexedSource):
         entry_columns = (vector_column,) if vector_column else (INDEX_COLUMN, VALUE_COLUMN)
         used = *entry_columns, *self._number_columns, self._group_column
         self._used_names = [name for name in self._names if name in used]
+
+    def find_label_ranges(self) -> dict[str, tuple[float, float]]:
+        options, ranges = self.request.options, {}
+        stored = options.dataset_specification
+        if not stored or stored.target_columns or options.label_column:
+            return {}
+        for name, field in self._fields.items():
+            if name not in self._used_names and not pa.types.is_nested(field.type):
+                with contextlib.suppress(InvalidInputError):  # The column has no numbers.
+                    batches = (convert_numbers(cells, name) for cells in self._scan_column(name))
+                    present = filter(len, (batch[~np.isnan(batch)] for batch in batches))
+                    if extrema := [(batch.min(), batch.max()) for batch in present]:
+                        ranges[name] = float(np.min(extrema)), float(np.max(extrema))
+        return ranges
+
+    def find_vector_sizes(self) -> dict[str, int]:
+        options = self.request.options
+        stored = options.dataset_specification
+        if not (stored and self._vector_column) or stored.vector_column or options.ignore_columns:
+            return {}
+        return {
+            name: self._read_vector_size(name)
+            for name, field in self._fields.items()
+            if _is_vector(field.type) and name != self._vector_column
+        }
+
+    def _read_vector_size(self, name: str) -> int:
+        for cells in self._scan_column(name, 1):
+            vector = cells[0].as_py()
+            return (vector["size"] or len(vector["values"] or ())) if vector else 0
+        return 0
 
     def _list_alternative_parameters(self) -> list[dict[str, str]]:
         """List the choices that the dataset does not exclude, the most similar ones first."""

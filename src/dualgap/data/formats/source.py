@@ -124,6 +124,14 @@ class Source(ABC):
         # A table passes it the Arrow arrays of each batch, keyed by normalized name.
         self.validate_columns: Callable[[Mapping[str, Any]], None] = lambda columns: None
 
+    def find_label_ranges(self) -> dict[str, tuple[float, float]]:
+        """Return the extrema of each unused column that may have the labels of the dataset."""
+        return {}
+
+    def find_vector_sizes(self) -> dict[str, int]:
+        """Return the size of each unused vector that may have the features of the dataset."""
+        return {}
+
     @abstractmethod
     def estimate_row_count(self) -> int: ...
 
