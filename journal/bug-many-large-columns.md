@@ -21,4 +21,15 @@ norms first, such as a year that is nearly collinear with the intercept. Last, t
 **Cost.** Only for such jobs: longer updates, or rounds of up to about a second and a factor of 2 MB in each report and manifest.
 Datasets of earlier releases list only 256 large columns, and need another import for a larger block.
 
-**Open.** 600 columns of timestamps do not certify. The same file has an expected-failure test.
+**Open.** 600 columns of timestamps in milliseconds do not certify. The same file has an expected-failure test. These are the best gaps on 4,000 short rows,
+with the rounds until the job stalled, reached 1,500, or had run for a CPU minute:
+
+| Approach | Lasso | Logistic loss with L2 |
+|---|---|---|
+| None | 0.086 (1,002) | 0.51 (1,500) |
+| A block of the 512 largest columns | 0.086 (232) | 0.51 (218) |
+| A lower limit of `hessian_share` that is 100 times higher | 0.086 (1,002) | 0.51 (1,500) |
+| A lower limit of 0.3 | 0.086 (1,002) | 0.51 (1,078) |
+| A block of up to 1,024 columns | 0.081 (98) | Certified (16) |
+
+The last only moves the limit, and its factor takes up to 8 MB in each report and manifest, so it was not adopted.

@@ -1,5 +1,6 @@
 """The objective, its optimum and the column sums of a Job, computed without the solver's code."""
 
+import functools
 import math
 
 import numpy as np
@@ -61,13 +62,26 @@ class Reference:
         terms = np.stack(_multiply_exactly(integers[:, entries.indices], entries.data), axis=-1)
         for column in np.split(terms, entries.indptr[1:-1], axis=1):
             sums.append([math.fsum(channel.ravel()) for channel in column])
-        excess = (abs(sums @ factors) / row_weights.sum() - self.objective.l1).clip(0)
+        magnitudes = abs(sums @ factors)
+        if version.state.dense.tolerances:
+            # Changing v by e keeps the bound true if it subtracts e.w for the minimizer w.
+            tolerances = np.frombuffer(version.state.dense.tolerances)[::-1]
+            pairs = dict(zip(self.job.problem.dense_features[::-1], tolerances, strict=False))
+            changes = np.array([pairs.get(feature, 0) for feature in self.features])
+            value -= changes @ abs(self.minimizer[0]) / row_weights.sum()
+            magnitudes -= changes
+        excess = (magnitudes / row_weights.sum() - self.objective.l1).clip(0)
         if excess.any():
             value -= excess @ excess / (2 * self.objective.l2) if self.objective.l2 else np.inf
         return max(0, value)
 
     def find_optimum(self):
         """Return P at an approximate minimizer, which is an upper bound on P*."""
+        weights, intercept = self.minimizer
+        return self.compute_value(dict(zip(self.features, weights, strict=True)), intercept)
+
+    @functools.cached_property
+    def minimizer(self):
         shares, has_intercept = (
             self.rows.weights / self.rows.weights.sum(),
             self.objective.fit_intercept,
@@ -98,8 +112,7 @@ class Reference:
                 evaluate_point, point, smoothing, jac=True, bounds=bounds, options=options
             ).x
         weights = scales * np.subtract(*np.split(point[1:], 2))
-        intercept = point[0] + offset - means @ weights
-        return self.compute_value(dict(zip(self.features, weights, strict=True)), intercept)
+        return weights, point[0] + offset - means @ weights
 
     def check_sums(self, version):
         """Assert that the duals are feasible, and that every limb is the sum of the rows' terms."""

@@ -58,9 +58,25 @@ def test_column_with_a_large_spread_certifies(loss, scale, kind, penalty, fit_in
     assert count_job_rounds(rows, loss, penalty, fit_intercept) <= 60
 
 
-@pytest.mark.xfail(strict=True, reason="the error bound of the fixed-point sums exceeds the gap")
-def test_squared_loss_certifies_with_many_timestamps_in_nanoseconds():
-    assert count_job_rounds(generate_rows_with_large_column("times", 1e18), "squared") <= 60
+@pytest.mark.parametrize(("penalty", "fit_intercept"), [("l2", True), ("l1", True), ("l2", False)])
+@pytest.mark.parametrize("row_count", [50_000, 400_000])
+def test_squared_loss_certifies_with_many_timestamps_in_nanoseconds(
+    row_count, penalty, fit_intercept
+):
+    rows = generate_rows_with_large_column("times", 1e18, row_count)
+    assert count_job_rounds(rows, "squared", penalty, fit_intercept) <= 60
+
+
+@pytest.mark.parametrize(
+    "sparse_count",
+    [0, pytest.param(500, marks=pytest.mark.xfail(strict=True, reason="tolerances are too small"))],
+)
+def test_lasso_certifies_with_100_columns_of_very_large_values(sparse_count):
+    generator = np.random.default_rng(0)
+    factors = generator.random((4000, 100))
+    labels = factors @ generator.normal(0, 0.3, 100) + generator.normal(size=4000)
+    matrix = np.c_[(1e12 * factors).round(), generator.random((4000, sparse_count)) < 0.01]
+    assert count_job_rounds(create_rows(matrix, labels), "squared", "l1") <= 60
 
 
 @pytest.mark.parametrize("worker_count", [1, 16])

@@ -49,6 +49,8 @@ _MIN_MAX_WEIGHT = 1e-30
 _MAX_SPARSE_VALUE, _MAX_DENSE_PRODUCT_COUNT = 1024.0, 2**30
 # Up to this value, short rows certify sooner with sparse columns than with a block of cubic cost.
 _MAX_SHORT_ROW_VALUE = 2.0**17
+# Squared loss with a larger dense value has tolerances, which cost this share of the target gap.
+_MIN_TOLERANCE_VALUE, _TOLERANCE_SHARE = 2.0**20, 0.01
 
 
 class Scales(msgspec.Struct, frozen=True):
@@ -76,6 +78,9 @@ class Problem(msgspec.Struct, frozen=True):
     has_residual_labels, base margins are subtracted from the labels, and only the rounding error
     of that remains in the margins. The constant_loss of a classification omits the base margins,
     and constant_loss_with_offsets includes them. Releases before 0.3.0 set none of these three.
+
+    solution_norms bounds the minimizer's norms for dense/tolerances.py: that of its margins in the
+    dense block minus constant_margin, and that of its weights.
     """
 
     objective: Objective
@@ -100,6 +105,7 @@ class Problem(msgspec.Struct, frozen=True):
     has_sampling_offsets: bool = False
     has_residual_labels: bool = False
     constant_loss_with_offsets: float | None = None
+    solution_norms: tuple[float, float] | None = None
 
     @property
     def dense_count(self) -> int:
@@ -127,6 +133,11 @@ class Problem(msgspec.Struct, frozen=True):
     def summation_error(self) -> float:
         """A sum of n terms, in any order, has an error below n * EPSILON * sum|term|."""
         return EPSILON * (self.row_count + self.feature_count + 64)
+
+    @property
+    def tolerance_cost(self) -> float:
+        """What the tolerances of the dense block cost the dual bound, in mean-loss units."""
+        return 0.0 if self.solution_norms is None else _TOLERANCE_SHARE * self.target_gap
 
     @property
     def l1(self) -> float:
@@ -227,6 +238,10 @@ def create_problem(
     )
     if previous is not None and keeps_sums:
         scales = previous.scales
+    solution_norms = None
+    if class_labels is None and max(max_values[1:], default=0) > _MIN_TOLERANCE_VALUE:
+        max_residual = max_dual / _MAX_RESIDUAL_RATIO
+        solution_norms = _bound_solution(objective, summary, max_residual, dense_features)
     return Problem(
         objective=objective,
         method=method,
@@ -249,6 +264,7 @@ def create_problem(
         keeps_sums=keeps_sums,
         has_residual_labels=class_labels is None,
         constant_loss_with_offsets=constant_loss_with_offsets,
+        solution_norms=solution_norms,
     )
 
 
@@ -313,6 +329,26 @@ def _bound_values(
     unlisted = min(summary.max_unlisted_value, summary.max_absolute_value)
     dense = [maxima.pop(feature, unlisted) for feature in dense_features]
     return [max([unlisted, *maxima.values()]), *[1 / HEADROOM] * has_intercept, *dense]
+
+
+def _bound_solution(
+    objective: Objective, summary: RowSummary, max_residual: float, dense_features: tuple[int, ...]
+) -> tuple[float, float]:
+    """Return solution_norms for squared loss. max_residual bounds those of the constant model.
+
+    Neither the minimizer's penalty nor its loss exceeds that model's objective.
+    """
+    weight_norm = min(
+        max_residual**2 / (2 * objective.l1) if objective.l1 else math.inf,
+        max_residual / math.sqrt(objective.l2) if objective.l2 else math.inf,
+    )
+    weight_norm = max(weight_norm, 1e-100)
+    dense_count = sum(feature < summary.feature_count for feature in dense_features)
+    cell_count = summary.row_count * (summary.feature_count - dense_count)
+    sparse_norm = math.sqrt(summary.max_weight * min(summary.nonzero_count, cell_count))
+    sparse_norm *= _bound_values(summary, dense_features, False)[0]
+    residual_norm = max_residual * math.sqrt(summary.weight_sum)
+    return 2 * residual_norm + sparse_norm * weight_norm, weight_norm
 
 
 def _choose_column_tolerance(

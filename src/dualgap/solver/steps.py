@@ -45,6 +45,7 @@ from dualgap.solver.dense.block import (
     decode_sums,
     decode_vector,
     summarize_block,
+    widen_tolerances,
 )
 from dualgap.solver.dense.metric import MetricSchedule, update_metric
 from dualgap.solver.kernels.arrays import Floats, Integers
@@ -224,6 +225,8 @@ def decide_step(
 ) -> Decision:
     block = DenseBlock(problem, state.dense, state.proximal)
     dense = block.add_reports(reports, state.kind)
+    if parameters.is_statistics or parameters.resets_metric:
+        dense = widen_tolerances(problem, dense, reports)
     absent_share = compute_absent_share(problem, parameters, reports)
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
     step = ShardStep(state.kind, state.proximal, absent_share=absent_share)

@@ -15,7 +15,9 @@ from dualgap.solver.certificate.bounds import (
     summarize_columns,
 )
 from dualgap.solver.certificate.row_sums import SUM_COUNT
-from dualgap.solver.dense.block import DenseBlock, choose_dense_repair
+from dualgap.solver.dense.algebra import compute_factor, merge_factors
+from dualgap.solver.dense.block import DenseBlock, choose_dense_repair, decode_matrix, decode_vector
+from dualgap.solver.dense.tolerances import compute_tolerances
 from dualgap.solver.kernels.arrays import Floats, Indices, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
@@ -37,6 +39,8 @@ from dualgap.solver.steps import SolverState, choose_dual_repair, summarize_mode
 from dualgap.storage.weights import decode_weight_part
 
 _CHUNK_SIZE = 2**16
+# Allows for the rounding errors of the factors, within the safety factor of the tolerances.
+_MAX_TOLERANCE_RATIO = 1.5
 
 
 class RowAudit(msgspec.Struct, frozen=True):
@@ -46,6 +50,7 @@ class RowAudit(msgspec.Struct, frozen=True):
     infeasible_count: int
     row_sums: tuple[float, ...]
     dense_sums: bytes
+    dense_factor: bytes = b""
 
 
 class ShardAudit(msgspec.Struct, frozen=True):
@@ -81,6 +86,7 @@ class RowAuditor:
         )
         self._row_sums = np.zeros(SUM_COUNT)
         self._dense_sums = np.zeros((VALUED_LIMB_COUNT, problem.dense_count), np.int64)
+        self._dense_factor = np.zeros((problem.dense_count, problem.dense_count))
         self._row_count = self._infeasible_count = self._weight_count = 0
         self._numbering_lock, self._scan_lock = threading.Lock(), threading.Lock()
 
@@ -124,6 +130,7 @@ class RowAuditor:
         feasible = stored.copy()  # Adding them clips the duals to their limits.
         _, sums = scanner.add_statistics(self._problem, 1.0, 1, feasible, self._sums, never_expire)
         self._dense_sums += sums.dense_sums
+        self._dense_factor = compute_factor(self._dense_factor, sums.factor)
         self._infeasible_count += int(np.count_nonzero(feasible != stored))
         self._row_count += len(stored)
         matrix.remove_blocks(item.key for item in selection)
@@ -131,7 +138,9 @@ class RowAuditor:
     def finish_audit(self) -> tuple[RowAudit, list[bytes]]:
         """Also return an update for the StatisticsSum of each shard."""
         counts = self._row_count, self._infeasible_count
-        audit = RowAudit(*counts, tuple(self._row_sums.tolist()), self._dense_sums.tobytes())
+        factor = self._dense_factor.tobytes() if self._problem.solution_norms else b""
+        dense = self._dense_sums.tobytes(), factor
+        audit = RowAudit(*counts, tuple(self._row_sums.tolist()), *dense)
         model = LocalModel(self._matrix, self._problem.shard_count)
         return audit, model.encode_statistics(self._sums)
 
@@ -189,6 +198,15 @@ def audit_shard(
     return ShardAudit(mismatches, shard.summary or ColumnSummary())
 
 
+def _has_valid_tolerances(problem: Problem, state: SolverState, rows: Sequence[RowAudit]) -> bool:
+    """Tolerances grow with the rows, so all rows allow those of any subset."""
+    if not state.dense.tolerances:
+        return True
+    factor = merge_factors(decode_matrix(audit.dense_factor) for audit in rows)
+    limits = _MAX_TOLERANCE_RATIO * compute_tolerances(problem, factor, 0)
+    return bool((decode_vector(state.dense.tolerances) <= limits).all())
+
+
 def audit_totals(
     problem: Problem,
     state: SolverState,
@@ -209,6 +227,9 @@ def audit_totals(
         "the dense sums differ from those of the rows and duals": sums == state.dense.sums,
         "the dense weights and their anchor do not follow from the previous round": (
             (expected.weights, expected.anchor) == (state.dense.weights, state.dense.anchor)
+        ),
+        "the dense tolerances exceed those of the rows": _has_valid_tolerances(
+            problem, state, rows
         ),
         "the terms of the bounds differ from those of the shards": (
             step.repair == choose_dense_repair(problem, state.dense)

@@ -8,6 +8,8 @@ D(alpha) <= P* for every feasible alpha. Stored duals become feasible in two lin
    are among the statistics, so each shard knows v' of the repaired duals.
 2. With l2 = 0, g* is finite only if max|v'_j| <= l1, so all duals are scaled down until it is.
 
+With squared loss, columns of large values also have the tolerances of dense/tolerances.py.
+
 The feasible point is defined in exact arithmetic. Every computed term differs from its exact value
 by at most the error that is added to the primal bound or subtracted from the dual bound.
 """
@@ -16,6 +18,7 @@ import math
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
 from dualgap.kernels import compile_kernel
 from dualgap.solver.certificate.row_sums import (
@@ -60,11 +63,18 @@ def choose_intercept_repair(
 
 
 def summarize_columns(
-    sums: ColumnSums, repair: DualRepair, weights: Floats, unpenalized_count: int = 0
+    sums: ColumnSums,
+    repair: DualRepair,
+    weights: Floats,
+    unpenalized_count: int = 0,
+    tolerances: bytes = b"",
 ) -> ColumnSummary:
     """The first unpenalized_count columns, the intercept or none, have v' = 0."""
     penalties = sums.problem.l1, sums.problem.l2
-    arrays = *sums.repair_shared(repair), sums.bound_norms(), weights
+    shared, errors = sums.repair_shared(repair)
+    if tolerances:
+        errors -= np.frombuffer(tolerances)
+    arrays = shared, errors, sums.bound_norms(), weights
     return ColumnSummary(*sum_column_terms(*penalties, unpenalized_count, *arrays))
 
 
@@ -84,7 +94,7 @@ def sum_column_terms(
         margin_norm += abs(weights[index]) * norms[index]
         nonzero_count += weights[index] != 0
         if index >= unpenalized_count:
-            magnitude = abs(shared[index]) + errors[index]
+            magnitude = max(abs(shared[index]) + errors[index], 0.0)
             penalty += compute_penalty(weights[index], l1, l2)
             conjugate += compute_conjugate(magnitude, l1, l2) if l2 else 0.0
             max_magnitude = max(max_magnitude, magnitude)
@@ -132,5 +142,6 @@ def compute_bounds(problem: Problem, columns: ColumnSummary, row_sums: Sequence[
     primal = (row_sums[LOSS_SUM] + columns.penalty + loss_error) * (1 + problem.summation_error)
     dual_error = problem.summation_error * (row_sums[DUAL_MAGNITUDE] + conjugate) + row_error
     dual = float(row_sums[DUAL_SUM] - conjugate - dual_error) / problem.weight_sum
+    dual -= problem.tolerance_cost
     primal = float(primal + row_error) / problem.weight_sum
     return Bounds(primal, dual if 0 < dual < math.inf else 0.0)

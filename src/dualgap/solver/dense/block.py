@@ -29,6 +29,7 @@ from dualgap.solver.dense.algebra import (
     multiply_vector,
     solve_proximal_problem,
 )
+from dualgap.solver.dense.tolerances import compute_tolerances
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.limb_tables import LimbTable
@@ -69,7 +70,7 @@ class DenseState(msgspec.Struct, frozen=True):
     """Arrays with a column for each column of the block. sums has int64 limbs, the others float64.
 
     factor is that of the Gram matrix. subgradient is that of the penalty at weights which the last
-    solution implies. change is that of v in the last step.
+    solution implies. change is that of v in the last step. tolerances may be empty.
     """
 
     sums: bytes
@@ -78,6 +79,7 @@ class DenseState(msgspec.Struct, frozen=True):
     anchor: bytes
     subgradient: bytes
     change: bytes
+    tolerances: bytes = b""
 
 
 class DenseRepair(msgspec.Struct, frozen=True):
@@ -208,7 +210,8 @@ class DenseBlock:
             anchor = move_dense_anchor(step.rule, anchor, weights)
         weights[: self.intercept_count] += step.intercept_change
         arrays = weights, anchor, subgradient, change
-        return DenseState(updated.sums, updated.factor, *(item.tobytes() for item in arrays))
+        state = DenseState(updated.sums, updated.factor, *(item.tobytes() for item in arrays))
+        return replace(state, tolerances=updated.tolerances)
 
     def find_repair(self, updated: DenseState, factor: Floats | None) -> DenseRepair:
         """factor is the slack-weighted one of the duals of updated.
@@ -254,6 +257,21 @@ class DenseBlock:
         return weights.copy(), subgradient + self._l2 * weights
 
 
+def widen_tolerances(
+    problem: Problem, state: DenseState, reports: Sequence[WorkerReport]
+) -> DenseState:
+    """The reports have the factors of distinct rows, with only the row weights."""
+    if problem.solution_norms is None or not reports:
+        return state
+    factor = merge_factors(decode_matrix(report.dense_matrix) for report in reports)
+    # Each merge of factors adds their rows again.
+    row_count = sum(report.row_count + 8 * len(factor) for report in reports)
+    tolerances = compute_tolerances(problem, factor, row_count)
+    if state.tolerances:
+        tolerances = np.maximum(tolerances, decode_vector(state.tolerances))
+    return replace(state, tolerances=tolerances.tobytes())
+
+
 def choose_dense_repair(problem: Problem, state: DenseState) -> DualRepair:
     """Return the first repair step of certificate/bounds.py.
 
@@ -282,7 +300,8 @@ def summarize_block(problem: Problem, state: DenseState) -> tuple[ColumnSummary,
     weights, intercept_count = decode_vector(state.weights), int(problem.objective.fit_intercept)
     repair, zeros = choose_dense_repair(problem, state), np.zeros(len(weights))
     arrays = decode_vector(state.subgradient), zeros, zeros, weights
+    sums = decode_sums(problem, state)
     return (
-        summarize_columns(decode_sums(problem, state), repair, weights, intercept_count),
+        summarize_columns(sums, repair, weights, intercept_count, state.tolerances),
         ColumnSummary(*sum_column_terms(problem.l1, problem.l2, intercept_count, *arrays)),
     )
