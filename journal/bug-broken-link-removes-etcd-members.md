@@ -14,3 +14,6 @@ and the leader, which was silent only to it.
 
 **Cost.** The follower serves nothing until the link or the leader changes. A member that is restarted during a broken
 link to another follower still removes that one after 10 s, because etcd would wait for its version.
+
+That removal costs no fault tolerance, by this argument and not by a test. Without it the restarted member cannot join, so four of five
+voters run, and one more may fail. A removal leaves at least three other voters, of which one may fail too.

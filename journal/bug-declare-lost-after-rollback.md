@@ -6,7 +6,7 @@
 waits for B. After `node declare-lost B`, it serves the state before the commit.
 
 **Cause, and proof.** Take a second run that is equal, except that no client sent the change. In both, A and etcd have the same
-copies, C has the same disk, B is gone, and coordinators store nothing. Every remaining node has the same bytes, so every
+copies, C has the same disk, B is gone, and the restarted coordinators store only the witnesses, which are equal. Every remaining node has the same bytes, so every
 algorithm does the same in both. In the second run the command must resume from that state, which is its only purpose. Waiting
 for all witnesses at each commit would avoid the first run, but then no server could be down. The commit had three copies,
 and all three were destroyed.

@@ -23,13 +23,7 @@ restored cluster that has not committed yet has the older one.
 **Cost.** About 30 bytes per epoch in the record, and so in each vote and its request; none until the witnesses first change. Each
 other server reads a quorum and syncs once per epoch. A discarded server that was no witness now exits too.
 
-**What remains.** Both cases have a test that is expected to fail.
+**Later fixes.** `bug-empty-servers-found-a-new-cluster.md` covers a discarded group that starts before every server of the backup, and
+`bug-omitted-witness-undoes-a-restore.md` a witness that keeps its newer directory.
 
-- etcd is empty, and a discarded group that has never rejoined starts with a coordinator before every server of the backup. All
-  running nodes have the same bytes as if there had been no restore, and then the cluster must recover. The restored servers exit
-  with their data intact, and name the remedy.
-- A witness of the backup keeps its newer directory, contrary to the procedure. The nodes have the same bytes as after a rollback
-  of etcd with old disks, from which the cluster must recover the newer commits.
-
-For the same reason, a rollback to witnesses that are all down cannot recover by itself: it equals a restore whose servers have
-not started yet.
+A rollback to witnesses that are all down cannot recover by itself: it equals a restore whose servers have not started yet.

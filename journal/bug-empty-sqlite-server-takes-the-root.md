@@ -19,5 +19,15 @@ the first start after an upgrade. `node declare-lost`, or a completed drain, adm
 
 **Cost.** One file sync and one store write per start, and one store read per second and per status on the leader. A server
 whose disk is really lost needs one command. The store has the new keys `disks/` and `released-disks/`, and `blobs/` an empty
-file `disk-ID`. A copy of a running server's directory has the current id until the next start; it is a lost disk, which one
-replica does not survive.
+file `disk-ID`.
+
+## A copy from after the last start
+
+A copy of a running server's directory has the current disk id, so it was accepted without the later blobs. Now the leader records in the
+store which servers have stored each commit's mark, before it acknowledges the commit (`consensus/mark_revisions.py`). A server with an older
+mark exits. A starting server takes the last commit as its mark, so that every copy has one.
+`test_server_without_replicas_refuses_a_copy_from_after_its_last_start` shows it.
+
+This costs one more SQLite read and write per commit. Carrying the revisions in the next record would be free, but would miss the last commit.
+A server whose mark files are deleted or corrupt is not checked. Nor can its mark reveal blobs that it stored just before it failed to store the
+mark, or a copy whose packs are older than its marks. Such losses appear as `missing_blobs`.

@@ -15,6 +15,5 @@ server that has rejoined also has a mark of the current epoch, which leads to it
 
 **Cost.** Such a catch-up makes one more round of calls, which takes up to 1 s if a server is silent.
 
-**What remains.** One former witness returns with a disk from before its replacement, the others empty, and etcd from the same
-time, while all current servers are down. That equals the loss of a majority of witnesses, from which the cluster must recover.
-`test_stale_witness_and_erased_peers_do_not_confirm_a_rollback` is expected to fail.
+**Later fix.** `bug-empty-servers-found-a-new-cluster.md` covers a former witness that returns with a disk from before its replacement,
+beside erased ones, while all current servers are down.

@@ -15,3 +15,6 @@ to job records that all servers report as absent. If it still has one in memory,
 
 **Cost.** A removed record does not return with its disk. In that time, and only if blobs are missing, the leader calls each
 server once more per second.
+
+**Temporary faults.** A record counts as lost only if every known server, live or not, reports it as absent, and a read error counts as
+present for 120 s. `test_deletion_keeps_a_job_record_whose_last_copy_is_temporarily_unavailable` passed without a change.

@@ -6,4 +6,5 @@ Found by `test_etcd_data_and_marks_each_hold_the_root` in `tests/compatibility/t
 
 **Fix.** They vote if a server still has the root that etcd names. Erased servers do not have it.
 
-**Cost.** If the current witnesses are all down, a server that has lost its mark but kept an outdated root can confirm a rollback to it.
+**Cost.** A server that has lost its mark but kept an outdated root can confirm a rollback to it, if the current witnesses are all down and
+no running coordinator knows them (`bug-empty-servers-found-a-new-cluster.md`).

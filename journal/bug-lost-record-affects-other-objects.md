@@ -20,3 +20,6 @@ is replaced once 16 more jobs have finished.
 **Cost.** Garbage collection still waits until the damaged dataset or model is deleted, or the archive is replaced
 or removed (`bug-lost-job-record-stays-missing.md`). The id
 of a job in a lost archive can be submitted again. `ListDatasets` has a new optional field.
+
+**Why garbage collection waits.** The references of a lost record are unknown, and its disk may return. Stamps do not bound them, because
+writing the same content again raises a blob's stamp. So any deletion could remove acknowledged rows.

@@ -16,5 +16,12 @@ failed, and at least one has it. A server whose mark the store lacks exits befor
 cannot reveal the loss of the last commit, and an import that is open during a restore writes higher ones.
 
 **Cost.** With SQLite, each commit, and so each round, has one more parallel call and `fdatasync` per server. A server that
-becomes silent delays commits until it counts as absent, after 2 s. A server that was down during all the missing commits
-cannot notice them, and a directory of an earlier release has no mark until the first commit.
+becomes silent delays commits until it counts as absent, after 2 s. A directory of an earlier release has no mark until its next start.
+
+## A server that missed the commits
+
+Such a server accepted the old store, and a coordinator served it although the other servers had exited. A coordinator now answers nothing
+until every registered server that is neither drained nor declared lost has accepted the store (`require_current_store`). One server that has
+received a commit since its start suffices, so a failover does not wait. `test_server_that_missed_the_last_commits_does_not_serve_a_store_that_lacks_them`
+shows it. The cost is that a restart of all nodes needs all servers. A server that joined after the store was copied is not awaited, which
+matters only if all earlier servers were down during every later commit.

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from dualgap.consensus.mark_file import SLOT_NAMES
 from dualgap.coordinator import node_registry
 from dualgap.errors import LostRecordError, UnavailableError
 from dualgap.protocol import api
@@ -15,8 +16,10 @@ from dualgap.storage.digests import compute_digest
 from dualgap.storage.weights import WeightIndex
 from tests.node.test_commit_durability import create_simulation, run_steps
 from tests.node.test_restored_history import Operator, copy_disks, erase_disks, restore_disks
+from tests.simulation.cluster import Machine
 from tests.simulation.network import LOST
 from tests.simulation.runner import wait_until
+from tests.storage.test_disk_faults import inject_errors
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 PUT_REQUEST = PutBlob(compute_digest(b"content"), 1000, False, memoryview(b"content"))
@@ -81,6 +84,28 @@ def test_deletion_or_drain_removes_a_lost_job_record(is_archive_lost, change):
     run_steps(simulation, lose_record)
 
 
+@pytest.mark.parametrize("fault", ["stopped", "read_error"])
+def test_deletion_keeps_a_job_record_whose_last_copy_is_temporarily_unavailable(fault):
+    simulation, client, servers = create_simulation(server_count=4, coordinator_count=1)
+
+    async def delete_model():
+        digest = (await train_model(simulation)).job_archive
+        holder = next(item for item in servers if digest in item.node._blob_service._store.entries)
+        remove_blob([server for server in servers if server is not holder], digest)
+        simulation.cluster.machines["coordinator-0"].restart_with_store(simulation.cluster.metadata)
+        with inject_errors(holder.disks[0], "read_file"):
+            if fault == "stopped":
+                holder.begin_outage(loses_power=False)
+            await client.send_change(api.DeleteModel("model"))
+            await asyncio.sleep(20.0)
+        if fault == "stopped":
+            holder.end_outage()
+        await asyncio.sleep(15.0)
+        assert len(await client.send_request(api.ListJobs())) == 1
+
+    run_steps(simulation, delete_model)
+
+
 def test_drained_server_without_replicas_can_start_empty_after_it_has_expired(monkeypatch):
     monkeypatch.setattr(node_registry, "DRAINED_EXPIRY_SECONDS", 10.0)
     operator = Operator(1, 2)
@@ -141,24 +166,54 @@ def test_server_that_refused_a_copy_becomes_writable_again():
     operator.run_steps(refuse_copy)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has the current disk id")
-def test_server_without_replicas_refuses_a_copy_from_after_its_last_start():
+@pytest.mark.parametrize("is_added_later", [False, True])
+def test_server_without_replicas_refuses_a_copy_from_after_its_last_start(is_added_later):
     operator = Operator(1, 1)
+    server = Machine(operator.cluster, "server", 1) if is_added_later else operator.servers[0]
 
     async def start_with_copy():
         await operator.start_machines(operator.machines)
-        old_disks = copy_disks(operator.servers)
+        await operator.start_machines([server] * is_added_later)
+        old_disks = copy_disks([server])
         await operator.commit_drains(True)
-        await operator.stop_machines(operator.servers)
+        await operator.stop_machines([server])
+        current_disks = copy_disks([server])
         restore_disks(old_disks)
-        await operator.start_machines(operator.servers)
-        assert operator.refusals
+        await operator.start_machines([server])
+        assert "declare-lost" in operator.refusals[server.node_id]
+        assert copy_disks([server]) == old_disks
+        restore_disks(current_disks)
+        await operator.start_machines([server])
+        assert not operator.refusals and await operator.is_worker_drained()
 
     operator.run_steps(start_with_copy)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running node knows the commits")
-def test_server_that_missed_the_last_commits_refuses_a_store_that_lacks_them():
+@pytest.mark.parametrize("cause", ["absence", "declared_lost", *SLOT_NAMES])
+def test_server_without_replicas_starts_with_an_old_mark_that_has_a_cause(cause):
+    operator = Operator(1, 2)
+    server = operator.servers[1]
+
+    async def restart_server():
+        await operator.start_machines(operator.machines)
+        old_disks = copy_disks([server])
+        await operator.stop_machines([server] * (cause == "absence"))
+        await operator.commit_drains(True)
+        await operator.stop_machines([server])
+        if cause == "declared_lost":
+            await operator.send_request(api.DeclareServerLost(server.node_id))
+            restore_disks(old_disks)
+        elif cause in SLOT_NAMES:
+            server.disks[1].corrupt_byte(cause, 0)
+        for _ in range(2):
+            await operator.start_machines([server])
+            assert not operator.refusals
+            await operator.stop_machines([server])
+
+    operator.run_steps(restart_server)
+
+
+def test_server_that_missed_the_last_commits_does_not_serve_a_store_that_lacks_them():
     operator = Operator(1, 2)
     store, absent = operator.cluster.metadata, operator.servers[1:]
 
@@ -168,8 +223,39 @@ def test_server_that_missed_the_last_commits_refuses_a_store_that_lacks_them():
         old_revisions = store.revisions[-1:]
         await operator.commit_drains(True)
         await operator.stop_machines(operator.machines)
-        store.revisions = old_revisions
-        await operator.start_machines(absent)
-        assert operator.refusals
+        current_revisions, store.revisions = store.revisions, old_revisions
+        await operator.start_machines(operator.machines)
+        assert operator.refusals.keys() == {"server-0"}
+        for request in api.ListDatasets(), api.DrainNode("worker-0", False):
+            with pytest.raises(UnavailableError, match="server-0 has not confirmed"):
+                await operator.send_request(request, 10.0)
+        await operator.stop_machines(operator.machines)
+        store.revisions = current_revisions
+        await operator.start_machines(operator.machines)
+        assert not operator.refusals and await operator.is_worker_drained()
 
     operator.run_steps(lose_last_commit)
+
+
+@pytest.mark.parametrize("cause", ["drained", "declared_lost", "running_peer"])
+def test_coordinator_without_replicas_starts_without_a_server_that_it_does_not_need(cause):
+    operator = Operator(1, 1)
+    absent = Machine(operator.cluster, "server", 1)
+    coordinators = operator.cluster.list_machines("coordinator")
+    restarted = coordinators if cause == "running_peer" else operator.machines
+
+    async def restart_nodes():
+        await operator.start_machines(operator.machines)
+        await asyncio.sleep(30.0)  # The last horizon is committed, so server-0 has the root.
+        await operator.start_machines([absent])
+        if cause == "drained":
+            await operator.send_request(api.DrainNode(absent.node_id))
+            await asyncio.sleep(10.0)
+        await operator.stop_machines([absent, *restarted])
+        await operator.start_machines(restarted)
+        if cause == "declared_lost":
+            await operator.send_request(api.DeclareServerLost(absent.node_id))
+        await operator.commit_drains(True)
+        assert await operator.is_worker_drained()
+
+    operator.run_steps(restart_nodes)

@@ -295,18 +295,23 @@ def test_server_without_an_intact_cluster_file_refuses_a_copy_of_etcd(
 
 
 @pytest.mark.parametrize(
-    "added_count",
+    ("added_count", "coordinator"),
     [
-        2,
+        (2, "empty"),
+        (3, "intact"),
+        (3, "intact_follower"),
         pytest.param(
             3,
+            "empty",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="empty nodes cannot know the old cluster"
             ),
         ),
     ],
 )
-def test_empty_servers_that_start_first_after_a_loss_of_etcd_keep_the_history(added_count):
+def test_empty_servers_that_start_first_after_a_loss_of_etcd_keep_the_history(
+    added_count, coordinator
+):
     operator = Operator(3, 3)
     cluster, originals = operator.cluster, operator.machines
     added = [Machine(cluster, "server", 3 + index) for index in range(added_count)]
@@ -316,8 +321,35 @@ def test_empty_servers_that_start_first_after_a_loss_of_etcd_keep_the_history(ad
         await operator.commit_drains(True)
         await operator.stop_machines(originals)
         cluster.metadata.revisions = [{}]
-        await operator.start_machines(added + [item for item in originals if item.role != "server"])
+        if coordinator == "empty":
+            cluster.machines["coordinator-0"].known_record_disk.restore_snapshot({})
+        if coordinator == "intact_follower":
+            await operator.start_machines([Machine(cluster, "coordinator", 1)])
+        await operator.start_machines([item for item in originals if item.role != "server"])
+        await operator.start_machines(added)
         await operator.start_machines(operator.servers)
         assert not operator.refusals and await operator.is_worker_drained()
 
     operator.run_steps(lose_metadata)
+
+
+def test_new_cluster_requires_coordinators_that_know_no_other():
+    operator = Operator(3, 3)
+    (coordinator,) = operator.cluster.list_machines("coordinator")
+
+    async def create_second_cluster():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines(operator.machines)
+        operator.cluster.metadata.revisions = [{}]
+        for server in operator.servers:
+            erase_disks(server)
+        await operator.start_machines(operator.machines)
+        with pytest.raises(UnavailableError, match="coordinator with an empty data directory"):
+            await operator.send_request(api.GetStatus(), 10.0)
+        await operator.stop_machines([coordinator])
+        coordinator.known_record_disk.restore_snapshot({})
+        await operator.start_machines([coordinator])
+        await operator.commit_drains(True)
+        assert not operator.refusals and await operator.is_worker_drained()
+
+    operator.run_steps(create_second_cluster)

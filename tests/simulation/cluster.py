@@ -41,6 +41,7 @@ class Machine:
         self.metadata = metadata or cluster.metadata
         self.may_be_refused = False
         self.disks = [MemoryDisk() for _ in range(DISK_COUNTS[role])]
+        self.known_record_disk = MemoryDisk()  # Of a coordinator. Backups omit it.
         self.loop = None
         self.node = None
         self._cluster = cluster
@@ -96,7 +97,8 @@ class Machine:
             get_wall_time=loop.time,
             get_monotonic_time=loop.get_monotonic_time,
         )
-        self.node = node = NODE_CLASSES[self.role](context, *self.disks)
+        disks = [self.known_record_disk] if self.role == "coordinator" else self.disks
+        self.node = node = NODE_CLASSES[self.role](context, *disks)
 
         async def download_model(request):
             return (await node.model_files.get_file(request.model, request.selector))[0]

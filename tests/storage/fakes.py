@@ -110,6 +110,10 @@ class MemoryStore:
         await self.delay_message()
         return result
 
+    async def put_value(self, key, value):
+        await self.delay_message()
+        self.values[key] = value
+
     def apply_swap(self, key, expected, value):
         if self.values.get(key) == expected:
             self.values[key] = value

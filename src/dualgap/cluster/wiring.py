@@ -96,7 +96,7 @@ def _create_node(
         add_cluster_check(application, server.binding.admit_caller)
         server_http.add_routes(application, server)
         return server, application
-    coordinator = Coordinator(context)
+    coordinator = Coordinator(context, FileDisk(directory / "witnesses"))
     add_cluster_check(application, coordinator.binding.admit_caller)
     coordinator_http.add_routes(application, coordinator)
     return coordinator, application

@@ -8,6 +8,7 @@ their epochs locate the fork, and the witnesses of that time decide.
 
 from collections.abc import Callable, Iterable
 
+from dualgap.consensus.known_record import KnownRecords
 from dualgap.consensus.root_record import RootRecord, Witness, count_majority, select_newest
 from dualgap.errors import UnavailableError
 
@@ -37,6 +38,23 @@ class MarkChain:
                 "replaced, start all metadata nodes with empty directories. If a backup was "
                 "restored, stop the servers that it does not contain"
             )
+
+    def require_known_witnesses(self, known_records: KnownRecords, stored: RootRecord) -> None:
+        """Raise UnavailableError if a coordinator knows a history that silent servers may have."""
+        cluster_ids = {mark.cluster_id for mark in (stored, *self.marks.values())} - {""}
+        for address, record in known_records.items():
+            witnesses = self.follow_witnesses(record).witnesses
+            reply_count = len(self.marks.keys() & map(self._resolve_address, witnesses))
+            is_awaited = record.cluster_id in cluster_ids and reply_count < count_majority(
+                witnesses
+            )
+            if is_awaited or not cluster_ids:
+                raise UnavailableError(
+                    f"the coordinator at {address} last saw a cluster with the witnesses "
+                    f"{', '.join(witness.node_id for witness in witnesses)}: start them with their "
+                    "data. If they were removed, or to create a new cluster, restart that "
+                    "coordinator with an empty data directory"
+                )
 
     def select_current_record(self) -> RootRecord:
         """Return the newest mark of the current history. Some mark must have witnesses.

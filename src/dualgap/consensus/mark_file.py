@@ -33,6 +33,7 @@ class MarkFile:
     one fdatasync and no free space. Methods block."""
 
     def __init__(self, disk: Disk) -> None:
+        self.has_corrupt_slot = False  # Then the loaded state may not be the last one saved.
         self._disk = disk
         self._next_slot_index = 0
         self._write_count = 0
@@ -41,6 +42,7 @@ class MarkFile:
         state = WitnessState()
         for index, name in enumerate(SLOT_NAMES):
             stored = read_record_file(self._disk, name, _StoredMark)
+            self.has_corrupt_slot |= stored is None and name in self._disk.list_files()
             newest = self._write_count, state.mark.revision
             if stored is not None and (stored.write_count, stored.revision) > newest:
                 *fields, promised_ballot, generations, self._write_count = astuple(stored)

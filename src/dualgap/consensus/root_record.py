@@ -78,7 +78,7 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     encodings, so all defaults must remain omitted, as in the records of earlier releases.
 
     Restoring a backup forks the chain. epochs, which is empty until the witnesses first change,
-    identifies the branch.
+    identifies the branch. Every witness of the parent has stored unanimous_revision or a later one.
     """
 
     revision: int
@@ -89,6 +89,7 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     cluster_id: str = ""
     ballot: Ballot = NO_BALLOT
     epochs: Epochs = ()
+    unanimous_revision: int = 0
 
     @property
     def lineage(self) -> Epochs:
@@ -109,6 +110,11 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
         """Return whether this record proves a commit that is neither other nor its ancestor."""
         is_child = self.revision == other.revision + 1 and self.previous_pointer == other.pointer
         return self.revision > other.revision and not is_child
+
+    def contradicts(self, other: "RootRecord") -> bool:
+        """Like is_beyond, and also true if both have one revision but different parents."""
+        has_other_parent = self.previous_pointer != other.previous_pointer
+        return self.is_beyond(other) or (self.revision == other.revision and has_other_parent)
 
     def list_epochs_since_fork(self, other: "RootRecord") -> Epochs | None:
         """Return the epochs after the last one shared with other, or None if none is shared."""

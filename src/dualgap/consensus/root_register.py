@@ -9,6 +9,8 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from dualgap.concurrency import gather_results, get_loop_time
+from dualgap.consensus.known_record import KnownRecordFile, KnownRecordReader
+from dualgap.consensus.mark_revisions import update_mark_revisions
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_record import (
     INITIAL_RECORD,
@@ -64,10 +66,22 @@ class RootRegister:
     With replica_count = 1 there are no witnesses, and every stored record counts as marked. All
     servers then keep the last commit, and refuse to start with a store that lacks it.
     The first commit of a cluster gives it new_cluster_id, which no other register may have,
-    because it also distinguishes this one's ballots.
+    because it also distinguishes this one's ballots. Without witnesses, verify_store must succeed
+    once before any record counts as marked.
     """
 
-    def __init__(self, metadata: MetadataStore, blobs: BlobClient, new_cluster_id: str) -> None:
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        blobs: BlobClient,
+        new_cluster_id: str,
+        known_record_file: KnownRecordFile | None = None,
+        read_known_records: KnownRecordReader | None = None,
+        verify_store: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        self._verify_store = verify_store
+        self._known_record_file = known_record_file
+        self._read_known_records = read_known_records
         self._new_cluster_id = new_cluster_id
         self._metadata = metadata
         self._blobs = blobs
@@ -206,9 +220,14 @@ class RootRegister:
     async def _raise_marks(self, record: RootRecord) -> RootRecord:
         if self._has_marks and not record.witnesses:
             raise UnavailableError("no leader has initialized or restored the root pointer yet")
+        if not self._has_marks and self._verify_store:
+            await self._verify_store()
+            self._verify_store = None
         mark = await self._marks.raise_marks(record) if self._has_marks else record
         if mark == record:
             self._newest_marked = select_newest([self._newest_marked, record])
+            if self._has_marks and self._known_record_file:
+                await self._known_record_file.save_record(record)
         return mark
 
     async def _swap_record(self, expected: RootRecord, record: RootRecord) -> RootRecord:
@@ -216,6 +235,10 @@ class RootRegister:
         return _decode_value(
             await self._metadata.swap_value(ROOT_KEY, value, encode_record(record))
         )
+
+    async def _restore_record(self, stored: RootRecord, mark: RootRecord) -> RootRecord:
+        await self._marks.verify_rollback(stored, mark)
+        return await self._swap_record(stored, mark)
 
     def _needs_ballot(self, base: RootRecord) -> bool:
         is_promised = base == self._last_proposal and self._marks.highest_ballot == base.ballot
@@ -229,14 +252,17 @@ class RootRegister:
                 lambda: self._marks.prepare_ballot(base, self._new_cluster_id)
             )
             if newest.revision > base.revision:
-                await self._swap_record(base, newest)
+                await self._restore_record(base, newest)
                 return False
-        record = self._last_proposal = replace(record, ballot=ballot)
+        revision = self._marks.get_unanimous_revision(base)
+        record = self._last_proposal = replace(record, ballot=ballot, unanimous_revision=revision)
         stored, is_retry = await _retry_operation(lambda: self._swap_record(base, record))
         if stored != record and not is_retry:
             return False
         if stored == record and not self._has_marks:
-            await _retry_operation(lambda: self._marks.broadcast_mark(record))
+            node_ids, _ = await _retry_operation(lambda: self._marks.broadcast_mark(record))
+            revisions = dict.fromkeys(node_ids, record.revision)
+            await _retry_operation(lambda: update_mark_revisions(self._metadata, revisions))
         if stored == record:
             stored, _ = await _retry_operation(lambda: self._raise_marks(record))
         if stored != record:
@@ -259,7 +285,7 @@ class RootRegister:
                     successor = self._last_proposal = replace(successor, ballot=ballot)
             except UnavailableError:
                 # The store may have been rolled back to before its current witnesses were chosen.
-                successor = await self._search_servers(record)
+                successor = await self._search_servers(record) if self._has_marks else record
                 if successor == record:
                     raise
             if successor == record:
@@ -270,7 +296,7 @@ class RootRegister:
                 record.revision,
                 successor.revision,
             )
-            record = await self._swap_record(record, successor)
+            record = await self._restore_record(record, successor)
 
     async def _search_servers(self, record: RootRecord) -> RootRecord:
         """Return the newest mark that continues record, or a new cluster's first record."""
@@ -281,6 +307,8 @@ class RootRegister:
             if (newest := chain.follow_witnesses(record)) == record:
                 chain.require_no_later_mark(record)
             return newest
+        if self._read_known_records:
+            chain.require_known_witnesses(await self._read_known_records(), record)
         if any(mark.witnesses for mark in marks.values()):
             return chain.select_current_record()
         if len(silent := sorted(servers.keys() - marks.keys())) > 1:

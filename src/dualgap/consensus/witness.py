@@ -6,7 +6,10 @@ import logging
 from collections.abc import Iterable
 
 from dualgap.concurrency import run_disk_operation
+from dualgap.consensus.known_record import KnownRecordReader
+from dualgap.consensus.mark_conflicts import MarkConflictError, require_consistent_marks
 from dualgap.consensus.mark_file import MarkFile, WitnessState
+from dualgap.consensus.mark_revisions import read_mark_revisions
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_record import (
     INITIAL_RECORD,
@@ -57,7 +60,9 @@ class WitnessService:
         router: Router,
         metadata: MetadataStore,
         blobs: BlobClient,
+        read_known_records: KnownRecordReader | None = None,
     ) -> None:
+        self._read_known_records = read_known_records
         self._node_id = node_id
         self._file = MarkFile(disk)
         self._metadata = metadata
@@ -68,7 +73,7 @@ class WitnessService:
         self._witness_ids = {node_id}
         self._generations: Generations = {}
         self._generation, self._next_generation = NO_BALLOT, (1, incarnation)
-        self._newest_requested = INITIAL_RECORD
+        self._newest_requested = self._last_requested = INITIAL_RECORD
         self._peek_count = 0
         self._lost_node_ids: tuple[str, ...] = ()
         self._catch_up_error = "it has not read its peers yet"
@@ -98,6 +103,15 @@ class WitnessService:
     def has_mark(self) -> bool:
         return self._state.mark != INITIAL_RECORD
 
+    async def is_mark_outdated(self) -> bool:
+        """Without witnesses, return whether this server has stored a later mark than it has."""
+        revision = (await read_mark_revisions(self._metadata)).get(self._node_id, 0)
+        return 0 < self._state.mark.revision < revision and not self._file.has_corrupt_slot
+
+    async def copy_stored_record(self) -> None:
+        """Without witnesses, make the last commit the mark, by which a later copy is recognized."""
+        await self._writes.submit_item(WitnessState(await read_root_record(self._metadata)))
+
     async def verify_history(self) -> None:
         """Raise ConflictError, which ends the server, if the cluster lacks a commit of its mark.
 
@@ -120,7 +134,11 @@ class WitnessService:
                     "marks/mark-0 and marks/mark-1 in it"
                 )
         elif self._is_member(stored.all_witnesses):
-            return
+            if await self._is_mark_discarded(mark, stored):
+                raise ConflictError(
+                    f"{difference}, as the other witnesses confirm. If a backup was restored, "
+                    "restore or empty this server's data directory too"
+                )
         elif mark.has_diverged_from(stored) and self._is_member(
             mark.list_witnesses_since_fork(stored)
         ):
@@ -137,6 +155,16 @@ class WitnessService:
             with contextlib.suppress(UnavailableError):  # The next verification tries again.
                 if (marked := await self._client.raise_marks(stored)).lineage == stored.lineage:
                     await self._writes.submit_item(WitnessState(marked))
+
+    async def _is_mark_discarded(self, mark: RootRecord, stored: RootRecord) -> bool:
+        """Stop voting if mark conflicts with the peers, and return whether they confirm stored."""
+        try:
+            await self._client.verify_rollback(stored, mark)
+        except MarkConflictError:
+            self._caught_up.clear()
+            with contextlib.suppress(UnavailableError):
+                return await self._client.raise_marks(stored) == stored
+        return False
 
     def _is_member(self, witnesses: Iterable[Witness]) -> bool:
         return any(witness.node_id == self._node_id for witness in witnesses)
@@ -163,6 +191,7 @@ class WitnessService:
         records, promised_ballot = [self._state.mark], NO_BALLOT
         queried: list[str] = []
         replies: dict[str, MarkReply] = {}
+        all_replies = [self._create_reply()]
         while True:
             # Stored marks precede the requested record, which may be a fork of equal revision.
             newest = select_newest([*records, self._newest_requested])
@@ -178,6 +207,8 @@ class WitnessService:
                     continue
                 return WitnessState(await self._resolve_fork(newest, records), promised_ballot)
             replies = await self._client.call_servers(addresses, request, PEEK_TIMEOUT)
+            all_replies += replies.values()
+            await self._require_consistent_marks(all_replies)
             for reply in replies.values():
                 records.append(reply.mark)
                 promised_ballot = max(promised_ballot, reply.promised_ballot)
@@ -193,6 +224,13 @@ class WitnessService:
                 )
             if awaited != silent:
                 records.append(await read_root_record(self._metadata))
+
+    async def _require_consistent_marks(self, replies: list[MarkReply]) -> None:
+        """Like require_consistent_marks, but reads the store only if the last request conflicts."""
+        try:
+            require_consistent_marks(replies, self._last_requested)
+        except MarkConflictError:
+            require_consistent_marks(replies, await read_root_record(self._metadata))
 
     async def _find_successor(self, record: RootRecord) -> RootRecord | None:
         """Search all servers for commits after record, whose witnesses mostly have no mark.
@@ -211,6 +249,8 @@ class WitnessService:
                 raise UnavailableError(
                     "no known server has a mark: start the servers that have data"
                 ) from error
+        if record.cluster_id and self._read_known_records:
+            chain.require_known_witnesses(await self._read_known_records(), record)
         if not any(mark.is_beyond(record) for mark in marks.values()):
             return None
         head = chain.select_current_record()
@@ -253,6 +293,7 @@ class WitnessService:
             self._caught_up.clear()
         if not self._caught_up.is_set():
             self._newest_requested = select_newest([self._newest_requested, request.record])
+            self._last_requested = request.record
             self._requested.set()
             try:
                 async with asyncio.timeout(CATCH_UP_WAIT_TIMEOUT):

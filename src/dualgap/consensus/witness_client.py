@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 
 from dualgap.concurrency import gather_results
 from dualgap.consensus.mark_chain import MarkChain
+from dualgap.consensus.mark_conflicts import require_consistent_marks
 from dualgap.consensus.root_record import (
     NO_BALLOT,
     Ballot,
@@ -93,6 +94,15 @@ class WitnessClient:
         self._blobs = blobs
         self._calls = TaskSet()
         self._peek_counts: dict[str, int] = {}
+        self._revisions: dict[str, int] = {}  # Of the last reply of each witness.
+
+    def get_unanimous_revision(self, record: RootRecord) -> int:
+        """Return a revision up to that of record, which is marked, that all its witnesses have."""
+        revision = min(
+            (self._revisions.get(item.node_id, 0) for item in record.witnesses), default=0
+        )
+        inherited = 0 if record.outgoing_witnesses else record.unanimous_revision
+        return max(inherited, min(revision, record.revision))
 
     def resolve_address(self, witness: Witness) -> str:
         for server in self._blobs.server_set.servers:
@@ -201,6 +211,7 @@ class WitnessClient:
         reply = await self._blobs.network.call(self.resolve_address(witness), request, timeout)
         self.highest_ballot = max(self.highest_ballot, reply.promised_ballot)
         self._generations = merge_generations(self._generations, reply.generations)
+        self._revisions[witness.node_id] = reply.mark.revision
         return reply
 
     def _is_superseded(self, witness: Witness, reply: MarkReply) -> bool:
@@ -212,6 +223,14 @@ class WitnessClient:
         calls = [self._call_witness(item, record, NO_BALLOT, PEEK_TIMEOUT) for item in witnesses]
         for task in list(map(self._calls.start_task, calls)):  # A failure cancels no other call.
             await task
+
+    async def verify_rollback(self, stored: RootRecord, mark: RootRecord) -> None:
+        """Raise MarkConflictError if the restore of a backup may have put stored behind mark."""
+        if mark.contradicts(stored):
+            witnesses = stored.witnesses + mark.all_witnesses
+            addresses = dict.fromkeys(map(self.resolve_address, witnesses))
+            replies = await self.call_servers(addresses, PeekMark(), PEEK_TIMEOUT)
+            require_consistent_marks(replies.values(), stored)
 
     async def declare_witness_lost(self, node_id: str, stored: RootRecord) -> None:
         """Let the running servers continue without a witness. stored may be rolled back."""
@@ -235,11 +254,12 @@ class WitnessClient:
             for address in marks
         )
 
-    async def broadcast_mark(self, record: RootRecord) -> None:
-        """Store a committed record without witnesses on every live server that answers."""
+    async def broadcast_mark(self, record: RootRecord) -> list[str]:
+        """Store a committed record without witnesses on the live servers. Return those that did."""
         addresses = [server.address for server in self._blobs.server_set.servers if server.is_live]
-        if not await self.call_servers(addresses, RaiseMark(record), RAISE_TIMEOUT):
+        if not (replies := await self.call_servers(addresses, RaiseMark(record), RAISE_TIMEOUT)):
             raise UnavailableError(f"no server stored the mark: start one of {addresses}")
+        return [reply.node_id for reply in replies.values()]
 
     async def read_chain(self, stored: RootRecord) -> MarkChain:
         """Return the marks of all known servers, and of the witnesses of stored."""

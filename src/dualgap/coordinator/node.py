@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
 
 from dualgap.concurrency import await_with_check, gather_results, get_loop_time
+from dualgap.consensus.known_record import GetKnownRecord, KnownRecordFile
 from dualgap.consensus.lease import LeaderLease
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
@@ -21,7 +22,7 @@ from dualgap.coordinator.term import TICK_SECONDS, BlockTableCache, Term
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.committed_state import find_manifest
 from dualgap.node.context import NodeContext
-from dualgap.node.disk_registration import release_lost_disk
+from dualgap.node.disk_registration import release_lost_disk, require_current_store
 from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import (
@@ -31,6 +32,7 @@ from dualgap.protocol.heartbeats import (
     NodeIdentity,
     NodeLoad,
 )
+from dualgap.storage.disk import Disk
 from dualgap.storage.placement import GetServerSet, ServerSet
 from dualgap.transport.calls import Access, Request, Router, get_reply_decoder
 
@@ -39,6 +41,7 @@ Reply = TypeVar("Reply")
 FORWARD_TIMEOUT = 30.0
 TERM_START_TIMEOUT = 5.0
 PROBE_TIMEOUT = 3.0
+KNOWN_RECORD_REFRESH_SECONDS = 10.0
 # After a term, other coordinators get this long to acquire the lease.
 CANDIDACY_DELAY_SECONDS = 1.0
 MAX_REDIRECT_DELAY_SECONDS = HEARTBEAT_TIMEOUT / 2
@@ -56,14 +59,22 @@ class PendingUpgradeError(UnavailableError):
 
 
 class Coordinator:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, disk: Disk) -> None:
         self.context = context
         self._link = LeaderLink(context, "coordinator", NodeLoad)
         self.blobs = self._link.blobs
         self.binding = self._link.binding
         self._lease = LeaderLease(context.metadata, context.address)
         new_cluster_id = xxh3_64_hexdigest(f"{context.node_id}/{context.incarnation}".encode())
-        self._register = RootRegister(context.metadata, self.blobs, new_cluster_id)
+        record_file = KnownRecordFile(disk)
+        self._register = RootRegister(
+            context.metadata,
+            self.blobs,
+            new_cluster_id,
+            record_file,
+            self._link.read_known_records,
+            lambda: require_current_store(context.metadata, self.blobs),
+        )
         self.reader = reader = StateReader(self._register, self.blobs, context.metadata)
         self._block_tables = BlockTableCache(self.blobs)
         self._leader: Leader | None = None
@@ -73,6 +84,7 @@ class Coordinator:
         self._leader_router = Router()
         router = context.router
         router.add_handler(Heartbeat, self._handle_heartbeat)
+        router.add_handler(GetKnownRecord, lambda _: record_file.read_record())
         router.add_handler(ForwardedRequest, self._handle_forwarded_request)
         router.add_handler(api.GetClusterTag, lambda _: self.get_cluster_tag(), Access.READER)
         router.add_handler(GetServerSet, self._get_server_set, Access.READER)
@@ -101,6 +113,7 @@ class Coordinator:
                 self._link.run(),
                 self._run_elections(),
                 self._prefetch_tables(),
+                self._refresh_known_record(),
                 self._metadata_monitor.run(),
             ]
         )
@@ -189,6 +202,14 @@ class Coordinator:
                         head := await find_manifest(self.blobs, job.head)
                     ):
                         await self._block_tables.read_table(head[1])
+
+    async def _refresh_known_record(self) -> None:
+        """A follower that serves no reads would not learn of a change of the witnesses."""
+        await self._link.received_servers.wait()
+        while self.context.metadata.replica_count > 1:
+            with contextlib.suppress(UnavailableError):
+                await self._register.require_quorums()
+            await asyncio.sleep(KNOWN_RECORD_REFRESH_SECONDS)
 
     async def _hold_lease(self) -> None:
         await self._lease.hold_lease()

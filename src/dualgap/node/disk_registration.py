@@ -10,11 +10,15 @@ import logging
 
 from dualgap.concurrency import run_disk_operation
 from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.root_record import NO_BALLOT, PeekMark
 from dualgap.consensus.root_register import read_root_record
+from dualgap.consensus.witness_client import PEEK_TIMEOUT, WitnessClient
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.duplicate_nodes import PROBE_TIMEOUT
+from dualgap.node.leader_link import list_registered_nodes
 from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
+from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.disk import Disk
 from dualgap.storage.record_files import create_empty_file
 
@@ -70,6 +74,32 @@ def _create_disk_error(node_id: str) -> ConflictError:
     )
 
 
+async def require_released_disk(metadata: MetadataStore, node_id: str) -> None:
+    """Raise ConflictError unless server node_id was drained or declared lost."""
+    if await _is_disk_required(metadata, node_id):
+        raise _create_disk_error(node_id)
+
+
+async def require_current_store(metadata: MetadataStore, blobs: BlobClient) -> None:
+    """Raise UnavailableError while a server may have commits that the store lacks.
+
+    A server that has received a commit since its start proves that a leader has passed this check.
+    """
+    servers = await list_registered_nodes(metadata, "server")
+    addresses = dict.fromkeys(server.address for server in servers)
+    replies = await WitnessClient(blobs).call_servers(addresses, PeekMark(), PEEK_TIMEOUT)
+    if any(reply.generation != NO_BALLOT for reply in replies.values()):
+        return
+    # A server answers only after it has compared its mark with the store.
+    running_ids = {reply.node_id for reply in replies.values()}
+    for node_id in (server.node_id for server in servers):
+        if node_id not in running_ids and await _is_disk_required(metadata, node_id):
+            raise UnavailableError(
+                f"server {node_id} has not confirmed that the metadata store is current: start it, "
+                f"or if its disk is lost, run `dualgap node declare-lost {node_id}`"
+            )
+
+
 async def require_replaceable_disk(context: NodeContext, previous_id: str) -> None:
     """Raise ConflictError unless an empty server may have the id or address of server previous_id.
 
@@ -79,9 +109,8 @@ async def require_replaceable_disk(context: NodeContext, previous_id: str) -> No
     metadata = context.metadata
     if previous_id == context.node_id and await metadata.read_value(DISK_KEY_PREFIX + previous_id):
         return
-    has_commits = (await read_root_record(metadata)).revision > 0
-    if has_commits and await _is_disk_required(metadata, previous_id):
-        raise _create_disk_error(previous_id)
+    if (await read_root_record(metadata)).revision > 0:
+        await require_released_disk(metadata, previous_id)
 
 
 class DiskIdUnchangedError(UnavailableError):

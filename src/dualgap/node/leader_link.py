@@ -10,6 +10,7 @@ import msgspec
 from xxhash import xxh32_intdigest
 
 from dualgap.concurrency import Notifier, gather_results, get_loop_time
+from dualgap.consensus.known_record import KnownRecords, query_known_records
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.errors import ForeignClusterError, UnavailableError
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
@@ -128,6 +129,11 @@ class LeaderLink:
             with contextlib.suppress(UnavailableError):
                 return await self._context.network.call(address, request, READ_TIMEOUT)
         raise UnavailableError(f"no coordinator answered node {self.identity.node_id}")
+
+    async def read_known_records(self) -> KnownRecords:
+        nodes = await list_registered_nodes(self._context.metadata, "coordinator")
+        addresses = [node.address for node in (self.identity, *nodes) if node.role == "coordinator"]
+        return await query_known_records(self._context.network, dict.fromkeys(addresses))
 
     def use_registered_servers(self, nodes: list[NodeIdentity]) -> None:
         """Use every registered server, which a new leader needs to read the root."""

@@ -12,6 +12,7 @@ from dualgap.node.context import NodeContext
 from dualgap.node.disk_registration import (
     DiskIdUnchangedError,
     register_disk,
+    require_released_disk,
     require_replaceable_disk,
 )
 from dualgap.node.leader_link import REGISTRATION_SECONDS, LeaderLink, list_registered_nodes
@@ -54,6 +55,7 @@ class Server:
             context.router,
             context.metadata,
             self._link.blobs,
+            self._link.read_known_records,
         )
         self.model_files = ModelFiles(self._link)
         self._old_id_files: list[str] = []
@@ -105,6 +107,8 @@ class Server:
             return
         await self._witness_service.verify_history()
         await self._link.verify_registration()
+        if await self._witness_service.is_mark_outdated():
+            await require_released_disk(metadata, context.node_id)
         for previous in await list_registered_nodes(metadata, "server"):
             is_replaced = previous.node_id == context.node_id or previous.address == context.address
             if is_replaced and not self.binding.is_restricted:
@@ -117,6 +121,8 @@ class Server:
         self._is_read_only, has_mark = True, self._witness_service.has_mark
         self._old_id_files = await register_disk(self._context, self._disk, has_mark)
         self._is_read_only = False
+        with contextlib.suppress(UnavailableError):  # A full server must start, to delete blobs.
+            await self._witness_service.copy_stored_record()
 
     async def _complete_verification(self) -> None:
         await self._witness_service.verify_history()

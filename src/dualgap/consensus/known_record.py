@@ -1,0 +1,72 @@
+"""A coordinator's durable copy of a marked record of the current epoch.
+
+If etcd is empty, or most of its witnesses are, the servers that happen to run first cannot tell
+whether others have the current history. The recovery then waits for the witnesses that any running
+coordinator knows. A known record decides nothing else, because backups do not contain it.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+
+from dualgap.concurrency import gather_results, run_disk_operation
+from dualgap.consensus.mark_file import MarkFile, WitnessState
+from dualgap.consensus.root_record import RootRecord
+from dualgap.errors import UnavailableError
+from dualgap.storage.disk import Disk
+from dualgap.tasks import Batcher
+from dualgap.transport.calls import Network, Request
+
+logger = logging.getLogger(__name__)
+
+QUERY_TIMEOUT = 1.0
+# By the address of the coordinator.
+KnownRecords = dict[str, RootRecord]
+KnownRecordReader = Callable[[], Awaitable[KnownRecords]]
+
+
+class GetKnownRecord(Request[RootRecord], frozen=True):
+    """Return the coordinator's known record, or INITIAL_RECORD."""
+
+
+async def query_known_records(network: Network, addresses: Iterable[str]) -> KnownRecords:
+    """Return the records of the coordinators at addresses that answer and know a cluster."""
+    records = {}
+
+    async def query_coordinator(address: str) -> None:
+        with contextlib.suppress(UnavailableError):
+            records[address] = await network.call(address, GetKnownRecord(), QUERY_TIMEOUT)
+
+    await gather_results(map(query_coordinator, addresses))
+    return {address: record for address, record in records.items() if record.cluster_id}
+
+
+class KnownRecordFile:
+    """Is written once per epoch. A coordinator whose disk fails continues without it."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._file = MarkFile(disk)
+        self._record: RootRecord | None = None
+        self._load_lock = asyncio.Lock()
+        self._writes = Batcher(self._write_record)
+
+    async def read_record(self) -> RootRecord:
+        async with self._load_lock:
+            if self._record is None:
+                self._record = (await run_disk_operation(self._file.load_state)).mark
+        return self._record
+
+    async def save_record(self, record: RootRecord) -> None:
+        """Store a marked record, unless the file has one with its cluster and witnesses."""
+        known = await self.read_record()
+        is_known = (known.cluster_id, known.witnesses) == (record.cluster_id, record.witnesses)
+        if record.cluster_id and not record.outgoing_witnesses and not is_known:
+            await self._writes.submit_item(record)
+
+    async def _write_record(self, records: list[RootRecord]) -> None:
+        try:
+            await run_disk_operation(self._file.save_state, WitnessState(records[-1]))
+        except OSError as error:
+            logger.warning("known_record_not_saved error=%s", error)
+        self._record = records[-1]
