@@ -22,7 +22,8 @@ with all rows of the other.
 **Rejected.** Equal first bytes alone would drop a file that was edited further on. Merging the two partitions after the truncation
 would leave the rows doubled for one training.
 
-**Limit.** Less than about 1 KiB of equal rows is no proof of a copy, because logs with few distinct rows start alike. Such a file is new.
+**Limit.** Less than about 1 KiB of equal rows is no proof of a copy, because logs with few distinct rows start alike. Such a file is new,
+since skipping it could drop rows. `test_rotated_copy_of_a_few_rows_counts_once` is expected to fail.
 
 **Tests.** `tests/client/test_stored_copies.py`, `test_mirrored_log_counts_once` in `test_grown_files.py`, and `MirrorModel` in
 `test_random_growth.py`.

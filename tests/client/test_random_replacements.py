@@ -38,6 +38,7 @@ class FileModel:
         self.lost = set()  # Must stay in the dataset.
         self.affected = set()  # May stay, because they were once on a disk that had a fault.
         self.deleted_count = 0
+        self.has_unlisted_fault = False
         write_rows(disks / "a/logs/permanent", PERMANENT_CONTENT)
 
     def run_step(self):
@@ -123,7 +124,17 @@ class FileModel:
             self.affected |= self.history[path]  # An import cannot tell which one was truncated.
             self.lost.add(self.files.pop(path))
 
+    def move_and_lose_file(self):
+        """A listed file moves to another disk, which is lost before the next import."""
+        self.import_files(replace=False)
+        source, target = self.random.sample(NODE_IDS, 2)
+        if paths := self.list_paths(source):
+            self.seen[target].add(self.files[paths[0]])
+            self.remove_file(source, paths[0])
+            self.lose_disk(target, None)
+
     def record_fault(self, node_id):
+        self.has_unlisted_fault = True
         self.lost |= self.seen.pop(node_id, set())
         self.affected |= self.history[node_id]
         for path in self.list_paths(node_id):
@@ -178,7 +189,21 @@ class FileModel:
                 }
         self.listed_files, self.rewritten_paths = dict(self.files), set()
 
+    def record_possible_moves(self):
+        """Any file that vanished since the last import may have moved to a disk with a fault."""
+        if self.has_unlisted_fault:
+            unchanged = (self.unmodified_paths & self.files.keys()) - self.rewritten_paths
+            self.affected |= {
+                self.listed_files[path] for path in self.listed_files.keys() - unchanged
+            }
+            self.affected |= set(self.disks.list_row_counts()) - {
+                *self.files.values(),
+                PERMANENT_CONTENT,
+            }
+        self.has_unlisted_fault = False
+
     def import_files(self, replace):
+        self.record_possible_moves()
         self.record_possible_restores()
         previous = set(self.disks.list_row_counts())
         counts, existing = Counter(self.disks.import_files(self.path, replace)), self.files.values()
@@ -229,4 +254,19 @@ def test_replacements_delete_exactly_what_the_owner_removed(disks, seed, path, r
             model.import_files(replace=draw < 0.24)
         elif draw < 0.35:
             model.import_concurrently()
+    assert model.deleted_count
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_replacements_keep_files_that_were_moved_and_lost(disks, seed, monkeypatch):
+    # These disks often have one file, and its replacement by an older one resembles a restore.
+    monkeypatch.setattr(shutil, "copy2", shutil.copy)
+    model = FileModel(disks, seed, "logs", 0)
+    disks.import_files()
+    for step in range(STEP_COUNT // 2):
+        if step % 10 == 9:
+            model.move_and_lose_file()
+        model.run_step()
+        if model.random.random() < 0.4:
+            model.import_files(replace=True)
     assert model.deleted_count

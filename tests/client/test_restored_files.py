@@ -99,6 +99,22 @@ def test_random_restores_keep_exactly_the_lost_files(disks, tmp_path, layout, se
             model.create_backup()
 
 
+@pytest.mark.parametrize("layout", LAYOUTS[:2])
+@pytest.mark.parametrize("seed", range(2))
+def test_random_incomplete_restores_keep_exactly_the_lost_files(disks, tmp_path, layout, seed):
+    model, generator = WindowModel(disks, tmp_path / "backup", layout), random.Random(seed)
+    for _ in range(STEP_COUNT):
+        if len(model.paths) > 2 and generator.random() < 0.3:
+            model.create_backup()
+            omitted = model.backup_paths.pop(generator.choice(sorted(model.paths)[1:]))
+            remove_path(model.backup / omitted.relative_to(model.logs).parts[0])
+            model.restore_backup()
+        model.write_next_file()
+        model.remove_expired_files()
+        assert disks.import_files() == model.list_expected()
+    assert model.lost
+
+
 @pytest.mark.parametrize("pattern", ["hour-{hour}", "web-2-{day}-{hour_of_day}.svm"])
 def test_refilled_window_slides_in_any_write_order(disks, pattern):
     for first_hour in range(9, 14):

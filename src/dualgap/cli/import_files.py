@@ -56,7 +56,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         options = " ".join(f"--partition {partition.identity}" for partition in kept)
         print_message(
             f"kept {len(kept)} partitions whose files may have been lost with a worker or its "
-            f"disk, because no marker proves their removal: {names}; "
+            f"disk, or truncated, because nothing proves their removal: {names}; "
             f"`dualgap dataset delete {arguments.dataset} {options}` deletes them"
         )
     fields |= {

@@ -226,6 +226,7 @@ async def import_sources(
             kept_identities if replaces_others or result.deleted else None,
             origins,
             tuple(part for part in kept if part not in unchanged),
+            volumes.create_history(stored, result.deleted) if volumes else None,
         )
 
     await commit_with_lease(connection, plan_import)

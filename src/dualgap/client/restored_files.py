@@ -6,7 +6,7 @@ under any name (journal/bug-restore-evidence-depends-on-names.md).
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import PurePosixPath
 
 from dualgap.data.locations import sort_naturally
@@ -19,20 +19,27 @@ Successors = Mapping[FileOrigin, FileOrigin]
 
 
 def find_unrestored_files(
-    stored: Sequence[FileOrigin], current: Sequence[FileOrigin], successors: Successors
+    stored: Sequence[FileOrigin],
+    added: Iterable[FileOrigin],
+    successors: Successors,
+    returned_fingerprints: Collection[str],
 ) -> set[FileOrigin]:
-    """stored and current are the files of one worker in the dataset and in the new listing.
+    """stored are the files of one worker in the dataset, and added those that succeed none of them.
 
-    The innermost directory above a missing file that has any evidence decides about it.
+    returned_fingerprints identify the files whose rows had expired on that worker. The innermost
+    directory above a missing file that has any evidence decides about it.
     """
     stored_groups = _group_by_ancestor(stored)
-    new_groups = _group_by_ancestor(set(current) - set(successors.values()))
+    new_groups = _group_by_ancestor(added)
     undecided, unrestored = set(stored) - successors.keys(), set[FileOrigin]()
     for key in sorted(stored_groups, key=lambda key: -len(key[1].parts)):
         files, new_files = sort_by_age(stored_groups[key]), new_groups.get(key, [])
         if remaining := {file: successors[file] for file in files if file in successors}:
             unrestored |= undecided.intersection(_list_unproven(files, remaining, new_files))
-        elif _has_expired_file(files, new_files):
+            unrestored |= undecided.intersection(_list_series_gaps(files, remaining, new_files))
+        elif _has_expired_file(files, new_files) or any(
+            file.fingerprint in returned_fingerprints for file in new_files
+        ):
             unrestored |= undecided.intersection(files)
         else:
             continue
@@ -55,12 +62,40 @@ def _list_unproven(
     """
     *_, newest = remaining
     intact = {file for file in remaining if file.inode_id == remaining[file].inode_id}
-    was_compressed, is_compressed = (
-        COMPRESSION_SUFFIX.search(file.name) for file in (newest, remaining[newest])
-    )
-    if newest in intact or (intact and is_compressed and not was_compressed):
+    if newest in intact or (intact and _was_compressed(newest, remaining[newest])):
         return []
     return _exclude_series_starts(files[files.index(newest) + 1 :], remaining, new_files)
+
+
+def _was_compressed(file: FileOrigin, successor: FileOrigin) -> bool:
+    return bool(
+        COMPRESSION_SUFFIX.search(successor.name) and not COMPRESSION_SUFFIX.search(file.name)
+    )
+
+
+def _list_series_gaps(
+    files: Sequence[FileOrigin], remaining: Successors, new_files: Sequence[FileOrigin]
+) -> list[FileOrigin]:
+    """Return the missing files that follow a restored file of their series, in number and in age.
+
+    A window loses its first files, so such a gap is an omission of the restore. A file whose name
+    now has new rows was overwritten.
+    """
+    current_series = _find_number_ranges([*remaining, *new_files]).keys()
+    new_names = {file.name for file in new_files}
+    lowest_restored: dict[tuple[str | int, ...], list[int]] = {}
+    gaps = []
+    for file in files:
+        ranges = _find_number_ranges([file])
+        if successor := remaining.get(file):
+            if successor.inode_id != file.inode_id and not _was_compressed(file, successor):
+                for series, (numbers, _) in ranges.items():
+                    lowest_restored[series] = min(numbers, lowest_restored.get(series, numbers))
+        elif file.name not in new_names:
+            series = max(ranges.keys() & current_series, key=len, default=())
+            if series in lowest_restored and lowest_restored[series] < ranges[series][0]:
+                gaps.append(file)
+    return gaps
 
 
 def _exclude_series_starts(

@@ -20,7 +20,7 @@ from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.node.retries import retry_unavailable
 from dualgap.node.worker_calls import create_operation_id, run_operation
 from dualgap.protocol.api import NodeStatus
-from dualgap.protocol.file_origins import FileOrigin, list_origin_workers
+from dualgap.protocol.file_origins import FileOrigin, ListingHistory, list_origin_workers
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
 from dualgap.protocol.worker_operations import (
@@ -46,8 +46,11 @@ async def open_worker_files(
     dataset_record = await find_dataset(connection, dataset)
     listed = await retry_unavailable(partial(_list_workers, connection), connection.retry_timeout)
     assigned = assign_origins(dataset_record, [worker.node_id for worker in listed])
-    listings = await _list_files(connection, listed, tuple(map(format_location, paths)), assigned)
-    volumes = WorkerVolumes(dataset_record, assigned, listings)
+    history = (dataset_record and dataset_record.listing_history) or ListingHistory()
+    listings = await _list_files(
+        connection, listed, tuple(map(format_location, paths)), assigned, history
+    )
+    volumes = WorkerVolumes(dataset_record, assigned, listings, history)
     locations = defaultdict(list)
     for worker in listed:
         for file in listings[worker.node_id].files:
@@ -105,10 +108,17 @@ async def _list_files(
     workers: list[NodeStatus],
     paths: tuple[str, ...],
     origins: Mapping[str, tuple[FileOrigin, ...]],
+    history: ListingHistory,
 ) -> dict[str, FileListing]:
     async def list_worker_files(worker: NodeStatus) -> FileListing:
         node_id = worker.node_id
-        request = ListWorkerFiles(create_operation_id(), paths, node_id, origins[node_id])
+        request = ListWorkerFiles(
+            create_operation_id(),
+            paths,
+            node_id,
+            origins[node_id],
+            history.volumes.get(node_id, ()),
+        )
         return await run_operation(connection.network, [worker], request, connection.retry_timeout)
 
     try:

@@ -12,13 +12,21 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from dualgap.client.restored_files import find_unrestored_files, sort_by_age
-from dualgap.protocol.duplicates import get_rows_digest
-from dualgap.protocol.file_origins import MAX_RECORDED_WORKERS, FileOrigin, PartitionOrigins
+from dualgap.protocol.duplicates import get_rows_digest, is_distinctive
+from dualgap.protocol.file_origins import (
+    MAX_RECORDED_WORKERS,
+    FileOrigin,
+    ListingHistory,
+    PartitionOrigins,
+)
 from dualgap.protocol.records import Dataset, Partition
-from dualgap.storage.digests import Digest
+from dualgap.storage.digests import Digest, compute_digest
 
 if TYPE_CHECKING:  # Its module imports Numba.
     from dualgap.protocol.worker_operations import FileListing
+
+MAX_EXPIRED_FILE_COUNT = 1024
+EXPIRED_DIGEST_LENGTH = 12
 
 
 def assign_origins(
@@ -41,6 +49,7 @@ class WorkerVolumes:
         dataset: Dataset | None,
         assigned: Mapping[str, Sequence[FileOrigin]],
         listings: Mapping[str, "FileListing"],
+        history: ListingHistory,
     ) -> None:
         self.node_ids = set(listings)
         self._assigned, self._listings = assigned, listings
@@ -79,6 +88,11 @@ class WorkerVolumes:
                     self._lost.add(origin)
                 else:
                     self._removed.add(origin)
+        self._history = history
+        self._new_files = set[tuple[str, str]]()  # The node id and name of each with new rows.
+        if self._has_lost_volume():  # Any file whose inode is gone may have been moved there first.
+            inode_ids = {"", *(origin.inode_id for origin in self._current.values())}
+            self._lost.update(file for file in self._removed if file.inode_id not in inode_ids)
         self._removed -= unproven | self._lost
 
     def get_origin(self, fingerprint: Digest) -> FileOrigin:
@@ -90,7 +104,7 @@ class WorkerVolumes:
     def update_origins(self, dataset: Dataset, seen: PartitionOrigins) -> PartitionOrigins:
         """seen has the files of this import, by the identity of their partition in dataset."""
         updated, matched = {}, _match_identical_files(dataset, seen)
-        self._record_unrestored_files(seen)
+        self._record_unrestored_files(dataset, seen)
         for identity, stored in matched.items():
             files = seen.get(identity, ())
             workers = _collect_workers(files)
@@ -136,13 +150,37 @@ class WorkerVolumes:
 
         return list(filter(is_replaceable, partitions))
 
-    def _record_unrestored_files(self, seen: PartitionOrigins) -> None:
+    def create_history(self, dataset: Dataset, deleted: Sequence[Partition]) -> ListingHistory:
+        """A file that was overwritten has not expired, because its owner may write it back."""
+        history = dataset.listing_history or self._history
+        volumes = history.volumes
+        if volumes == self._history.volumes:  # Those of a concurrent import may be newer.
+            volumes = {key: listing.volumes for key, listing in sorted(self._listings.items())}
+        expired = (
+            _hash_expired_file(node_id, part)
+            for part in filter(is_distinctive, deleted)
+            for origin in dataset.origins.get(part.identity, ())
+            for node_id in origin.workers
+            if origin in self._removed and (node_id, origin.name) not in self._new_files
+        )
+        return ListingHistory(volumes, (*history.expired_files, *expired)[-MAX_EXPIRED_FILE_COUNT:])
+
+    def _has_lost_volume(self) -> bool:
+        """Whether a volume of the last listing is gone, or has left with its worker."""
+        absent_workers = self._history.volumes.keys() - self.node_ids
+        return any(listing.has_lost_volume for listing in self._listings.values()) or any(
+            absent_workers.intersection(origin.workers) and not self.has_file(origin)
+            for origin in self._checked - self._removed
+        )
+
+    def _record_unrestored_files(self, dataset: Dataset, seen: PartitionOrigins) -> None:
         """A file's successor has its fingerprint, its rows, or its name and modification time."""
         if not self._listed_dataset:
             return
         stored = _match_identical_files(self._listed_dataset, seen)
         nonempty = (part.identity for part in self._listed_partitions if part.summary.row_count)
         identities = {origin: key for key in sorted(nonempty) for origin in stored[key]}
+        expired_files = set(self._history.expired_files)
         for node_id, listing in self._listings.items():
             files = [
                 file for file in self._assigned[node_id] if file.inode_id and file in identities
@@ -157,7 +195,16 @@ class WorkerVolumes:
                 if successor := next(filter(None, matches), None):
                     successors[file] = successor
             if not self._removed.isdisjoint(files):
-                unrestored = find_unrestored_files(files, listing.origins, successors)
+                new_files = set(listing.origins) - set(successors.values())
+                self._new_files.update((node_id, file.name) for file in new_files)
+                returned = {
+                    file.fingerprint
+                    for part in dataset.partitions
+                    for file in seen.get(part.identity, ())
+                    if node_id in file.workers
+                    and _hash_expired_file(node_id, part) in expired_files
+                }
+                unrestored = find_unrestored_files(files, new_files, successors, returned)
                 self._lost |= self._removed & unrestored
         self._removed -= self._lost
 
@@ -177,6 +224,11 @@ class WorkerVolumes:
         has_restarted = origin.incarnation not in self._incarnations
         is_restored = (newest.name, newest.modification_time) in rewritten
         return (has_restarted or is_restored) and sort_by_age([origin, newest])[-1] is origin
+
+
+def _hash_expired_file(node_id: str, partition: Partition) -> str:
+    digest = compute_digest(f"{node_id} {get_rows_digest(partition)}".encode())
+    return digest[:EXPIRED_DIGEST_LENGTH]
 
 
 def _list_stored_origins(dataset: Dataset) -> PartitionOrigins:

@@ -142,7 +142,8 @@ class Operations:
         partitions = remove_duplicates(kept + request.partitions)
         origins = dataset.origins if request.origins is None else request.origins
         updated = replace(dataset, specification=specification, partitions=partitions)
-        updated = updated.replace_origins(origins)
+        history = request.listing_history or dataset.listing_history
+        updated = replace(updated, listing_history=history).replace_origins(origins)
         if updated != dataset:
             await self._store_dataset(request, updated, request.stamp)
         else:

@@ -6,7 +6,7 @@ import msgspec
 
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary
-from dualgap.protocol.file_origins import PartitionOrigins
+from dualgap.protocol.file_origins import ListingHistory, PartitionOrigins
 from dualgap.protocol.records import (
     BlockReference,
     Dataset,
@@ -160,8 +160,9 @@ class AddPartitions(Change[None], frozen=True):
     """Atomically add the partitions whose identity is new. Their blobs were put with stamp.
 
     With kept_identities, the dataset's other partitions are deleted in the same commit. If one of
-    those to keep is no longer there, the request fails with NotFoundError. origins replace those of
-    the dataset, and restored_partitions replace the partitions with their identities.
+    those to keep is no longer there, the request fails with NotFoundError. origins and
+    listing_history replace those of the dataset, and restored_partitions replace the partitions
+    with their identities.
     """
 
     dataset: str
@@ -171,6 +172,7 @@ class AddPartitions(Change[None], frozen=True):
     kept_identities: tuple[str, ...] | None = None
     origins: PartitionOrigins | None = None
     restored_partitions: tuple[Partition, ...] = ()
+    listing_history: ListingHistory | None = None
 
     def list_changed_names(self) -> list[ObjectName]:
         return [("dataset", self.dataset)]

@@ -32,6 +32,26 @@ class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     inode_id: str = ""
 
 
+class VolumeState(msgspec.Struct, frozen=True, array_like=True):
+    """The inodes of a mount point and its marker, if any, and the size of that append-only file."""
+
+    mount_point: str
+    directory_id: str
+    marker_id: str
+    marker_byte_count: int
+
+
+class ListingHistory(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the imports of a dataset have seen on workers, apart from its partitions' files.
+
+    volumes are those of the last listing, by node id. expired_files has a digest of the node id
+    and the rows for each of the last files whose removal deleted a partition.
+    """
+
+    volumes: dict[str, tuple[VolumeState, ...]] = {}
+    expired_files: tuple[str, ...] = ()
+
+
 # By partition identity.
 PartitionOrigins = dict[str, tuple[FileOrigin, ...]]
 

@@ -9,7 +9,7 @@ from dualgap.data.objective import Loss
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary
 from dualgap.protocol.default_gap import NOMINAL_GAP
-from dualgap.protocol.file_origins import PartitionOrigins, list_origin_workers
+from dualgap.protocol.file_origins import ListingHistory, PartitionOrigins, list_origin_workers
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.blob_messages import ProtectedStamps
 from dualgap.storage.digests import Digest, compute_digest
@@ -81,6 +81,7 @@ class Dataset(msgspec.Struct, frozen=True):
     partitions: tuple[Partition, ...]
     used_selectors: dict[str, tuple[str, ...]] = {}
     origins: PartitionOrigins = {}
+    listing_history: ListingHistory | None = None
 
     def compute_partition_digest(self) -> str:
         return compute_digest(" ".join(part.identity for part in self.partitions).encode())

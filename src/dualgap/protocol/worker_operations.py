@@ -10,7 +10,7 @@ from dualgap.data.metrics import MetricSums
 from dualgap.data.model_file import ModelMetadata
 from dualgap.data.specification import ReadOptions
 from dualgap.protocol.api import NodeStatus
-from dualgap.protocol.file_origins import FileOrigin
+from dualgap.protocol.file_origins import FileOrigin, VolumeState
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.manifest import Block
 from dualgap.protocol.records import Partition, Version
@@ -27,7 +27,8 @@ class FileListing(msgspec.Struct, frozen=True):
     origins describes files, and the request's stored_origins that are unmodified. Of the others,
     removed_files were removed or overwritten on a file system whose marker has recorded them, or in
     an object store. A file that is unreadable or has no bytes left is in neither.
-    A client of release 0.2.0 needs an entry in devices for each of files.
+    A client of release 0.2.0 needs an entry in devices for each of files. has_lost_volume means
+    that one of the request's stored_volumes was replaced, unmounted or reverted.
     """
 
     files: tuple[SourceFile, ...] = ()
@@ -35,6 +36,8 @@ class FileListing(msgspec.Struct, frozen=True):
     origins: tuple[FileOrigin, ...] = ()
     removed_files: tuple[Digest, ...] = ()
     devices: dict[str, int] = {}
+    volumes: tuple[VolumeState, ...] = ()
+    has_lost_volume: bool = False
 
 
 class ListWorkerFiles(Request[FileListing | None], frozen=True):
@@ -47,6 +50,7 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
     paths: tuple[str, ...]
     node_id: str | None = None
     stored_origins: tuple[FileOrigin, ...] = ()
+    stored_volumes: tuple[VolumeState, ...] = ()
 
 
 class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):

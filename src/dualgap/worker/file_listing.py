@@ -15,11 +15,16 @@ from dualgap.data.listing import find_files, select_distinct_files, translate_er
 from dualgap.data.locations import Location, RemotePath, parse_location
 from dualgap.errors import InvalidInputError, PermissionDeniedError
 from dualgap.ingest.source_files import inspect_file
-from dualgap.protocol.file_origins import FileOrigin
+from dualgap.protocol.file_origins import FileOrigin, VolumeState
 from dualgap.protocol.import_planning import SourceFile
 from dualgap.protocol.worker_operations import FileListing, ListWorkerFiles
 from dualgap.storage.digests import Digest, compute_digest
-from dualgap.worker.volume_markers import identify_inode, record_files, select_recorded_files
+from dualgap.worker.volume_markers import (
+    MARKER_NAME,
+    identify_inode,
+    record_files,
+    select_recorded_files,
+)
 
 INODE_ID_LENGTH = 12
 
@@ -78,14 +83,42 @@ def create_listing(directory: Location, request: ListWorkerFiles, incarnation: s
             ):
                 absent.append(origin)
     current = {origin.fingerprint: replace(origin, incarnation=incarnation) for origin in origins}
+    volumes, intact_volumes = [], []
     if isinstance(root, Path):
+        intact_volumes = [item for item in request.stored_volumes if _is_volume_intact(root, item)]
         absent = _update_markers(root, current.values(), absent)
+        mount_points = {".", *(item.mount_point for item in intact_volumes)}
+        mount_points.update(origin.mount_point for origin in origins)
+        volumes = [_inspect_volume(root, mount_point) for mount_point in sorted(mount_points)]
     return FileListing(
         files,
         tuple(missing_paths),
         tuple(current.values()),
         tuple(origin.fingerprint for origin in absent),
         {file.name: 0 for file in files},
+        tuple(volumes),
+        len(intact_volumes) < len(request.stored_volumes),
+    )
+
+
+def _inspect_volume(root: Path, mount_point: str) -> VolumeState:
+    state = VolumeState(mount_point, "", "", 0)
+    with suppress(OSError, InvalidInputError, PermissionDeniedError):
+        locate_path(root, mount_point)
+        marker = root / mount_point / MARKER_NAME
+        state = replace(state, directory_id=_hash_inode(marker.parent))
+        state = replace(
+            state, marker_id=_hash_inode(marker), marker_byte_count=marker.stat().st_size
+        )
+    return state
+
+
+def _is_volume_intact(root: Path, stored: VolumeState) -> bool:
+    current = _inspect_volume(root, stored.mount_point)
+    return (
+        stored.directory_id in ("", current.directory_id)
+        and stored.marker_id in ("", current.marker_id)
+        and stored.marker_byte_count <= current.marker_byte_count
     )
 
 
