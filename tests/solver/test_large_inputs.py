@@ -86,11 +86,13 @@ def generate_count_rows(seed, index):
     return create_rows(matrix, (margins > 1) * 1.0, generator.uniform(0.2, 3, 1000) * 1024.0**index)
 
 
-@pytest.mark.xfail(strict=True, reason="the gap falls too slowly with heavy-tailed sparse counts")
-def test_logistic_l1_certifies_with_counts_and_a_short_half_life():
-    partitions = [generate_count_rows(1, index) for index in range(3)]
-    job = create_job(partitions, Objective("logistic", 1e-3, 0.0, True), 4)
-    assert count_rounds(job, MAX_ROUND_COUNT) <= MAX_ROUND_COUNT
+@pytest.mark.parametrize("seed", [1, 6])
+def test_logistic_l1_certifies_with_counts_and_a_short_half_life(seed):
+    job = None
+    for start in range(3):
+        partitions = {index: generate_count_rows(seed, index) for index in range(start, start + 3)}
+        job = create_job(partitions, Objective("logistic", 1e-3, 0.0, True), 4, previous=job)
+        assert count_rounds(job, MAX_ROUND_COUNT) <= MAX_ROUND_COUNT
 
 
 @pytest.mark.parametrize("penalty", [1e-6, 10.0])

@@ -38,6 +38,9 @@ _OVERSHOOT_SHARE, _OVERSHOOT_LOSS_SHARE, _MAX_OVERSHOOT_ACCELERATION = 0.25, 1e-
 # log(rho_scale) also falls by up to this much while F is below its share of the target gap. That
 # decrease is halved at this row_curvature.
 _SURPLUS_DECREASE, _SURPLUS_CURVATURE = 0.2, 40.0
+# After this many steps it falls by at least this much, while F is below this share of the target
+# gap and R is above it. Heavy-tailed columns would otherwise sustain a high row_curvature.
+_LATE_STEP_COUNT, _MIN_LATE_DECREASE, _LATE_RESIDUAL_SHARE = 200, 0.05, 0.3
 
 
 class Descent(NamedTuple):
@@ -156,4 +159,8 @@ def compute_scale_change(
     surplus = tuning.residual_share * min(problem.target_gap, feature) / row
     damping = 1 + (signals.row_curvature / _SURPLUS_CURVATURE) ** 2
     change -= _SURPLUS_DECREASE * min(1.0, math.log(max(1.0, surplus))) / damping
-    return gain * signals.processed_share * (change + _EXCESS_GAIN * excess)
+    change = gain * signals.processed_share * (change + _EXCESS_GAIN * excess)
+    is_late = safeguard.step_count > _LATE_STEP_COUNT and not tuning.is_hinge
+    if is_late and row < _LATE_RESIDUAL_SHARE * problem.target_gap < feature:
+        return min(change, -_MIN_LATE_DECREASE * signals.processed_share)
+    return change
