@@ -27,6 +27,8 @@ was at 6e-11 after 5,250 rounds. Its target of 1e-12 lies between two multiples 
 | Check | Weakness | Now |
 |---|---|---|
 | The simulator's client | It accepted a stale refusal after any other change, and retried without a bound | A refusal must match a committed change of one of the request's names. A mutation tests this |
+| Withheld models | The fault checker skipped them | Each needs an incomplete evaluation, or more than twice the constant model's objective. `checks/withholding.py` |
+| A version without a gap | Any error reply was tolerated | Only status 410, and only for a version that is not among the newest three |
 | Three mutations | Each also removed a newer safeguard | Every safeguard has its own mutation and a test that depends on it alone. The combined mutations remain |
 | A server without its id | Marks were suppressed | It is tested with and without marks |
 | The straggler | Only mean durations; the expected failures accepted any assertion | Random durations again, in 12 seeds. The expected failures accept only the known delay |

@@ -56,8 +56,10 @@ async def call_as_other_user(address):
 
 @requires_root
 @pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
-def test_every_node_refuses_another_user(metadata):
-    with LocalCluster.start(None, 1, metadata=metadata) as cluster:
+@pytest.mark.parametrize("is_detached", [False, True], ids=["temporary", "cluster_start"])
+def test_every_node_refuses_another_user(tmp_path, metadata, is_detached):
+    directory = tmp_path if is_detached else None
+    with LocalCluster.start(directory, 1, metadata=metadata, is_detached=is_detached) as cluster:
         for node in read_layout(cluster.directory).nodes:
             if node.role == "metadata":
                 for port in node.ports[:2]:

@@ -55,7 +55,14 @@ def wait_for_rounds(client, job_id):
 
 @pytest.mark.parametrize(
     ("release", "metadata_count", "server_count"),
-    [("0.1.0", 3, 3), ("0.1.0", 3, 6), ("0.2.0", 0, 2), ("0.2.0", 3, 3), ("0.2.0", 3, 5)],
+    [
+        ("0.1.0", 3, 3),
+        ("0.1.0", 3, 5),
+        ("0.1.0", 3, 6),
+        ("0.2.0", 0, 2),
+        ("0.2.0", 3, 3),
+        ("0.2.0", 3, 5),
+    ],
 )
 def test_upgrade_keeps_data_jobs_and_clients(
     tmp_path, cache, release, metadata_count, server_count

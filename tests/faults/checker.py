@@ -12,6 +12,7 @@ from tests.faults.checks.reads import check_reads
 from tests.faults.checks.reassignments import check_reassignments
 from tests.faults.checks.report import Report
 from tests.faults.checks.rounds import check_round_counts
+from tests.faults.checks.withholding import check_withheld_models
 from tests.faults.history import History
 
 # The documented outcomes of a valid request. Any request can also get no response.
@@ -47,6 +48,7 @@ def check_history(
     check_reads(history, report)
     check_jobs(history, report)
     check_round_counts(history, max_rounds, report)
+    check_withheld_models(history, datasets, report)
     check_imports(history, report)
     check_datasets(history, report)
     check_gaps(history, datasets, use_optimum, report)

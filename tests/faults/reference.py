@@ -88,6 +88,17 @@ def compute_objectives(
 
 
 @functools.cache
+def compute_constant_objective(dataset: Dataset, objective: Objective) -> float:
+    """Return the minimum of P(0, b)."""
+
+    def compute_value(intercept: float) -> float:
+        model = np.zeros(1), intercept * objective.fit_intercept
+        return compute_objectives(dataset, objective, [model])[0]
+
+    return float(optimize.minimize_scalar(compute_value, bounds=(-20, 20)).fun)
+
+
+@functools.cache
 def compute_optimum(dataset: Dataset, objective: Objective, feature_count: int) -> float:
     """Return P at the point that L-BFGS-B reaches, which no valid dual bound can exceed.
 

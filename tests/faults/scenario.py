@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.faults.checker import check_history
+from tests.faults.checks.reads import RETAINED_VERSION_COUNT
 from tests.faults.checks.report import Report
 from tests.faults.client import PROGRESS_TIMEOUT, RecordedClient, require_success, wait_until
 from tests.faults.clusters import BOUND_TO_PARENT, Cluster
@@ -166,10 +167,13 @@ class Scenario:
 
         def has_gap() -> bool:
             number = self.get_head()["version"] - 1
-            return (
-                number >= first_number
-                and self.client.read_version(self.model, number).response.get("gap") is not None
-            )
+            if number < first_number:
+                return False
+            event = self.client.read_version(self.model, number)
+            if event.status == 410:  # Further rounds were committed between the two reads.
+                assert self.get_head()["version"] >= number + RETAINED_VERSION_COUNT
+                return False
+            return require_success(event)["gap"] is not None
 
         wait_until(has_gap, "a version that the surviving workers evaluated completely")
         self.client.get_status()  # The checker needs a sample of this state.

@@ -73,15 +73,24 @@ def check_round_history(event: Event, job: Record, report: Report) -> None:
     expected_rounds = [
         number for number in range(1, job["rounds"] + 1) if not is_round_omitted(job, number)
     ]
-    models = (record["version"] for record in job["round_history"])
-    withheld = [model["round"] for model in models if model and not model["version"]]
-    offsets = {
-        version["version"] - version["round"] + sum(item < version["round"] for item in withheld)
-        for version in versions
-    }
-    if rounds != expected_rounds or len(offsets) > 1:
+    if rounds != expected_rounds or not has_consecutive_versions(job):
         report.add_violation("round_sequence", f"{event} lists rounds={rounds} versions={numbers}")
     if job["state"] == "certified" and not (
         versions and versions[-1]["certified"] and numbers[-1] == job["version"]
     ):
         report.add_violation("head_not_certified", f"{event} ends with {versions[-1:]}")
+
+
+def has_consecutive_versions(job: Record) -> bool:
+    """Only a withheld model takes no number. Rounds that the history omits may have had one."""
+    previous_round, previous_number, omitted_count = 0, 0, 0
+    for record in job["round_history"]:
+        omitted_count += record["round"] - previous_round - 1
+        previous_round, model = record["round"], record["version"]
+        if previous_number and (not model or model["round"] != record["round"]):
+            return False
+        if model and model["version"]:
+            if previous_number and not 0 <= model["version"] - previous_number - 1 <= omitted_count:
+                return False
+            previous_number, omitted_count = model["version"], 0
+    return True

@@ -13,6 +13,7 @@ from tests.faults.history import Event, History
 
 IMMUTABLE_FIELDS = ("job", "round", "manifest", "included_workers", "round_deadline_seconds")
 CERTIFICATE_FIELDS = ("gap", "primal", "dual", "certified")
+RETAINED_VERSION_COUNT = 3
 Observations = list[tuple[Event, Record]]
 
 
@@ -69,7 +70,7 @@ def check_real_time_order(requests: list[Event], versions: Observations, report:
 
 
 def check_retention(requests: list[Event], report: Report) -> None:
-    """A version that was reported as collected is never again the latest or the certified one."""
+    """A version that was reported as collected is never again a recent or the certified one."""
     collected: dict[str, Event] = {}
     for event in requests:
         selector = get_selector(event)
@@ -81,6 +82,11 @@ def check_retention(requests: list[Event], report: Report) -> None:
             earlier = collected.get(str(event.response["version"]))
             if earlier is not None and earlier.end < event.start:
                 report.add_violation("head_collected", f"{earlier}, but {event} returned it")
+            for distance in range(1, RETAINED_VERSION_COUNT) if selector == "latest" else ():
+                earlier = collected.get(str(event.response["version"] - distance))
+                if earlier is not None and earlier.end < event.start:
+                    message = f"{earlier}, but {event} returned {event.response['version']}"
+                    report.add_violation("recent_version_collected", message)
 
 
 def check_immutability(observations: Observations, report: Report) -> None:
