@@ -36,6 +36,7 @@ class StoredCopies:
     ) -> None:
         self._comparator, self._dataset = comparator, dataset
         self._sources, self._known = sources, known
+        self._known_identities = {part.identity for part in known.values()}
         self._partitions = {part.identity: part for part in (*dataset.partitions, *written)}
         self._depends_on_cpu = depends_on_cpu(dataset.specification)
 
@@ -61,7 +62,7 @@ class StoredCopies:
                 part.identity not in predecessors
                 and (
                     part.summary.row_count < written.summary.row_count
-                    or part not in self._known.values()
+                    or part.identity not in self._known_identities
                 )
                 and (self._depends_on_cpu or _has_unknown_ending(part))
                 and is_distinctive(part)
