@@ -1,7 +1,6 @@
 """Runs one attempt of a phase on the workers, and collects their reports until it closes."""
 
 import asyncio
-import contextlib
 import math
 import random
 import statistics
@@ -15,7 +14,7 @@ from dualgap.coordinator.term import Term
 from dualgap.coordinator.worker_pool import WorkerPool
 from dualgap.errors import CallTimeoutError, DualgapError, UnavailableError
 from dualgap.protocol.attempt import Attempt
-from dualgap.protocol.heartbeats import NodeIdentity
+from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
 from dualgap.protocol.messages import (
     Phase,
     ReviseAttempt,
@@ -141,9 +140,12 @@ class AttemptRunner:
         )
         reply: WorkerResult | TransferFailure | None = None
         try:
-            while reply is None:  # A request may be lost. Only the deadline ends the wait.
-                with contextlib.suppress(CallTimeoutError):
+            while reply is None:
+                try:
                     reply = await network.call(worker.address, request, request.timeout)
+                except CallTimeoutError:
+                    # Without a quorum there is no deadline. A worker that is only slow answers.
+                    await network.call(worker.address, GetIdentity(), request.timeout)
         except DualgapError as error:
             pool.record_error(worker_id, error)
         if isinstance(reply, TransferFailure):
@@ -216,8 +218,13 @@ class AttemptRunner:
         for address, count in counts.items():
             if address is not None and 3 * count > len(pool.workers):
                 self._shards.suspend_server(address, f"{count} workers could not reach it")
+        # A repeated attempt may call only the failing workers, and a small job has idle ones.
+        has_uncalled_worker = not pool.workers.keys() <= attempt.groups.keys()
+        has_substitute = bool(attempt.included) or (
+            has_uncalled_worker and not self._shards.has_silent_server()
+        )
         for worker_id, failure in attempt.failures.items():
-            is_own_fault = bool(attempt.included) and not failure.is_storage_full
+            is_own_fault = has_substitute and not failure.is_storage_full
             pool.record_error(worker_id, failure.create_error(), is_own_fault)
         for worker_id in list(attempt.pending_workers):
             attempt.exclude_worker(worker_id)
