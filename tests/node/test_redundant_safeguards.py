@@ -48,7 +48,8 @@ def test_deletion_keeps_a_blob_with_a_protected_stamp():
             (ProtectedStamps(lease.stamp + 1, (lease.stamp,)), 0),
             (ProtectedStamps(lease.stamp + 1), 1),
         ):
-            request = DeleteBlobs([SEGMENT], stamps.min_stamp, stamps)
+            scan_id = servers[0].node._blob_service._scan_id
+            request = DeleteBlobs([SEGMENT], stamps.min_stamp, stamps, scan_id)
             assert await client.network.call(servers[0].address, request, 1.0) == deleted_count
 
     run_steps(simulation, delete_staged_blob)

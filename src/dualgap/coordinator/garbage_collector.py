@@ -61,9 +61,6 @@ class GarbageCollector:
             if await network.call(server.address, GetIdentity(), PROBE_TIMEOUT) != server:
                 raise UnavailableError(f"server {server.node_id} has restarted")
 
-        async def confirm_leadership() -> None:
-            await writer.confirm_root(await self._term.reader.read_root())
-
         async def require_moved_witnesses() -> None:
             record = await read_root_record(self._term.context.metadata)
             if any(item.node_id in writer.root.drained_nodes for item in record.all_witnesses):
@@ -74,7 +71,7 @@ class GarbageCollector:
         live_ids = {server.node_id for server in server_set.servers if server.is_live}
         probes = (probe_server(server) for server in identities if server.node_id in live_ids)
         witness_checks = writer.register.require_all_witnesses(), require_moved_witnesses()
-        await gather_results([confirm_leadership(), *witness_checks, *probes])
+        await gather_results([self._term.confirm_leadership(), *witness_checks, *probes])
 
     def _get_server_states(self) -> ServerStates:
         servers = self._term.membership.list_members("server")
@@ -112,6 +109,8 @@ class GarbageCollector:
             root.horizon if is_complete else 0,
             root.leased_stamps,
             repairs_staged=is_complete and states != self._repaired_states,
+            scan_id=self._term.create_id(),
+            confirm_leadership=self._term.confirm_leadership,
         )
         if is_complete and report.under_replicated_count == 0:
             if not report.has_all_listings:  # That server may have the only copy of a staged blob.

@@ -101,7 +101,7 @@ class Leader:
             return await self._get_status()
         if isinstance(request, api.AnnounceBlocks):
             return self._preloader.queue_blocks(request)
-        await writer.confirm_root(await self._term.reader.read_root())
+        await self._term.confirm_leadership()
         match request:
             case api.GetJob():
                 return await self._jobs.get_job(request)
@@ -141,6 +141,8 @@ class Leader:
             await asyncio.sleep(MAINTENANCE_SECONDS)
             with contextlib.suppress(UnavailableError):
                 await self._operations.run_exclusively(self._operations.archive_jobs)
+                if self._membership.drained_nodes:  # A later leader may have ended the drain.
+                    await self._term.confirm_leadership()
                 report = self._collector.report
                 await self._term.registry.release_disks(
                     report is not None and not report.under_replicated_count

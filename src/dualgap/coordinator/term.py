@@ -97,6 +97,10 @@ class Term:
         self._id_counter += 1
         return self.writer.root.epoch, self._id_counter
 
+    async def confirm_leadership(self) -> None:
+        """Raise UnavailableError if another leader's term began before this call."""
+        await self.writer.confirm_root(await self.reader.read_root())
+
     def get_tick_seconds(self) -> float:
         """Return the interval of checks that visit every worker. It grows like the deadline."""
         return TICK_SECONDS * (self.membership.get_heartbeat_seconds() / MIN_HEARTBEAT_SECONDS)

@@ -13,6 +13,9 @@ UNREADABLE_LENGTH = -1
 MAX_RELAY_TIMEOUT = 120.0
 
 Unsigned = Annotated[int, msgspec.Meta(ge=0, le=UNKNOWN_LENGTH)]
+# The leader's epoch and a counter. Release 0.2.0 sends none.
+ScanId = tuple[int, int]
+NO_SCAN_ID: ScanId = (0, 0)
 
 
 class BlobRange(msgspec.Struct, frozen=True, array_like=True):
@@ -92,22 +95,26 @@ class ListBlobs(Request[list[tuple[Digest, int, int]]], frozen=True):
     """Return (digest, stamp, length) of every stored blob.
 
     includes_unreadable adds the blobs without an intact copy, with UNREADABLE_LENGTH. With
-    awaits_drain, the server answers only once it refuses new blobs.
+    awaits_drain, the server answers only once it refuses new blobs. From this listing on, it
+    refuses the deletions of scans before scan_id.
     """
 
     includes_unreadable: bool = False
     awaits_drain: bool = False
+    scan_id: ScanId = NO_SCAN_ID
 
 
 class DeleteBlobs(Request[int], frozen=True):
     """Delete those of digests whose stamp is below horizon, and return their count.
 
-    protected_stamps replaces that condition, except on servers of release 0.2.0.
+    protected_stamps replaces that condition, except on servers of release 0.2.0. Raises
+    UnavailableError unless scan_id is the highest that the server's process has had in a ListBlobs.
     """
 
     digests: list[Digest]
     horizon: int
     protected_stamps: ProtectedStamps | None = None
+    scan_id: ScanId = NO_SCAN_ID
 
 
 class ReplicateBlobs(Request[list[Digest]], frozen=True):

@@ -12,6 +12,7 @@ from dualgap.errors import DiskFullError, InvalidInputError, PermissionDeniedErr
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
+    NO_SCAN_ID,
     UNREADABLE_LENGTH,
     CheckDisk,
     DeleteBlobs,
@@ -73,6 +74,7 @@ class BlobService:
         self._blobs = blobs
         self._admit_write = admit_write
         self._store = PackStore(disk)
+        self._scan_id = NO_SCAN_ID
         self._reserved_byte_count = 0
         self._refused_copy_size, self._refusal_time = 0, 0.0
         self._index_loaded = asyncio.Event()
@@ -251,13 +253,18 @@ class BlobService:
             if get_loop_time() > deadline:
                 raise UnavailableError(f"server {self._node_id} has not been told of its drain")
             await asyncio.sleep(DRAIN_POLL_SECONDS)
-        store = self._store
+        store, self._scan_id = self._store, max(self._scan_id, request.scan_id)
         listing = [(digest, entry.stamp, entry.length) for digest, entry in store.entries.items()]
         for digest in store.list_unreadable_blobs() if request.includes_unreadable else ():
             listing.append((digest, store.get_stamp(digest) or 0, UNREADABLE_LENGTH))
         return listing
 
     async def _delete_blobs(self, request: DeleteBlobs) -> int:
+        if request.scan_id != self._scan_id:
+            raise UnavailableError(
+                f"the deletion has scan_id={request.scan_id}, but the last listing of server "
+                f"{self._node_id} had scan_id={self._scan_id}"
+            )
         protected_stamps = request.protected_stamps or ProtectedStamps(request.horizon)
         deleted_count = 0
         for digest in request.digests:

@@ -3,11 +3,15 @@
 Every deletion is conditional on an unprotected stamp, evaluated by the server. Before a surplus
 replica is deleted, the retained replicas are verified and stamped with that horizon or more. The
 replicas retained by the pass with the highest horizon therefore survive every delayed deletion.
+
+A later pass may count a replica that an earlier one found surplus, as after a drain. So its listing
+makes the server refuse the earlier pass's deletions. A restarted server refuses them too, unless
+their listing followed the restart, in which case a deposed leader fails confirm_leadership.
 """
 
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -18,12 +22,14 @@ from dualgap.concurrency import gather_results, get_loop_time, map_concurrently,
 from dualgap.errors import UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
+    NO_SCAN_ID,
     UNREADABLE_LENGTH,
     BlobRange,
     DeleteBlobs,
     ListBlobs,
     ProtectedStamps,
     ReplicateBlobs,
+    ScanId,
 )
 from dualgap.storage.digests import Digest
 from dualgap.storage.hedged_read import split_into_batches
@@ -74,6 +80,8 @@ async def maintain_blobs(
     horizon: int,
     leased_stamps: tuple[int, ...] = (),
     repairs_staged: bool = False,
+    scan_id: ScanId = NO_SCAN_ID,
+    confirm_leadership: Callable[[], Awaitable[None]] | None = None,
 ) -> MaintenanceReport:
     """Run one pass. Unreachable servers are skipped.
 
@@ -82,7 +90,8 @@ async def maintain_blobs(
     import or attempt may still commit them. With repairs_staged they count as referenced.
     """
     stamps = ProtectedStamps(horizon, leased_stamps)
-    return await _MaintenancePass(blobs, referenced, stamps, repairs_staged).run_pass()
+    maintenance = _MaintenancePass(blobs, referenced, stamps, repairs_staged, scan_id)
+    return await maintenance.run_pass(confirm_leadership)
 
 
 class _MaintenancePass:
@@ -92,6 +101,7 @@ class _MaintenancePass:
         referenced: Collection[Digest],
         protected_stamps: ProtectedStamps,
         repairs_staged: bool,
+        scan_id: ScanId,
     ) -> None:
         self._network = blobs.network
         self._server_set = blobs.server_set
@@ -99,6 +109,7 @@ class _MaintenancePass:
         self._protected_stamps = protected_stamps
         self._horizon = protected_stamps.horizon
         self._repairs_staged = repairs_staged
+        self._scan_id = scan_id
         self._start_time = get_loop_time()
         self._servers: dict[str, ServerInfo] = {}  # Those that answered and are not draining.
         self._replicas: dict[Digest, _Replicas] = {}
@@ -112,11 +123,15 @@ class _MaintenancePass:
         self._deleted_count = 0
         self._stored_byte_count = 0
 
-    async def run_pass(self) -> MaintenanceReport:
+    async def run_pass(
+        self, confirm_leadership: Callable[[], Awaitable[None]] | None
+    ) -> MaintenanceReport:
         servers = {server.address: server for server in self._server_set.servers if server.is_live}
         await gather_results(self._collect_garbage(server) for server in servers.values())
         deficient = await run_blocking(self._plan_copies)
         await gather_results(self._copy_blobs(address) for address in self._copies)
+        if self._retained and confirm_leadership is not None:
+            await confirm_leadership()
         await self._delete_surplus()
         missing_count = len(self._referenced - self._replicas.keys())
         unrepaired_count = sum(self._count_required_copies(digest) > 0 for digest in deficient)
@@ -139,7 +154,9 @@ class _MaintenancePass:
 
     async def _collect_garbage(self, server: ServerInfo) -> None:
         is_removable = server in self._server_set.list_removable_servers()
-        request = ListBlobs(includes_unreadable=True, awaits_drain=is_removable)
+        request = ListBlobs(
+            includes_unreadable=True, awaits_drain=is_removable, scan_id=self._scan_id
+        )
         listing = await self._call_server(server.address, request, LIST_TIMEOUT)
         if listing is None:
             self._has_all_listings = False
@@ -166,7 +183,7 @@ class _MaintenancePass:
 
     async def _delete_blobs(self, address: str, lengths: dict[Digest, int]) -> None:
         stamps = self._protected_stamps
-        request = DeleteBlobs(list(lengths), stamps.min_stamp, stamps)
+        request = DeleteBlobs(list(lengths), stamps.min_stamp, stamps, self._scan_id)
         if deleted_count := await self._call_server(address, request, UPDATE_TIMEOUT):
             self._deleted_count += deleted_count
             self._stored_byte_count -= sum(lengths.values())

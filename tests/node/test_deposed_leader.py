@@ -1,0 +1,144 @@
+"""The late requests of a deposed leader remove nothing on which its successor relies."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from dualgap.concurrency import start_shared_task
+from dualgap.coordinator import node_registry
+from dualgap.coordinator.operations import Operations
+from dualgap.errors import UnavailableError
+from dualgap.protocol import api
+from dualgap.storage.blob_service import BlobService
+from dualgap.storage.maintenance import _MaintenancePass
+from dualgap.storage.placement import rank_servers
+from tests.node.test_commit_durability import (
+    SEGMENT,
+    commit_partition,
+    create_simulation,
+    run_steps,
+    stage_partition,
+)
+from tests.node.test_replication_status import kill_server, wait_for_repair
+from tests.simulation.replicas import get_index_entries
+from tests.simulation.runner import wait_until
+
+
+@pytest.fixture
+def simulation():
+    return create_simulation(replica_count=1, server_count=2, coordinator_count=2)[0]
+
+
+async def drain_server(simulation, server):
+    await simulation.client.send_change(api.DrainNode(server.node_id))
+    await wait_for_repair(simulation)
+
+
+async def restart_server(server):
+    kill_server(server)
+    server.end_outage()
+    await wait_until(lambda: get_index_entries(server))
+
+
+async def create_surplus_replica(simulation):
+    """Return the server whose copy of SEGMENT a scan retains, and the one with the surplus."""
+    client = simulation.client
+    lease = await client.send_request(api.OpenImport("lease"))
+    ranked = rank_servers(lease.server_set.servers, SEGMENT)
+    retained, surplus = (simulation.cluster.machines[server.address] for server in ranked)
+    await stage_partition(client, lease, [retained])
+    await commit_partition(client, lease)
+    await drain_server(simulation, retained)
+    await client.send_change(api.DrainNode(retained.node_id, False))
+    await client.send_request(api.CloseImport("lease"))
+    return retained, surplus
+
+
+async def pause_process(paused_loops):
+    paused_loops.append(asyncio.get_running_loop())
+    paused_loops[-1].pause_count += 1
+    await asyncio.sleep(0.001)
+
+
+@pytest.mark.parametrize("restarts_server", [False, True])
+def test_late_deletion_keeps_the_replica_that_a_drain_relies_on(
+    simulation, monkeypatch, restarts_server
+):
+    delete_blobs, late_requests = BlobService._delete_blobs, []
+
+    async def withhold_deletion(service, request):
+        if SEGMENT in request.digests and not simulation.history.states[-1].root.drained_nodes:
+            late_requests.append(request)
+            return 0
+        return await delete_blobs(service, request)
+
+    async def delete_after_drain():
+        retained, surplus = await create_surplus_replica(simulation)
+        await wait_until(lambda: late_requests)
+        await drain_server(simulation, retained)
+        if restarts_server:
+            await restart_server(surplus)
+        with contextlib.suppress(UnavailableError):
+            await simulation.client.network.call(surplus.address, late_requests[0], 1.0)
+        assert SEGMENT in get_index_entries(surplus)
+
+    monkeypatch.setattr(BlobService, "_delete_blobs", withhold_deletion)
+    run_steps(simulation, delete_after_drain)
+
+
+def test_late_scan_of_a_restarted_server_deletes_no_surplus(simulation, monkeypatch):
+    """The restarted server has seen no listing of the later leader."""
+    run_pass, paused_loops, staged_stamps = _MaintenancePass.run_pass, [], []
+
+    async def run_late_pass(scan, *arguments):
+        if staged_stamps and staged_stamps[0] not in scan._protected_stamps and not paused_loops:
+            await pause_process(paused_loops)
+            # The deposed leader may notice the end of its term after any delay.
+            return await asyncio.shield(start_shared_task(run_pass(scan, *arguments)))
+        if paused_loops and not simulation.history.states[-1].root.drained_nodes:
+            raise UnavailableError("a scan before the drain would remove the surplus")
+        return await run_pass(scan, *arguments)
+
+    async def scan_after_drain():
+        retained, surplus = await create_surplus_replica(simulation)
+        staged_stamps.append(get_index_entries(surplus)[SEGMENT].stamp)
+        await wait_until(lambda: paused_loops)
+        await drain_server(simulation, retained)
+        for machine in simulation.cluster.list_machines("coordinator"):
+            machine.loop.pause_count += machine.loop not in paused_loops
+        await restart_server(surplus)
+        paused_loops[0].resume_process()
+        await asyncio.sleep(1.0)
+        assert SEGMENT in get_index_entries(surplus)
+
+    monkeypatch.setattr(_MaintenancePass, "run_pass", run_late_pass)
+    run_steps(simulation, scan_after_drain)
+
+
+def test_resumed_leader_does_not_release_the_disk_of_an_undrained_server(simulation, monkeypatch):
+    archive_jobs, release_disks = Operations.archive_jobs, node_registry.release_drained_disks
+    drained_ids, paused_loops, late_ids = [], [], set()
+
+    async def pause_before_release(operations):
+        if drained_ids and not paused_loops:
+            await pause_process(paused_loops)
+        await archive_jobs(operations)
+
+    async def record_release(metadata, node_ids, are_blobs_moved):
+        if asyncio.get_running_loop() in paused_loops:
+            late_ids.update(node_ids)
+        await release_disks(metadata, node_ids, are_blobs_moved)
+
+    async def resume_after_undrain():
+        await drain_server(simulation, simulation.cluster.machines["server-0"])
+        drained_ids.append("server-0")
+        await wait_until(lambda: paused_loops)
+        await simulation.client.send_change(api.DrainNode("server-0", False))
+        paused_loops[0].resume_process()
+        await asyncio.sleep(1.0)
+        assert not late_ids
+
+    monkeypatch.setattr(Operations, "archive_jobs", pause_before_release)
+    monkeypatch.setattr(node_registry, "release_drained_disks", record_release)
+    run_steps(simulation, resume_after_undrain)
