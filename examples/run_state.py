@@ -9,6 +9,7 @@ later-job RUN MODEL      A job that began after RUN and has been released as MOD
 
 import itertools
 import os
+import re
 import sys
 from collections.abc import Callable
 
@@ -19,6 +20,10 @@ def choose_job_id(client: Client, run: str, *datasets: str) -> str:
     digests = {name: client.get_dataset(name).compute_partition_digest() for name in datasets}
     jobs = client.list_jobs()
     certified = {(item.model, item.job) for item in client.list_versions() if item.certified}
+    releases = certified - {(job.options.model, job.options.job_id) for job in jobs}
+    # The release of a later attempt has superseded the earlier ones, even if their rows return.
+    matches = (re.fullmatch(rf"{re.escape(run)}\+(\d+)", job_id) for _, job_id in releases)
+    first_attempt = max((int(match[1]) for match in matches if match), default=1)
     obsolete_ids = {
         job.options.job_id
         for job in jobs
@@ -26,7 +31,9 @@ def choose_job_id(client: Client, run: str, *datasets: str) -> str:
         or job.state in ("failed", "cancelled")
         or (job.state == "certified" and (job.options.model, job.options.job_id) not in certified)
     }
-    job_ids = itertools.chain([run], (f"{run}+{attempt}" for attempt in itertools.count(2)))
+    job_ids = (
+        f"{run}+{number}" if number > 1 else run for number in itertools.count(first_attempt)
+    )
     return next(job_id for job_id in job_ids if job_id not in obsolete_ids)
 
 

@@ -156,6 +156,27 @@ def test_job_id_changes_after_an_uncertified_job(environment, shared_client, uni
     )
 
 
+@pytest.mark.parametrize(("is_released", "expected_suffix"), [(False, ""), (True, "+3")])
+def test_restored_rows_get_a_new_job_if_other_rows_were_released_since(
+    environment, shared_client, unique_name, is_released, expected_suffix
+):
+    def train_model(row_count):
+        shared_client.import_matrix(unique_name, matrix[:row_count], labels[:row_count])
+        command = [sys.executable, EXAMPLES / "run_state.py", "job-id", unique_name, unique_name]
+        job_id = subprocess.check_output(command, env=environment, text=True).strip()
+        shared_client.train_model(unique_name, unique_name, job_id=job_id)
+        shared_client.delete_dataset(unique_name)
+        return job_id
+
+    matrix, labels = create_problem()
+    train_model(200)
+    shared_client.promote_version(f"{unique_name}-served", unique_name)
+    train_model(100)
+    if is_released:
+        shared_client.promote_version(f"{unique_name}-served", unique_name)
+    assert train_model(200) == train_model(200) == unique_name + expected_suffix
+
+
 def test_python_page_runs():
     page = (EXAMPLES.parent / "docs" / "python.md").read_text()
     blocks = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
