@@ -84,7 +84,12 @@ class Dataset(msgspec.Struct, frozen=True):
     listing_history: ListingHistory | None = None
 
     def compute_partition_digest(self) -> str:
-        return compute_digest(" ".join(part.identity for part in self.partitions).encode())
+        """Imports of one identity can skip other rows, or declare other column counts."""
+        keys = [
+            (part.identity, part.summary.row_count, part.feature_count, part.negative_sampling_rate)
+            for part in self.partitions
+        ]
+        return compute_digest(msgspec.json.encode(keys))
 
     def collect_file_names(self, partition: Partition) -> set[str]:
         """Return the paths that the file of partition had at its import and in the last listing."""
@@ -200,7 +205,7 @@ class Job(msgspec.Struct, frozen=True):
     """head is the last committed manifest. The rounds in history precede recent_rounds.
 
     options.gap is never None. has_default_gap is true if it was submitted as None.
-    partition_digests hashes the identities that each of its datasets had at submission.
+    partition_digests hashes the partitions that each of its datasets had at submission.
     round_sequence is that of the root before its last round, and orders jobs without a clock.
 
     A job with candidates trains them in turn, and publishes only best_version, at its end. Until

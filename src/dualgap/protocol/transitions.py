@@ -139,8 +139,9 @@ def require_idle_model(root: Root, model: str) -> None:
 
 
 def require_same_options(job: Job, options: JobOptions) -> None:
-    # Release 0.1.0 stored its default gap like a given one.
-    if options.gap is None and (job.has_default_gap or job.target_gap == NOMINAL_GAP):
+    # Release 0.1.0 stored its default gap like a given one, and no partition_digests.
+    has_former_default = job.target_gap == NOMINAL_GAP and not job.partition_digests
+    if options.gap is None and (job.has_default_gap or has_former_default):
         options = replace(options, gap=job.target_gap)
     for name, value in asdict(job.options).items():
         if getattr(options, name) != value:

@@ -1,0 +1,53 @@
+"""A training attaches only to a job that computes what it asks for."""
+
+import pytest
+
+from dualgap.cli.main import main
+from dualgap.client.jobs import create_job_options
+from dualgap.errors import ConflictError
+from dualgap.protocol.default_gap import NOMINAL_GAP
+from tests.client.problems import create_problem
+from tests.coordinator.helpers import ENDLESS_OPTIONS
+
+
+@pytest.fixture
+def submit_job(shared_client, unique_name):
+    """The submitted jobs stay queued behind an endless one."""
+
+    def submit_job(suffix, **options):
+        options = create_job_options(unique_name, unique_name, f"{unique_name}-{suffix}", **options)
+        return shared_client.submit_job(options, attach=True)
+
+    blocker = f"{unique_name}-blocker"
+    shared_client.import_matrix(blocker, *create_problem())
+    shared_client.submit_job(create_job_options(blocker, blocker, blocker, **ENDLESS_OPTIONS))
+    yield submit_job
+    for job in reversed(shared_client.list_jobs()):
+        if job.is_active and job.options.model in (unique_name, blocker):
+            shared_client.cancel_job(job.options.job_id)
+
+
+@pytest.mark.parametrize("suffix", ["first", "second"])
+def test_default_gap_does_not_attach_to_a_given_one(shared_client, submit_job, unique_name, suffix):
+    matrix, labels = create_problem()
+    shared_client.import_matrix(unique_name, matrix, 0.01 * labels)
+    submit_job("first", loss="squared", gap=NOMINAL_GAP)
+    with pytest.raises(ConflictError):
+        submit_job(suffix, loss="squared")
+
+
+@pytest.mark.parametrize("options", ["--features 3 --max-invalid-rows 10", "--features 20"])
+def test_training_does_not_attach_after_its_file_was_read_differently(
+    shared_cluster, submit_job, tmp_path, unique_name, options
+):
+    def run_command(command):
+        assert main([*command.split(), "--cluster", shared_cluster.url]) == 0
+
+    path = tmp_path / "rows.svm"
+    path.write_text("1 1:1\n0 2:1\n" * 10 + "1 5:1\n")
+    run_command(f"import {path} --dataset {unique_name} {options}")
+    assert submit_job("first").options == submit_job("second").options
+    run_command(f"dataset delete {unique_name}")
+    run_command(f"import {path} --dataset {unique_name}")
+    with pytest.raises(ConflictError, match="has the active job"):
+        submit_job("third")
