@@ -11,7 +11,7 @@ def test_download_of_collected_version_is_not_retried(shared_cluster, shared_cli
     shared_client.import_matrix(unique_name, *create_problem())
     with pytest.raises(NotCertifiedError, match="max_rounds"):
         shared_client.train_model(
-            unique_name, unique_name, l2=1.7e-9, method="cocoa+", max_rounds=10
+            unique_name, unique_name, loss="hinge", l2="0.17/n", gap=1e-11, max_rounds=20
         )
     with Client(shared_cluster.urls) as client, pytest.raises(CollectedError, match="retained"):
         client.download_model(unique_name, 1)

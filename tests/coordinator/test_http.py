@@ -204,9 +204,11 @@ def test_the_status_lists_every_node(cluster, url):
 
 
 def test_unretained_and_deleted_versions_are_410(url, client, unique_name):
-    body = {"id": unique_name, "model": unique_name, "l2": "0.7/n", **ENDLESS_JOB_FIELDS}
-    send_request("POST", f"{url}/v1/jobs", body | {"max_rounds": 20}).parse_json()
-    assert client.wait_for_job(unique_name).round_count == 20
+    body = {"id": unique_name, "model": unique_name, **ENDLESS_JOB_FIELDS}
+    # Unlike those of textbook CoCoA+, these models do not diverge, so they become versions.
+    body |= {"method": "anchored", "loss": "hinge", "l2": "0.07/n", "gap": 1e-12, "max_rounds": 60}
+    send_request("POST", f"{url}/v1/jobs", body).parse_json()
+    assert client.wait_for_job(unique_name).round_count == 60
     versions_url = f"{url}/v1/models/{unique_name}/versions"
 
     def get_statuses(version):
