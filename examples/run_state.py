@@ -14,11 +14,12 @@ import sys
 from collections.abc import Callable
 
 from dualgap import Client
+from dualgap.protocol.records import Dataset, Job
 
 
 def choose_job_id(client: Client, run: str, *datasets: str) -> str:
-    digests = {name: client.get_dataset(name).compute_partition_digest() for name in datasets}
-    jobs = client.list_jobs()
+    current = {name: client.get_dataset(name) for name in datasets}
+    jobs = [job for job in client.list_jobs() if job.options.job_id.startswith(run)]
     certified = {(item.model, item.job) for item in client.list_versions() if item.certified}
     releases = certified - {(job.options.model, job.options.job_id) for job in jobs}
     # The release of a later attempt has superseded the earlier ones, even if their rows return.
@@ -27,7 +28,7 @@ def choose_job_id(client: Client, run: str, *datasets: str) -> str:
     obsolete_ids = {
         job.options.job_id
         for job in jobs
-        if job.partition_digests != digests
+        if not has_current_rows(client, job, current)
         or job.state in ("failed", "cancelled")
         or (job.state == "certified" and (job.options.model, job.options.job_id) not in certified)
     }
@@ -35,6 +36,22 @@ def choose_job_id(client: Client, run: str, *datasets: str) -> str:
         f"{run}+{number}" if number > 1 else run for number in itertools.count(first_attempt)
     )
     return next(job_id for job_id in job_ids if job_id not in obsolete_ids)
+
+
+def has_current_rows(client: Client, job: Job, datasets: dict[str, Dataset]) -> bool:
+    if job.partition_digests:
+        digests = {name: dataset.compute_partition_digest() for name, dataset in datasets.items()}
+        return job.partition_digests == digests
+    # Release 0.2.0 stored no digests. Its job cannot have a partition of a later release.
+    partitions = [(name, part) for name, dataset in datasets.items() for part in dataset.partitions]
+    row_count = sum(
+        part.summary.row_count for name, part in partitions if name in job.options.datasets
+    )
+    return all(part.lacks_read_options() for _, part in partitions) and all(
+        client.download_model(item.model, item.version).metadata.row_count == row_count
+        for item in client.list_versions()
+        if item.certified and (item.model, item.job) == (job.options.model, job.options.job_id)
+    )
 
 
 def find_release(client: Client, job_id: str, model: str) -> str:
