@@ -5,6 +5,7 @@ import math
 
 import pytest
 
+from dualgap.coordinator import model_selection
 from dualgap.coordinator.worker_pool import MAX_PERMANENT_ERRORS
 from dualgap.errors import InternalError, InvalidInputError
 from dualgap.node.context import NodeContext
@@ -12,6 +13,7 @@ from dualgap.protocol import api
 from dualgap.protocol.memory import SERVER_BYTES_PER_COLUMN, estimate_row_bytes
 from dualgap.protocol.records import JobOptions
 from dualgap.worker.job import WorkerJob
+from tests.node.test_commit_durability import commit_partition, run_steps, stage_partition
 from tests.simulation.cluster import DownloadModel
 from tests.simulation.datasets import MAX_FEATURE_COUNT, encode_partition
 from tests.simulation.history import History
@@ -263,3 +265,33 @@ def test_failed_worker_is_retried_if_the_job_needs_its_memory(monkeypatch, error
 
     monkeypatch.setattr(WorkerJob, "load_blocks", load_or_fail)
     cluster.simulation.run_scenario(run_job)
+
+
+def test_selection_survives_a_short_drain_between_its_candidates(monkeypatch):
+    cluster = SmallCluster(monkeypatch, {"worker": 0.7 * count_row_bytes("large")}, worker_count=2)
+    evaluate_dataset, states = model_selection.evaluate_dataset, cluster.simulation.history.states
+
+    async def evaluate_until_drain(*arguments):
+        await wait_until(lambda: states[-1].root.drained_nodes or cluster.get_job().candidate_index)
+        return await evaluate_dataset(*arguments)
+
+    async def drain_worker():
+        client = cluster.simulation.client
+        await wait_until(lambda: states[-1].datasets)
+        lease = await client.send_request(api.OpenImport("lease"))
+        await stage_partition(client, lease, cluster.list_machines("server"))
+        await commit_partition(client, lease)
+        await cluster.submit_job(
+            "path", gap=0.03, l2_path=("10/n", "2/n"), validation_dataset="new"
+        )
+        await wait_until(lambda: cluster.get_job().is_validating)
+        await cluster.send_change(api.DrainNode("worker-0"))
+        await wait_until(lambda: not cluster.get_job().is_validating)
+        await cluster.send_change(api.DrainNode("worker-0", False))
+        await wait_until(lambda: not cluster.get_job().is_active)
+        assert cluster.get_job().state == "certified", cluster.get_job().reason
+
+    monkeypatch.setattr(model_selection, "evaluate_dataset", evaluate_until_drain)
+    for name in "_check_jobs", "_check_model":  # These require one chain of rounds per job.
+        monkeypatch.setattr(History, name, lambda *_: None)
+    run_steps(cluster.simulation, drain_worker)

@@ -33,8 +33,12 @@ async def write_initial_manifest(
     datasets: Mapping[str, Dataset],
     source: Version | None,
     stamp: int,
+    is_admitted: bool = False,
 ) -> tuple[Digest, float]:
-    """Return the manifest and the target gap. source is the version of a warm start."""
+    """Return the manifest and the target gap. source is the version of a warm start.
+
+    A job that is_admitted is not refused for a lack of memory, because its runner waits for nodes.
+    """
     blobs = term.blobs
     datasets = {name: datasets[name] for name in options.datasets}
     servers = term.membership.list_available_nodes("server").values()
@@ -54,8 +58,9 @@ async def write_initial_manifest(
     if start and previous and not (previous.has_verified_sums and _can_retire_rows(term, plan)):
         plan = _discard_sums(plan, start.weights)
     problem, table = plan.problem, await term.read_block_table(plan)
-    list_nodes = term.registry.list_expected_nodes
-    admit_job(problem, list_nodes("server"), list_nodes("worker"))
+    if not is_admitted:
+        list_nodes = term.registry.list_expected_nodes
+        admit_job(problem, list_nodes("server"), list_nodes("worker"))
     groups, pending_ids = table.inherit_groups((), table), None
     shards: tuple[ShardParts, ...] = ((),) * problem.shard_count
     if previous is not None and previous_plan is not None and plan.inherits_duals:

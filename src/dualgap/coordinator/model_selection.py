@@ -28,7 +28,9 @@ async def validate_candidate(term: Term, job: Job) -> None:
     with term.writer.hold_stamp() as stamp:
         if remaining := job.candidates[job.candidate_index + 1 :]:
             options = candidates.get_candidate_options(options, remaining[0])
-            head, _ = await write_initial_manifest(term, options, datasets, version, stamp)
+            head, _ = await write_initial_manifest(
+                term, options, datasets, version, stamp, is_admitted=True
+            )
         seconds, now = term.get_elapsed_seconds(job), term.context.get_wall_time()
 
         def end_candidate(root: Root) -> Root:
