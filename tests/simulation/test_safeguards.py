@@ -193,7 +193,7 @@ def replace_protected_stamps(monkeypatch, **fields):
 
     def delete_blobs(service, request):
         stamps = replace(request.protected_stamps, **fields)
-        return original(service, replace(request, protected_stamps=stamps))
+        return original(service, replace(request, protected_stamps=stamps, listed_stamps={}))
 
     monkeypatch.setattr(BlobService, "_delete_blobs", delete_blobs)
 

@@ -3,12 +3,14 @@
 import asyncio
 import logging
 from collections import deque
+from collections.abc import Collection
 
 from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.consensus.root_register import read_root_record
 from dualgap.coordinator.term import Term
 from dualgap.errors import UnavailableError
 from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
+from dualgap.storage.digests import Digest
 from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
 from dualgap.storage.placement import ServerSet
 from dualgap.tasks import Batcher
@@ -91,6 +93,15 @@ class GarbageCollector:
             while get_loop_time() < next_time and states == self._get_server_states():
                 await asyncio.sleep(POLL_SECONDS)
 
+    async def _confirm_references(self) -> Collection[Digest]:
+        writer = self._term.writer
+        await writer.advance_horizon(0)  # Changes nothing, but waits for pending commits.
+        await self._term.confirm_leadership()
+        referenced, is_complete = await writer.references.find_referenced_blobs(writer.root)
+        if not is_complete:
+            raise UnavailableError("a record that the root references cannot be read")
+        return referenced
+
     async def _scan_blobs(self) -> None:
         """Commit the horizon first: later commits reference only this scan's or newer blobs."""
         writer, now = self._term.writer, get_loop_time()
@@ -110,7 +121,7 @@ class GarbageCollector:
             root.leased_stamps,
             repairs_staged=is_complete and states != self._repaired_states,
             scan_id=self._term.create_id(),
-            confirm_leadership=self._term.confirm_leadership,
+            confirm_references=self._confirm_references,
         )
         if is_complete and report.under_replicated_count == 0:
             if not report.has_all_listings:  # That server may have the only copy of a staged blob.

@@ -109,12 +109,14 @@ class DeleteBlobs(Request[int], frozen=True):
 
     protected_stamps replaces that condition, except on servers of release 0.2.0. Raises
     UnavailableError unless scan_id is the highest that the server's process has had in a ListBlobs.
+    A blob in listed_stamps is deleted only if it still has that stamp.
     """
 
     digests: list[Digest]
     horizon: int
     protected_stamps: ProtectedStamps | None = None
     scan_id: ScanId = NO_SCAN_ID
+    listed_stamps: dict[Digest, int] = msgspec.field(default_factory=dict)
 
 
 class ReplicateBlobs(Request[list[Digest]], frozen=True):

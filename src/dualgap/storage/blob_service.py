@@ -269,7 +269,8 @@ class BlobService:
         deleted_count = 0
         for digest in request.digests:
             stamp = self._store.get_stamp(digest)
-            if stamp is not None and stamp not in protected_stamps:
+            is_unchanged = stamp == request.listed_stamps.get(digest, stamp)
+            if stamp is not None and stamp not in protected_stamps and is_unchanged:
                 self._store.remove_blob(digest)
                 deleted_count += 1
         with _log_disk_error("compaction_failed"):

@@ -6,7 +6,11 @@ replicas retained by the pass with the highest horizon therefore survive every d
 
 A later pass may count a replica that an earlier one found surplus, as after a drain. So its listing
 makes the server refuse the earlier pass's deletions. A restarted server refuses them too, unless
-their listing followed the restart, in which case a deposed leader fails confirm_leadership.
+their listing followed the restart, in which case a deposed leader fails confirm_references.
+
+A late write can raise a leased stamp to an expired one, even after the blob's commit. So garbage is
+deleted only with its listed stamp, and if that exceeds a leased one, only if it is still
+unreferenced after the listing.
 """
 
 import logging
@@ -43,6 +47,8 @@ UPDATE_TIMEOUT = 15.0
 # Bounds the duration of a pass, and the traffic that a short outage of one server causes.
 MAX_COPY_SIZE_PER_SERVER = 512 << 20
 CONCURRENT_COPY_COUNT = 4
+
+ReferenceReader = Callable[[], Awaitable[Collection[Digest]]]
 
 
 class MaintenanceReport(msgspec.Struct, frozen=True):
@@ -81,17 +87,19 @@ async def maintain_blobs(
     leased_stamps: tuple[int, ...] = (),
     repairs_staged: bool = False,
     scan_id: ScanId = NO_SCAN_ID,
-    confirm_leadership: Callable[[], Awaitable[None]] | None = None,
+    confirm_references: ReferenceReader | None = None,
 ) -> MaintenanceReport:
     """Run one pass. Unreachable servers are skipped.
 
     The caller has committed horizon and leased_stamps, and later commits add only blobs that are in
     referenced or have a protected stamp. Unreferenced blobs with such a stamp are *staged*: an open
     import or attempt may still commit them. With repairs_staged they count as referenced.
+    confirm_references returns the references once all commits that have begun are complete, and
+    raises UnavailableError in a deposed leader.
     """
     stamps = ProtectedStamps(horizon, leased_stamps)
     maintenance = _MaintenancePass(blobs, referenced, stamps, repairs_staged, scan_id)
-    return await maintenance.run_pass(confirm_leadership)
+    return await maintenance.run_pass(confirm_references)
 
 
 class _MaintenancePass:
@@ -118,20 +126,24 @@ class _MaintenancePass:
         self._unreadable: dict[Digest, list[str]] = {}  # The addresses of such copies.
         self._copies: dict[str, dict[_CopyGroup, list[BlobRange]]] = {}  # by target
         self._copy_sizes: Counter[str] = Counter()
+        self._unconfirmed_garbage: dict[str, list[tuple[Digest, int, int]]] = {}  # by address
         self._retained: dict[Digest, list[str]] = {}
         self._confirmed: set[tuple[Digest, str]] = set()
         self._deleted_count = 0
         self._stored_byte_count = 0
 
-    async def run_pass(
-        self, confirm_leadership: Callable[[], Awaitable[None]] | None
-    ) -> MaintenanceReport:
+    async def run_pass(self, confirm_references: ReferenceReader | None) -> MaintenanceReport:
         servers = {server.address: server for server in self._server_set.servers if server.is_live}
         await gather_results(self._collect_garbage(server) for server in servers.values())
         deficient = await run_blocking(self._plan_copies)
+        referenced = self._referenced
+        if (self._retained or self._unconfirmed_garbage) and confirm_references is not None:
+            referenced = frozenset(await confirm_references())
+        await gather_results(
+            self._delete_garbage(address, [item for item in listing if item[0] not in referenced])
+            for address, listing in self._unconfirmed_garbage.items()
+        )
         await gather_results(self._copy_blobs(address) for address in self._copies)
-        if self._retained and confirm_leadership is not None:
-            await confirm_leadership()
         await self._delete_surplus()
         missing_count = len(self._referenced - self._replicas.keys())
         unrepaired_count = sum(self._count_required_copies(digest) > 0 for digest in deficient)
@@ -163,12 +175,16 @@ class _MaintenancePass:
             return
         if not server.is_draining:
             self._servers[server.address] = server
-        garbage = {}
+        garbage, min_stamp = [], self._protected_stamps.min_stamp
         for digest, stamp, length in listing:
             self._stored_byte_count += max(0, length)
             if digest not in self._referenced:
+                if stamp < min_stamp:
+                    garbage.append((digest, stamp, length))
+                    continue
                 if stamp not in self._protected_stamps:
-                    garbage[digest] = max(0, length)
+                    unconfirmed = self._unconfirmed_garbage.setdefault(server.address, [])
+                    unconfirmed.append((digest, stamp, length))
                     continue
                 if not self._repairs_staged:
                     continue
@@ -178,12 +194,19 @@ class _MaintenancePass:
             if digest not in self._replicas:
                 self._replicas[digest] = _Replicas(length)
             self._replicas[digest].stamps[server.address] = stamp
-        if garbage:
-            await self._delete_blobs(server.address, garbage)
+        await self._delete_garbage(server.address, garbage)
 
-    async def _delete_blobs(self, address: str, lengths: dict[Digest, int]) -> None:
+    async def _delete_garbage(self, address: str, listing: list[tuple[Digest, int, int]]) -> None:
+        if listing:
+            lengths = {digest: max(0, length) for digest, _, length in listing}
+            stamps = {digest: stamp for digest, stamp, _ in listing}
+            await self._delete_blobs(address, lengths, stamps)
+
+    async def _delete_blobs(
+        self, address: str, lengths: dict[Digest, int], listed_stamps: dict[Digest, int]
+    ) -> None:
         stamps = self._protected_stamps
-        request = DeleteBlobs(list(lengths), stamps.min_stamp, stamps, self._scan_id)
+        request = DeleteBlobs(list(lengths), stamps.min_stamp, stamps, self._scan_id, listed_stamps)
         if deleted_count := await self._call_server(address, request, UPDATE_TIMEOUT):
             self._deleted_count += deleted_count
             self._stored_byte_count -= sum(lengths.values())
@@ -285,4 +308,4 @@ class _MaintenancePass:
                         surplus[server.address][digest] = self._replicas[digest].length
                 for address in self._unreadable.get(digest, ()):
                     surplus[address][digest] = 0
-        await gather_results(self._delete_blobs(*item) for item in surplus.items())
+        await gather_results(self._delete_blobs(*item, {}) for item in surplus.items())
