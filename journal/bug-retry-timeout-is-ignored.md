@@ -11,7 +11,8 @@ own, and waiting for a job took 20 times the option.
 
 **Fix.** A client's transfers all pass through `RetryingBlobClient`. A slow transfer is no outage, so it has no shorter
 timeout. While it is pending, the client probes the servers on other connections, and gives up once a server has been
-silent, and no transfer has completed, for the timeout. Operations on workers end when too few servers for a commit answer.
+silent, and no transfer has completed, for the timeout ([since narrowed](bug-slow-transfer-fails-with-a-dead-server.md)).
+Operations on workers end when too few servers for a commit answer.
 Calls of coordinators share one deadline. A given timeout also applies while waiting for a job; the default there is still 300 s.
 
 **Tests.** `test_transfers_are_retried` and `test_paused_node_ends_a_call_after_retry_timeout`.

@@ -141,6 +141,30 @@ def test_replacement_keeps_a_returned_file_that_a_concurrent_import_skipped(
     assert sorted(list_names(shared_client, unique_name)) == ["part-0", "part-1", "part-2"]
 
 
+@pytest.mark.parametrize("change", ["remove_file", "empty_directory", "add_incomplete_file"])
+def test_replacement_ignores_unrelated_file_changes_after_parsing(
+    shared_client, paths, tmp_path, unique_name, change
+):
+    def change_files():
+        if change == "add_incomplete_file":
+            (directory / "next.parquet").write_bytes(b"PAR1")
+        else:
+            Path(paths[1] if change == "remove_file" else nested_path).unlink()
+
+    def plan_after_change(*arguments):
+        change_files()
+        return plan_changes(*arguments)
+
+    directory, plan_changes = tmp_path / "directory", imports.plan_changes
+    directory.mkdir()
+    nested_path = Path(paths[2]).rename(directory / "part-2.libsvm")
+    shared_client.import_files(unique_name, paths[:2])
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(imports, "plan_changes", plan_after_change)
+        shared_client.import_files(unique_name, [paths[1], directory], replace=True)
+    assert sorted(list_names(shared_client, unique_name)) == ["part-1", "part-2"]
+
+
 def test_keep_last_applies_to_the_result_of_a_concurrent_replacement(
     shared_client, run_command, paths, unique_name
 ):

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from dualgap.concurrency import gather_results, get_loop_time, start_shared_task
 from dualgap.errors import RetryTimeoutError, UnavailableError
@@ -18,6 +18,11 @@ from dualgap.transport.tcp import TcpNetwork
 
 Result = TypeVar("Result")
 MAX_PROBE_INTERVAL_SECONDS = 2.0
+
+
+class _ProbeResult(NamedTuple):
+    silent_ids: list[str]
+    found_blobs: set[Digest]
 
 
 class RetryingBlobClient(BlobClient):
@@ -34,7 +39,7 @@ class RetryingBlobClient(BlobClient):
         self._retry_timeout = retry_timeout
         self._read_server_set = read_server_set
         self._last_transfer_time = 0.0
-        self._probe: asyncio.Task[list[str]] | None = None
+        self._probe: asyncio.Task[_ProbeResult] | None = None
 
     async def send_put(
         self, request: PutBlob, timeout: float, server_set: ServerSet | None = None
@@ -42,14 +47,17 @@ class RetryingBlobClient(BlobClient):
         return await self._retry_transfer(partial(super().send_put, request, timeout, server_set))
 
     async def get_ranges(self, ranges: Sequence[BlobRange], timeout: float) -> list[Buffer]:
-        return await self._retry_transfer(partial(super().get_ranges, ranges, timeout))
+        blobs = frozenset(item.blob for item in ranges)
+        return await self._retry_transfer(partial(super().get_ranges, ranges, timeout), blobs)
 
     async def await_with_servers(
-        self, coroutine: Coroutine[Any, Any, Result], is_transfer: bool = False
+        self,
+        coroutine: Coroutine[Any, Any, Result],
+        required_blobs: frozenset[Digest] = frozenset(),
     ) -> Result:
         """Await coroutine, unless too few servers for a commit answer for retry_timeout seconds.
 
-        With is_transfer, one silent server suffices, if no transfer completes in that time.
+        One silent server suffices if no other has one of required_blobs.
         """
         interval = min(MAX_PROBE_INTERVAL_SECONDS, self._retry_timeout / 4)
         available_time = get_loop_time()
@@ -57,14 +65,20 @@ class RetryingBlobClient(BlobClient):
             work = tasks.start_task(coroutine)
             while not (await asyncio.wait([work], timeout=interval))[0]:
                 if self._probe is None or self._probe.done():
-                    self._probe = start_shared_task(self._list_silent_servers())
+                    self._probe = start_shared_task(self._probe_servers(self.server_set.servers))
                 probe = self._probe
                 await asyncio.wait([work, probe], return_when=asyncio.FIRST_COMPLETED)
                 if work.done():
                     break
-                silent_ids, server_set = probe.result(), self.server_set
-                has_quorum = len(server_set.servers) - len(silent_ids) >= server_set.majority_count
-                if not silent_ids or (has_quorum and not is_transfer):
+                silent_ids, server_set = probe.result().silent_ids, self.server_set
+                servers = [item for item in server_set.servers if item.node_id not in silent_ids]
+                is_available = len(servers) >= server_set.majority_count
+                if silent_ids and required_blobs:
+                    result = await self._probe_servers(servers, required_blobs)
+                    is_available = required_blobs <= result.found_blobs
+                    if work.done():
+                        break
+                if is_available or not silent_ids:
                     available_time = get_loop_time()
                 available_time = max(available_time, self._last_transfer_time)
                 if get_loop_time() - available_time >= self._retry_timeout:
@@ -74,7 +88,11 @@ class RetryingBlobClient(BlobClient):
                     )
             return work.result()
 
-    async def _retry_transfer(self, transfer: Callable[[], Awaitable[Result]]) -> Result:
+    async def _retry_transfer(
+        self,
+        transfer: Callable[[], Awaitable[Result]],
+        required_blobs: frozenset[Digest] = frozenset(),
+    ) -> Result:
         async def attempt_transfer() -> Result:
             try:
                 return await transfer()
@@ -88,7 +106,7 @@ class RetryingBlobClient(BlobClient):
 
         try:
             attempts = retry_unavailable(attempt_transfer, self._retry_timeout)
-            result = await self.await_with_servers(attempts, is_transfer=True)
+            result = await self.await_with_servers(attempts, required_blobs)
         except UnavailableError as error:
             if is_retryable(error):
                 raise RetryTimeoutError(str(error)) from error
@@ -96,19 +114,21 @@ class RetryingBlobClient(BlobClient):
         self._last_transfer_time = get_loop_time()
         return result
 
-    async def _list_silent_servers(self) -> list[str]:
+    async def _probe_servers(
+        self, servers: Sequence[ServerInfo], blobs: frozenset[Digest] = frozenset()
+    ) -> _ProbeResult:
         network = TcpNetwork(self._tls)  # On a slow link, a call would wait behind the transfers.
         network.cluster_tag = self.network.cluster_tag
-        silent_ids = []
+        request, silent_ids, found_blobs = FindBlobs(sorted(blobs)), [], set[Digest]()
 
         async def probe_server(server: ServerInfo) -> None:
             try:
-                await network.call(server.address, FindBlobs([]), self._retry_timeout)
+                found_blobs.update(await network.call(server.address, request, self._retry_timeout))
             except UnavailableError:
                 silent_ids.append(server.node_id)
 
         try:
-            await gather_results(map(probe_server, self.server_set.servers))
+            await gather_results(map(probe_server, servers))
         finally:
             await network.close()
-        return sorted(silent_ids)
+        return _ProbeResult(sorted(silent_ids), found_blobs)

@@ -127,7 +127,9 @@ class Client:
             has_new_partition = not listed_identities.issuperset(part.identity for part in deleted)
             digests = {part.identity.partition("-")[0] for part in deleted}
             try:
-                changed = await listing.describe_changed_files(paths)
+                changed = await listing.describe_changed_files(
+                    paths, skip_invalid=not has_new_partition
+                )
             except InvalidInputError as error:  # A file is being written or removed.
                 raise StaleListingError from error
             for item in changed:

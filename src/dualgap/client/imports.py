@@ -26,7 +26,7 @@ from dualgap.client.stored_copies import StoredCopies
 from dualgap.client.stored_rows import RowComparator
 from dualgap.client.unrecorded_columns import confirm_columns
 from dualgap.client.worker_volumes import WorkerVolumes
-from dualgap.concurrency import gather_results
+from dualgap.concurrency import gather_results, run_blocking
 from dualgap.data.sampling import validate_sampling_rate
 from dualgap.data.specification import (
     FeatureSpecification,
@@ -120,8 +120,9 @@ async def import_sources(
         validate_specification(record.specification if record else None)
         stored = _get_compatible_dataset(record, dataset, descriptions, not replaces_others)
         known = find_known_partitions(descriptions, stored.partitions, negative_sampling_rate)
-        plans = add_prefixes(
-            plan_sources(lease, stored.partitions), sources, known, stored, volumes
+        # The comparisons of files run in a thread, so that the event loop can renew the lease.
+        plans = await run_blocking(
+            add_prefixes, plan_sources(lease, stored.partitions), sources, known, stored, volumes
         )
         keys = {index: (index, plan.prefixes) for index, plan in plans.items()}
         if indices := [index for index in plans if keys[index] not in cache]:
@@ -174,7 +175,7 @@ async def import_sources(
             raise InvalidInputError(
                 f"the files have no rows, so they cannot replace dataset {dataset!r}"
             )
-        comparisons = list_copy_prefixes(sources, known, new, stored).items()
+        comparisons = (await run_blocking(list_copy_prefixes, sources, known, new, stored)).items()
         if pending := [key for key in comparisons if key not in cache]:
             plans = plan_sources(lease, ())
             writes = (
@@ -188,8 +189,16 @@ async def import_sources(
             for index, prefixes in comparisons
         }
         longer = await copies.find_longer_partitions(new, volumes, replaces_others)
-        result, origins = plan_changes(
-            stored, sources, known, new, lagging_copies, longer, volumes, replaces_others
+        result, origins = await run_blocking(
+            plan_changes,
+            stored,
+            sources,
+            known,
+            new,
+            lagging_copies,
+            longer,
+            volumes,
+            replaces_others,
         )
         specification = await confirm_columns(stored.specification, descriptions, new, result)
         if validate_deletions:
@@ -200,9 +209,7 @@ async def import_sources(
         if unwritten := [item for item in damaged if item[0].identity not in cache]:
             source_partitions = known | new
             indices = find_source_indices([part for part, _ in unwritten], source_partitions)
-            plans = plan_sources(
-                lease, [part for part in result.others if part not in result.deleted]
-            )
+            plans = plan_sources(lease, result.list_kept_partitions())
             rewrites = (
                 rewrite_partition(part, rows_per_block, sources[index], plans[index])
                 for (part, rows_per_block), index in zip(unwritten, indices, strict=True)

@@ -51,22 +51,27 @@ class LocalFiles:
         byte_count = sum(file.byte_count for file in self._files)
         self._bytes_per_core = max(1, byte_count / self._pool.process_count)
 
-    async def describe_changed_files(self, paths: Sequence[AnyLocation]) -> list[SourceDescription]:
+    async def describe_changed_files(
+        self, paths: Sequence[AnyLocation], skip_invalid: bool
+    ) -> list[SourceDescription]:
         """Return the files that were added or modified since describe_files."""
-        return [description for _, description in await self._describe_new_files(paths)]
+        files = await self._describe_new_files(paths, allow_missing=True, skip_invalid=skip_invalid)
+        return [description for _, description in files]
 
     async def _describe_new_files(
-        self, paths: Sequence[AnyLocation]
+        self, paths: Sequence[AnyLocation], allow_missing: bool = False, skip_invalid: bool = False
     ) -> list[tuple[SourceFile, SourceDescription]]:
         pool = self._pool
         fork_server.start_process(next(map(parse_location, paths), None))
         locations = [os.fsencode(format_location(path)) for path in paths]
-        (names,) = await pool.collect_replies(ListFiles(locations))
+        (names,) = await pool.collect_replies(ListFiles(locations, allow_missing))
         batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
         thread_count = math.ceil(pool.process_count / max(1, len(names)))
         listed = frozenset(self._files)
         requests = (
-            DescribeFiles(names[start : start + batch_size], self._options, thread_count, listed)
+            DescribeFiles(
+                names[start : start + batch_size], self._options, thread_count, listed, skip_invalid
+            )
             for start in range(0, len(names), batch_size)
         )
         batches = await gather_results(map(pool.collect_replies, requests))

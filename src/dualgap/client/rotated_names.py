@@ -4,6 +4,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import PurePosixPath
+from typing import NamedTuple
 
 from dualgap.protocol.duplicates import strip_compression
 
@@ -31,17 +32,34 @@ def is_rotation_of(rotated_path: str, path: str) -> bool:
     return strip_rotation(rotated_path) == strip_compression(path)
 
 
+class _IndexEntry(NamedTuple):
+    position: int
+    path_index: int
+    file_name: str
+    min_rotation: int
+
+
 class RotationIndex:
-    """Finds the paths that a file may have had before it was rotated or compressed."""
+    """Finds the paths that a file may have had before it was rotated or compressed.
+
+    The directories of one path must be the innermost directories of the other.
+    """
 
     def __init__(self, paths: Iterable[tuple[int, str]]) -> None:
-        self._entries = defaultdict[str, list[tuple[int, PurePosixPath, int]]](list)
-        for index, name in paths:
+        # A key is a stem and directories: all of the path's, or for nested entries only some.
+        self._exact_entries = defaultdict[tuple[str, ...], list[_IndexEntry]](list)
+        self._nested_entries = defaultdict[tuple[str, ...], list[_IndexEntry]](list)
+        for position, (index, name) in enumerate(paths):
             path = PurePosixPath(name)
-            stem = strip_compression(path.name)
-            self._entries[stem].append((index, path, 0))
+            stem, directories = strip_compression(path.name), _list_directories(path)
+            min_rotations = {stem: 0}
             if match := ROTATION_INDEX.search(stem):
-                self._entries[ROTATION_INDEX.sub("", stem)].append((index, path, int(match[1]) + 1))
+                min_rotations[ROTATION_INDEX.sub("", stem)] = int(match[1]) + 1
+            for key, min_rotation in min_rotations.items():
+                entry = _IndexEntry(position, index, path.name, min_rotation)
+                self._exact_entries[key, *directories].append(entry)
+                for count in range(len(directories)):
+                    self._nested_entries[key, *directories[:count]].append(entry)
 
     def find_former_names(self, name: str) -> Iterator[tuple[int, str]]:
         """Yield the index and the file name of each such path."""
@@ -54,11 +72,12 @@ class RotationIndex:
         }
         stems.add(ROTATION_INDEX.sub("", stem))
         for key in sorted(stems, key=lambda key: (len(key), key)):
-            for index, former, min_rotation in self._entries.get(key, ()):
-                if rotation >= min_rotation and all(
-                    map(str.__eq__, directories, _list_directories(former))
-                ):
-                    yield index, former.name
+            entries = list(self._nested_entries.get((key, *directories), ()))
+            for count in range(len(directories) + 1):
+                entries += self._exact_entries.get((key, *directories[:count]), ())
+            for entry in sorted(entries):
+                if rotation >= entry.min_rotation:
+                    yield entry.path_index, entry.file_name
 
 
 def _list_directories(path: PurePosixPath) -> list[str]:

@@ -40,18 +40,21 @@ _OUTAGE_PATTERN = re.compile(
 
 
 def list_partition_files(
-    paths: Sequence[AnyLocation], keep_duplicates: bool = False
+    paths: Sequence[AnyLocation], keep_duplicates: bool = False, allow_missing: bool = False
 ) -> list[Location]:
     """Expand directories recursively, in natural order. A file that is named twice counts once.
 
     With keep_duplicates, the order is that of paths, and lexicographic within a directory.
+    With allow_missing, a path that is absent or has no data files is no error.
     """
     files: list[Location] = []
     require_plain_directory = functools.cache(_require_plain_directory)
     for path in map(parse_location, paths):
         with translate_errors(path):
+            if allow_missing and not path.exists():
+                continue
             found = find_files(path, check_directory=require_plain_directory)
-        if not found:
+        if not (found or allow_missing):
             raise InvalidInputError(f"{path}: the directory contains no data files")
         files += found
     return files if keep_duplicates else select_distinct_files(files)

@@ -29,16 +29,20 @@ HEADER = struct.Struct("<BQ")
 
 
 class ListFiles(Request[list[bytes]], frozen=True, tag=True):
+    """With allow_missing, a path that is absent or has no data files is no error."""
+
     paths: list[bytes]
+    allow_missing: bool = False
 
 
 class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, tag=True):
-    """There is no reply for a file among skipped_files."""
+    """There is no reply for a file among skipped_files, or with skip_invalid an invalid one."""
 
     paths: list[bytes]
     options: ReadOptions
     thread_count: int
     skipped_files: frozenset[SourceFile] = frozenset()
+    skip_invalid: bool = False
 
 
 class ParseResult(NamedTuple):

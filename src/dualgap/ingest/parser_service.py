@@ -12,7 +12,7 @@ from dualgap.data.blocks import encode_block
 from dualgap.data.locations import format_location, parse_location
 from dualgap.data.normalization import normalize_rows
 from dualgap.data.readers import list_partition_files
-from dualgap.errors import DualgapError
+from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.ingest.parser_pool import HEADER, DescribeFiles, ListFiles, ParseFile
 from dualgap.ingest.source_files import describe_file, encode_file, inspect_file
 from dualgap.transport.frames import ERROR, REPLY
@@ -51,14 +51,18 @@ def _encode_replies(body: bytes) -> Iterator[tuple[int, bytes]]:
 
 def _compute_replies(request: ListFiles | DescribeFiles | ParseFile) -> Iterator[object]:
     match request:
-        case ListFiles(paths):
-            files = list_partition_files(list(map(os.fsdecode, paths)))
+        case ListFiles(paths, allow_missing):
+            files = list_partition_files(list(map(os.fsdecode, paths)), allow_missing=allow_missing)
             yield [os.fsencode(format_location(file)) for file in files]
-        case DescribeFiles(paths, options, thread_count, skipped_files):
+        case DescribeFiles(paths, options, thread_count, skipped_files, skip_invalid):
             for path in map(parse_location, map(os.fsdecode, paths)):
-                file = inspect_file(path, format_location(path))
-                if file not in skipped_files:
-                    yield file, describe_file(path, str(path), options, thread_count)
+                try:
+                    file = inspect_file(path, format_location(path))
+                    if file not in skipped_files:
+                        yield file, describe_file(path, str(path), options, thread_count)
+                except InvalidInputError:
+                    if not skip_invalid:
+                        raise
         case ParseFile(file, options, plan, thread_count):
             yield from encode_file(parse_location(file.name), file, options, plan, thread_count)
 

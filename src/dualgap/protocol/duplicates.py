@@ -3,7 +3,8 @@
 import itertools
 import math
 import re
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -59,11 +60,11 @@ def may_be_shorter(partition: Partition, other: Partition) -> bool:
 def number_copies(written: Iterable[Partition], skipped: Iterable[Partition]) -> list[Partition]:
     """Append an occurrence number to each row digest: the files of one import are distinct."""
     used = {identity for partition in skipped for identity in list_identities(partition)}
-    numbered = []
+    numbered, counters = [], defaultdict[str, Iterator[int]](itertools.count)
     for partition in written:
         for field in ("rows_identity", "portable_identity"):
             if digest := getattr(partition, field):
-                candidates = map(f"{digest}-{{}}".format, itertools.count())
+                candidates = map(f"{digest}-{{}}".format, counters[digest])
                 identity = next(candidate for candidate in candidates if candidate not in used)
                 used.add(identity)
                 partition = replace(partition, **{field: identity})
