@@ -4,6 +4,7 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.node.disk_registration import release_drained_disks
@@ -118,7 +119,7 @@ class NodeRegistry:
         """Let later leaders list the absent ones. Workers would all call the store at once."""
         for member in self._membership.list_members("worker"):
             node, known = member.identity, self._registered.get(member.identity.node_id)
-            if known is None or known.identity.address != node.address:
+            if known is None or replace(known.identity, incarnation=node.incarnation) != node:
                 key = get_registration_key(node.role, node.node_id)
                 await self._metadata.put_value(key, msgspec.msgpack.encode(node))
                 self._registered[node.node_id] = Member(node, 0.0)
