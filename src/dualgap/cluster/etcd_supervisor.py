@@ -7,6 +7,10 @@ A member cannot tell whether its disk is current, so each start is one of three 
    etcd can roll back, which the high-water mark detects and repairs.
 3. They have none and the disk is empty: wait, unless all members are new.
 
+The fourth and fifth members may have been added after a restored backup. With one restored member
+they would be a quorum of the discarded history, so in case 2 they wait until one of the first three
+lists them.
+
 Disks of different ages can make etcd crash, never elect a leader, or serve different contents. So a
 member discards its data if all members run and none has a quorum, or if its store has diverged. If
 all discard it, they form a new cluster, which is a rollback to the empty store.
@@ -33,6 +37,7 @@ from dualgap.cluster.etcd_views import (
     Views,
     are_views_equal,
     can_initialize_with,
+    is_member_listed,
     is_new_cluster,
     is_quorum_lost,
     is_quorum_possible,
@@ -125,8 +130,9 @@ class _Supervisor:
         """
         settings = self._settings
         has_log = any(settings.etcd_directory.glob("member/wal/*.wal"))
-        may_initialize = not has_log and settings.peer_url in settings.initial_peer_urls
-        start_time = get_loop_time()
+        is_initial = settings.peer_url in settings.initial_peer_urls
+        may_initialize = not has_log and is_initial
+        start_time = unlisted_start_time = get_loop_time()
         uncleared_urls = set(self._other_endpoints if is_restart else ())
         logger.info("etcd_waiting_for_members has_log=%s", has_log)
         async with self._occupy_ports(has_log):
@@ -139,7 +145,15 @@ class _Supervisor:
                     if peer_url and await self._is_leader_reachable(peer_url, views):
                         await self._require_compatible_version(peer_url)
                         return await self._rejoin_cluster(self._other_endpoints[peer_url])
-                    if has_log and (not is_quorum_possible(views) or duration > ELECTION_TIMEOUT):
+                    initial_views = list(map(views.get, settings.initial_peer_urls))
+                    is_listed = is_initial or is_member_listed(settings.peer_url, initial_views)
+                    if is_listed or None in initial_views:
+                        unlisted_start_time = get_loop_time()
+                    elif has_log and get_loop_time() - unlisted_start_time > ELECTION_TIMEOUT:
+                        self._discard_disk()
+                        raise UnavailableError("no initial member lists this one: data discarded")
+                    is_needed = not is_quorum_possible(views) or duration > ELECTION_TIMEOUT
+                    if has_log and is_listed and is_needed:
                         return []
                     if (
                         may_initialize

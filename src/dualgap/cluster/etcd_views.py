@@ -31,6 +31,10 @@ def _compute_initial_id(peer_url: str) -> int:
     return int.from_bytes(digest[:8])
 
 
+def is_member_listed(peer_url: str, views: Collection[MemberView]) -> bool:
+    return any(peer_url in member["peerURLs"] for view in views for member in view or ())
+
+
 def _has_majority(view: MemberView, peer_urls: Collection[str]) -> bool:
     voters = [member for member in view or () if not member.get("isLearner")]
     return 2 * sum(voter["peerURLs"][0] in peer_urls for voter in voters) > len(voters)
