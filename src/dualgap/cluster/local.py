@@ -74,6 +74,7 @@ class LocalCluster:
     def __init__(self, directory: Path) -> None:
         self.directory = directory.resolve()
         self._log_directory = self.directory / LOG_DIRECTORY
+        self._launcher_log_offset = 0  # Where the output of the last launch begins.
 
     @classmethod
     def open(cls, directory: Path) -> Self:
@@ -285,6 +286,7 @@ class LocalCluster:
         is_detached = read_layout(self.directory).owner is None
         connection, remote = socket.socketpair()
         with remote, (self._log_directory / LAUNCHER_LOG_FILE).open("ab") as log_file:
+            self._launcher_log_offset = log_file.tell()
             streams = remote.fileno(), remote.fileno(), log_file.fileno()
             launcher = start_module(LAUNCHER_MODULE, [str(self.directory)], streams, is_detached)
         try:
@@ -305,7 +307,8 @@ class LocalCluster:
 
     def _create_start_error(self, cause: str) -> UnavailableError:
         """Quote the last line of standard error, because temporary logs are about to be deleted."""
-        lines = (self._log_directory / LAUNCHER_LOG_FILE).read_text(errors="replace").splitlines()
+        output = (self._log_directory / LAUNCHER_LOG_FILE).read_bytes()[self._launcher_log_offset :]
+        lines = output.decode(errors="replace").splitlines()
         return UnavailableError("; ".join([cause, *lines[-1:], f"logs: {self._log_directory}"]))
 
 

@@ -38,6 +38,11 @@ class MarkFile:
         self._next_slot_index = 0
         self._write_count = 0
 
+    @property
+    def has_current_format(self) -> bool:
+        """False if there is no state, or if it has version 1."""
+        return self._write_count > 0
+
     def load_state(self) -> WitnessState:
         state = WitnessState()
         for index, name in enumerate(SLOT_NAMES):

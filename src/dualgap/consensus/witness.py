@@ -103,6 +103,11 @@ class WitnessService:
     def has_mark(self) -> bool:
         return self._state.mark != INITIAL_RECORD
 
+    @property
+    def has_registered_mark(self) -> bool:
+        """Whether the mark was stored by a release that first registers a disk id."""
+        return self.has_mark and self._file.has_current_format
+
     async def is_mark_outdated(self) -> bool:
         """Without witnesses, return whether this server has stored a later mark than it has."""
         revision = (await read_mark_revisions(self._metadata)).get(self._node_id, 0)
@@ -127,7 +132,8 @@ class WitnessService:
         )
         restore_remedy = "If a backup without this server was restored, empty its data directory"
         if self._metadata.replica_count == 1:
-            if mark != stored and mark.revision >= stored.revision:
+            # An earlier release omits the fields that it does not know.
+            if mark.pointer != stored.pointer and mark.revision >= stored.revision:
                 raise ConflictError(
                     f"{difference}: use the current SQLite file, together with its -wal file. "
                     f"{restore_remedy}. To accept the loss of the later commits, delete "

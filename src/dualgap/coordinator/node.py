@@ -12,6 +12,7 @@ from xxhash import xxh3_64_hexdigest
 from dualgap.concurrency import await_with_check, gather_results, get_loop_time
 from dualgap.consensus.known_record import GetKnownRecord, KnownRecordFile
 from dualgap.consensus.lease import LeaderLease
+from dualgap.consensus.root_copies import delete_root_copies
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
 from dualgap.coordinator.metadata_monitor import MetadataMonitor
@@ -26,6 +27,7 @@ from dualgap.node.disk_registration import release_lost_disk, require_current_st
 from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import (
+    GetIdentity,
     Heartbeat,
     HeartbeatReply,
     LeaderRedirect,
@@ -257,19 +259,25 @@ class Coordinator:
             if node_id not in registered_ids
         ]
         self._link.use_registered_servers(nodes)
-        writer = RootWriter(self._register, self.blobs, pointer, root)
+        writer = RootWriter(self._register, self.blobs, self.context.metadata, pointer, root)
         leader = f"{self.context.node_id}/{self.context.incarnation}"
         await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))
         await self.binding.adopt_cluster_id(self._register.cluster_id)
+        await delete_root_copies(self.context.metadata, writer.root.epoch)
         return Term(self.context, self.blobs, self.reader, writer, nodes, self._block_tables)
 
     async def _require_upgraded_coordinators(self, nodes: list[NodeIdentity]) -> None:
+        network = self.context.network
+
         async def require_no_reply(node: NodeIdentity) -> None:
             try:
-                await self.context.network.call(node.address, api.CountResponses(), PROBE_TIMEOUT)
+                running = await network.call(node.address, GetIdentity(), PROBE_TIMEOUT)
+                if not running.needs_upgrade:
+                    return
+                await network.call(node.address, api.CountResponses(), PROBE_TIMEOUT)
             except DualgapError:
                 return
-            raise PendingUpgradeError(f"{node.node_id} runs an earlier release; upgrade it")
+            raise PendingUpgradeError(f"{running.node_id} runs an earlier release; upgrade it")
 
         # A registration outlasts its process, whose address another node may have taken.
         upgraded_addresses = {node.address for node in nodes if not node.needs_upgrade}

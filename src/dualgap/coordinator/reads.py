@@ -7,6 +7,7 @@ import msgspec
 
 from dualgap.concurrency import gather_results
 from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.root_copies import read_recovered_root
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.references import list_references
@@ -33,6 +34,7 @@ from dualgap.protocol.records import (
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest
+from dualgap.storage.records import decode_record
 from dualgap.tasks import TaskCache, TaskSet
 
 Record = TypeVar("Record", bound=msgspec.Struct)
@@ -81,7 +83,14 @@ class StateReader:
         return digest in references and server_ids <= known_ids
 
     async def read_root_at(self, pointer: RootPointer) -> Root:
-        return Root() if pointer.digest is None else await self.read_record(pointer.digest, Root)
+        if pointer.digest is None:
+            return Root()
+        try:
+            return await self.read_record(pointer.digest, Root)
+        except UnavailableError:
+            if content := await read_recovered_root(self._metadata, pointer.digest):
+                return decode_record(content, Root)
+            raise
 
     async def read_root(self) -> Root:
         """Return a root that was the latest at some time during this call."""

@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from dualgap.concurrency import Notifier, gather_results, get_loop_time, start_shared_task
+from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.root_copies import save_root_copy
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.references import ReferenceGraph
@@ -40,7 +42,12 @@ class RootWriter:
     """
 
     def __init__(
-        self, register: RootRegister, blobs: BlobClient, pointer: RootPointer, root: Root
+        self,
+        register: RootRegister,
+        blobs: BlobClient,
+        metadata: MetadataStore,
+        pointer: RootPointer,
+        root: Root,
     ) -> None:
         self.pointer = pointer
         self.root = root
@@ -51,6 +58,7 @@ class RootWriter:
         self.register = register
         self.references = ReferenceGraph(blobs)
         self._blobs = blobs
+        self._metadata = metadata
         self._lock = asyncio.Lock()
         self._held_stamps: list[int] = []
         self._import_leases: dict[str, tuple[int, float]] = {}
@@ -152,7 +160,10 @@ class RootWriter:
                 return root
             root = replace(root, sequence=self.pointer.sequence + 1, servers=self._list_servers())
             encoded = EncodedRecord.create(root)
-            await self._store_new_blobs(root, [encoded, *records])
+            copy_write = save_root_copy(
+                self._metadata, root.epoch, root.leader, root.sequence, encoded.content
+            )
+            await gather_results([self._store_new_blobs(root, [encoded, *records]), copy_write])
             pointer = RootPointer(root.sequence, encoded.digest)
             try:
                 await self.register.swap_pointer(self.pointer, pointer)

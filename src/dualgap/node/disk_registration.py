@@ -10,6 +10,7 @@ import logging
 
 from dualgap.concurrency import run_disk_operation
 from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.root_copies import recover_root_copy
 from dualgap.consensus.root_record import NO_BALLOT, PeekMark
 from dualgap.consensus.root_register import read_root_record
 from dualgap.consensus.witness_client import PEEK_TIMEOUT, WitnessClient
@@ -48,7 +49,15 @@ async def release_lost_disk(
             running = await context.network.call(address, GetIdentity(), PROBE_TIMEOUT)
             if running.node_id == node_id:
                 raise ConflictError(f"node {node_id!r} is not lost: it answers at {address}")
+    await recover_root_copy(metadata)
     await metadata.put_value(RELEASE_KEY_PREFIX + node_id, LOST)
+
+
+async def revoke_loss_declaration(metadata: MetadataStore, node_id: str) -> None:
+    """Require the disk of a running server again, which was silent when it was declared lost."""
+    key = RELEASE_KEY_PREFIX + node_id
+    if metadata.replica_count == 1 and await metadata.read_value(key) == LOST:
+        await metadata.delete_value(key)
 
 
 async def release_drained_disks(
@@ -120,7 +129,7 @@ class DiskIdUnchangedError(UnavailableError):
 async def register_disk(context: NodeContext, disk: Disk, has_mark: bool) -> list[str]:
     """Replace the disk id. Raises ConflictError, and changes nothing, if disk lacks the stored one.
 
-    A server gets a mark only after this step, so has_mark means that some store has had its id.
+    has_mark refers to a mark of this release, which follows this step: some store has had its id.
     Returns the files of earlier ids, to be deleted once this store has a leader: until then, the
     server can return from a copy of its store to the original.
     """

@@ -14,6 +14,7 @@ from dualgap.node.disk_registration import (
     register_disk,
     require_released_disk,
     require_replaceable_disk,
+    revoke_loss_declaration,
 )
 from dualgap.node.leader_link import REGISTRATION_SECONDS, LeaderLink, list_registered_nodes
 from dualgap.protocol.heartbeats import AttemptId, NodeLoad
@@ -99,6 +100,7 @@ class Server:
             await asyncio.sleep(REGISTRATION_SECONDS)
             with contextlib.suppress(UnavailableError):
                 await self._witness_service.verify_history()
+                await revoke_loss_declaration(self._context.metadata, self._context.node_id)
 
     async def _verify_disks(self) -> None:
         """Without replicas, raise ConflictError unless the disks and the store belong together."""
@@ -118,7 +120,7 @@ class Server:
         self._verified.set()  # Reads must not wait for a write to the store.
 
     async def _register_disk(self) -> None:
-        self._is_read_only, has_mark = True, self._witness_service.has_mark
+        self._is_read_only, has_mark = True, self._witness_service.has_registered_mark
         self._old_id_files = await register_disk(self._context, self._disk, has_mark)
         self._is_read_only = False
         with contextlib.suppress(UnavailableError):  # A full server must start, to delete blobs.

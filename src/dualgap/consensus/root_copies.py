@@ -1,0 +1,51 @@
+"""Without replicas, the metadata store has a copy of the root, which survives the root's server.
+
+A copy is read only after an operator has declared a server lost. Otherwise a missing root may mean
+that the store is outdated, and a leader would then delete the blobs of later commits.
+"""
+
+import contextlib
+import logging
+
+from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.root_register import read_root_record
+from dualgap.errors import UnavailableError
+from dualgap.storage.digests import Digest, compute_digest
+
+logger = logging.getLogger(__name__)
+
+COPY_KEY_PREFIX = "root-copies/"
+RECOVERED_ROOT_KEY = "recovered-root"
+
+
+async def save_root_copy(
+    metadata: MetadataStore, epoch: int, leader: str, sequence: int, content: bytes
+) -> None:
+    """Precedes the swap. Each term alternates between two keys, so the committed copy remains."""
+    if metadata.replica_count == 1:
+        try:
+            await metadata.put_value(f"{COPY_KEY_PREFIX}{epoch}/{leader}/{sequence % 2}", content)
+        except UnavailableError as error:  # A full store must still commit deletions.
+            logger.warning("root_copy_not_saved error=%r", str(error))
+
+
+async def delete_root_copies(metadata: MetadataStore, committed_epoch: int) -> None:
+    """Delete the copies of earlier epochs. After a failure, the next term tries again."""
+    if metadata.replica_count == 1:
+        with contextlib.suppress(UnavailableError):
+            for key in await metadata.list_values(COPY_KEY_PREFIX):
+                if int(key.split("/")[1]) < committed_epoch:
+                    await metadata.delete_value(key)
+
+
+async def recover_root_copy(metadata: MetadataStore) -> None:
+    """Make the copy of the current root available to read_recovered_root."""
+    digest = (await read_root_record(metadata)).pointer.digest
+    for content in (await metadata.list_values(COPY_KEY_PREFIX)).values():
+        if compute_digest(content) == digest:
+            await metadata.put_value(RECOVERED_ROOT_KEY, content)
+
+
+async def read_recovered_root(metadata: MetadataStore, digest: Digest) -> bytes | None:
+    content = await metadata.read_value(RECOVERED_ROOT_KEY) if metadata.replica_count == 1 else None
+    return content if content and compute_digest(content) == digest else None

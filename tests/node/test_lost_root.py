@@ -1,0 +1,73 @@
+"""Without replicas, a cluster continues once the server of its root is declared lost."""
+
+import asyncio
+
+import pytest
+
+from dualgap.errors import UnavailableError
+from dualgap.protocol import api
+from tests.node.test_restored_history import Operator, erase_disks
+from tests.simulation.network import LOST
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+@pytest.mark.parametrize("has_failed_commit", [False, True])
+@pytest.mark.parametrize("server_count", [1, 2])
+def test_last_commit_survives_the_server_of_its_root(server_count, has_failed_commit):
+    operator = Operator(1, server_count)
+    (server, *other_servers), rules = operator.servers, operator.cluster.bus.rules
+
+    async def replace_disk():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines(other_servers)
+        await operator.commit_drains(True)
+        if has_failed_commit:
+            rules.append(lambda source, target, name: LOST if name == "SwapRoot" else 0.0)
+            with pytest.raises(UnavailableError):
+                await operator.send_request(api.DrainNode("worker-0", False), 30.0)
+        await operator.stop_machines(operator.machines)
+        rules.clear()
+        erase_disks(server)
+        await operator.start_machines([item for item in operator.machines if item is not server])
+        await operator.send_request(api.DeclareServerLost(server.node_id))
+        await operator.start_machines([server])
+        assert not operator.refusals and await operator.is_worker_drained()
+        await operator.commit_drains(False)
+        assert not await operator.is_worker_drained()
+
+    operator.run_steps(replace_disk)
+
+
+def test_metadata_store_does_not_grow_with_commits_or_terms():
+    operator = Operator(1, 1)
+
+    async def count_keys():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True, False, True, False)
+        await asyncio.sleep(5.0)
+        await operator.stop_machines(operator.machines)
+        return len(operator.cluster.metadata.list_values(""))
+
+    async def restart_nodes():
+        assert await count_keys() == await count_keys() == await count_keys()
+
+    operator.run_steps(restart_nodes)
+
+
+def test_server_that_resumes_after_it_was_declared_lost_requires_its_disk_again():
+    operator = Operator(1, 2)
+    server = operator.servers[1]
+
+    async def restart_with_empty_disk():
+        await operator.start_machines(operator.machines)
+        server.loop.pause_count += 1
+        await operator.send_request(api.DeclareServerLost(server.node_id))
+        server.loop.resume_process()
+        await asyncio.sleep(15.0)
+        await operator.stop_machines([server])
+        erase_disks(server)
+        await operator.start_machines([server])
+        assert operator.refusals.keys() == {server.node_id}
+
+    operator.run_steps(restart_with_empty_disk)
