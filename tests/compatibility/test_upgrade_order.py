@@ -1,7 +1,5 @@
 """Upgrades that restart the nodes in another order, or replace them."""
 
-import pytest
-
 from dualgap import Client
 from dualgap.consensus.mark_file import SLOT_NAMES
 from tests.compatibility.client_process import RETRY_TIMEOUT
