@@ -14,11 +14,12 @@ from dualgap.consensus.root_copies import recover_root_copy
 from dualgap.consensus.root_record import NO_BALLOT, PeekMark
 from dualgap.consensus.root_register import read_root_record
 from dualgap.consensus.witness_client import PEEK_TIMEOUT, WitnessClient
-from dualgap.errors import ConflictError, NotFoundError, UnavailableError
+from dualgap.errors import ConflictError, MissingBlobError, NotFoundError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.duplicate_nodes import PROBE_TIMEOUT
 from dualgap.node.leader_link import list_registered_nodes
 from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
+from dualgap.protocol.records import Root
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.disk import Disk
 from dualgap.storage.record_files import create_empty_file
@@ -89,6 +90,14 @@ async def require_released_disk(metadata: MetadataStore, node_id: str) -> None:
         raise _create_disk_error(node_id)
 
 
+async def _read_drained_ids(metadata: MetadataStore, blobs: BlobClient) -> set[str]:
+    """Return none if the stored root is unreadable."""
+    if digest := (await read_root_record(metadata)).pointer.digest:
+        with contextlib.suppress(MissingBlobError, UnavailableError):
+            return set((await blobs.get_record(digest, Root, PEEK_TIMEOUT)).drained_nodes)
+    return set()
+
+
 async def require_current_store(metadata: MetadataStore, blobs: BlobClient) -> None:
     """Raise UnavailableError while a server may have commits that the store lacks.
 
@@ -102,7 +111,11 @@ async def require_current_store(metadata: MetadataStore, blobs: BlobClient) -> N
     # A server answers only after it has compared its mark with the store.
     running_ids = {reply.node_id for reply in replies.values()}
     for node_id in (server.node_id for server in servers):
-        if node_id not in running_ids and await _is_disk_required(metadata, node_id):
+        if node_id in running_ids or not await _is_disk_required(metadata, node_id):
+            continue
+        # Earlier releases record a drain only in the root. An undrained server has the next commit.
+        drained_ids = await _read_drained_ids(metadata, blobs)
+        if node_id not in drained_ids or running_ids <= drained_ids:
             raise UnavailableError(
                 f"server {node_id} has not confirmed that the metadata store is current: start it, "
                 f"or if its disk is lost, run `dualgap node declare-lost {node_id}`"
