@@ -3,6 +3,8 @@
 import importlib
 from typing import TYPE_CHECKING, Any
 
+from dualgap.fork_locks import delay_forks
+
 if TYPE_CHECKING:
     from dualgap.client.client import Client as Client
     from dualgap.client.estimators import ElasticNet as ElasticNet
@@ -41,7 +43,8 @@ _EXPORTING_MODULES = {
 def __getattr__(name: str) -> Any:
     if name not in _EXPORTING_MODULES:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    module = importlib.import_module(f"{__name__}.{_EXPORTING_MODULES[name]}")
+    with delay_forks():
+        module = importlib.import_module(f"{__name__}.{_EXPORTING_MODULES[name]}")
     return globals().setdefault(name, getattr(module, name))
 
 

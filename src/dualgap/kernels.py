@@ -12,6 +12,8 @@ from typing import Any, TypeVar, cast
 
 import xxhash
 
+from dualgap.fork_locks import delay_forks_during_first_call
+
 logger = logging.getLogger(__name__)
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -52,7 +54,8 @@ def compile_lazy_kernel(function: Function) -> Function:
     No other kernel can call the result.
     """
     get_kernel = functools.cache(lambda: compile_kernel()(function))
-    return cast(Function, functools.wraps(function)(lambda *arguments: get_kernel()(*arguments)))
+    call_kernel = delay_forks_during_first_call(lambda *arguments: get_kernel()(*arguments))
+    return cast(Function, functools.wraps(function)(call_kernel))
 
 
 class _CodeFiles:

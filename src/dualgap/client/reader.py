@@ -21,6 +21,7 @@ from dualgap.client.loop_thread import LoopThread
 from dualgap.data.caching import cache_property
 from dualgap.data.model_file import Model
 from dualgap.errors import ConflictError, DualgapError, InvalidInputError
+from dualgap.fork_locks import delay_forks
 from dualgap.protocol.api import GetVersion
 from dualgap.protocol.records import Version
 
@@ -136,9 +137,7 @@ class ModelReader:
 
     def predict_table(self, table: Any) -> NDArray[np.float64]:
         """Score a dict of raw columns, a DataFrame or an Arrow table with the model's hashing."""
-        from dualgap.data.tables import predict_table  # Matrices need neither Numba nor pyarrow.
-
-        return predict_table(table, self.model)
+        return self._table_scorer(table, self.model)
 
     def predict_row(self, row: Mapping[Any, Any]) -> float:
         """Like predict_table for one row of raw cells, in microseconds."""
@@ -146,9 +145,17 @@ class ModelReader:
 
     @cache_property
     def _row_scorer(self) -> Callable[[Mapping[Any, Any], Model], float]:
-        from dualgap.data.row_scoring import predict_row
+        with delay_forks():
+            from dualgap.data.row_scoring import predict_row
 
         return predict_row
+
+    @cache_property
+    def _table_scorer(self) -> Callable[[Any, Model], NDArray[np.float64]]:
+        with delay_forks():  # Matrices need neither Numba nor pyarrow.
+            from dualgap.data.tables import predict_table
+
+        return predict_table
 
     def refresh_model(self) -> bool:
         """Return whether another version was loaded. A failure is kept in last_error."""

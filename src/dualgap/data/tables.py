@@ -23,6 +23,7 @@ from dualgap.data.python_cells import (
 )
 from dualgap.data.specification import ColumnHashing, FeatureSpecification
 from dualgap.errors import InvalidInputError, InvalidRowError
+from dualgap.fork_locks import delay_forks_during_first_call
 
 BATCH_CELL_COUNT = 2**20
 # Each thread holds a batch, and the GIL limits the gain of more threads.
@@ -31,6 +32,7 @@ MAX_THREAD_COUNT = 8
 LOSSLESS_TYPE_SETS: tuple[set[type], ...] = ({str, float}, {int}, {bool}, {bytes})
 
 
+@delay_forks_during_first_call
 def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
     """Score a dict of columns, a DataFrame or an Arrow table, as if it were a Parquet file."""
     specification = model.metadata.specification

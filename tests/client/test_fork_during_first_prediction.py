@@ -1,0 +1,60 @@
+"""A child scores rows although another thread was loading the scoring code at the fork."""
+
+import pytest
+
+from dualgap import ReadOptions
+from tests.client.test_forked_processes import run_program
+
+PROGRAM = """
+import dualgap
+
+def block_until_fork():
+    if not is_blocked.is_set():
+        is_blocked.set()
+        has_forked.wait(2)  # Expires if the fork waits for this thread.
+
+class BlockingFinder:
+    def find_spec(self, name, *_):
+        if name == blocked_module:
+            import importlib.machinery
+            spec = importlib.machinery.PathFinder.find_spec(name, *_)
+            execute = spec.loader.exec_module
+            spec.loader.exec_module = lambda module: (block_until_fork(), execute(module))
+            return spec
+
+def hold_compiler_lock():
+    from numba.core.compiler_lock import global_compiler_lock
+    with global_compiler_lock:
+        block_until_fork()
+
+url, model, path, blocked_module, expression = sys.argv[1:]
+reader, has_forked = ModelReader(url, model), threading.Event()
+os.register_at_fork(after_in_parent=has_forked.set)
+sys.meta_path.insert(0, BlockingFinder())
+start_blocked_thread((lambda: eval(expression)) if blocked_module else hold_compiler_lock)
+continue_in_child(os.fork)
+thread = threading.Thread(target=lambda: print(eval(expression) < 0.5))
+thread.start()
+thread.join()
+"""
+
+
+@pytest.mark.parametrize(
+    ("blocked_module", "expression"),
+    [
+        ("pyarrow", "reader.predict_row({'site': 'a'})"),
+        ("pyarrow", "dualgap.predict_row({'site': 'a'}, reader.model)"),
+        ("numba", "reader.predict_table({'site': ['a']})[0]"),
+        ("pandas", "dualgap.predict_table({'site': ['a']}, reader.model)[0]"),
+        ("numba", "next(dualgap.predict_files(path, reader.model))[0]"),
+        ("", "reader.predict_table({'site': ['a']})[0]"),
+    ],
+)
+def test_child_scores_a_row(
+    shared_cluster, shared_client, tmp_path, unique_name, blocked_module, expression
+):
+    (path := tmp_path / "rows.csv").write_text("label,site\n" + "0,a\n1,b\n" * 20)
+    shared_client.import_files(unique_name, path, ReadOptions(feature_count=4096))
+    shared_client.train_model(unique_name, unique_name)
+    arguments = shared_cluster.urls[0], unique_name, str(path), blocked_module, expression
+    assert run_program(PROGRAM, *arguments) == "True"
