@@ -14,6 +14,7 @@ HashingVersion = Literal[1, 2, 3]
 
 DEFAULT_HASHING_VERSION: HashingVersion = 3
 DEFAULT_HASH_MODULUS = 2**20
+DEFAULT_LABEL_COLUMN = "label"
 DEFAULT_VECTOR_COLUMN = "features"
 
 
@@ -57,7 +58,8 @@ class FeatureSpecification(msgspec.Struct, frozen=True):
     """Decides the meaning of a feature index, and the column that holds base margins.
 
     Without hashing, index j of a file is feature j - index_base. vector_column and target_columns
-    are unset until a sparse Parquet file decides them.
+    are unset until a sparse Parquet file decides them. delimiter is that of the last text table
+    for which it was stated or that had no header. Other files may have another one.
     """
 
     index_base: int = 0
@@ -66,6 +68,7 @@ class FeatureSpecification(msgspec.Struct, frozen=True):
     vector_column: str | msgspec.UnsetType = msgspec.UNSET
     target_columns: TargetColumns | msgspec.UnsetType = msgspec.UNSET
     stated_roles: StatedRoles | msgspec.UnsetType = msgspec.UNSET
+    delimiter: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class ReadOptions(msgspec.Struct, frozen=True):
@@ -130,7 +133,7 @@ def merge_specifications(
 ) -> FeatureSpecification:
     """Return the specification of the rows of several named sources, or raise ConflictError.
 
-    The last target_columns apply, because they decide no margin.
+    The last target_columns and delimiter apply, because they decide no margin.
     """
     (owner, merged), *others = specifications
     for name, other in others:
@@ -140,6 +143,7 @@ def merge_specifications(
             vector_column=other.vector_column or merged.vector_column,
             target_columns=other.target_columns or merged.target_columns,
             stated_roles=merge_roles(merged.stated_roles, other.stated_roles),
+            delimiter=other.delimiter or merged.delimiter,
         )
     return merged
 

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from dualgap.data.normalization import merge_entries
 from dualgap.data.output_files import open_output
 from dualgap.data.rows import Rows
+from dualgap.data.specification import DEFAULT_LABEL_COLUMN
 
 OutputFormat = Literal["npz", "libsvm", "parquet"]
 # Offsets, indices, values and labels.
@@ -121,7 +122,6 @@ def _write_parquet(stream: BinaryIO, batches: Iterable[CsrBatch], column_count: 
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    from dualgap.data.formats.columns import DEFAULT_LABEL_COLUMN
     from dualgap.data.formats.parquet import COLUMN_COUNT_KEY, INDEX_COLUMN, VALUE_COLUMN
 
     schema = pa.schema(

@@ -17,6 +17,7 @@ from dualgap.data.limits import MAX_COLUMN_COUNT
 from dualgap.data.locations import Location, find_partition_values
 from dualgap.data.specification import (
     DEFAULT_HASH_MODULUS,
+    DEFAULT_LABEL_COLUMN,
     ColumnHashing,
     FeatureSpecification,
     ReadOptions,
@@ -27,7 +28,6 @@ from dualgap.errors import InvalidInputError
 
 logger = logging.getLogger(__name__)
 
-DEFAULT_LABEL_COLUMN = "label"
 # pandas writes its row index under these names, and spreadsheets add unnamed empty columns.
 UNNAMED_COLUMN = re.compile(r"|unnamed: \d+|__index_level_\d+__")
 MAX_LISTED_COLUMN_COUNT = 15
@@ -262,10 +262,10 @@ def _apply_options(
     schema: TableSchema, options: ReadOptions, defaults: ColumnHashing, offset_column: str | None
 ) -> ColumnHashing:
     label_column, weight_column = defaults.label_column, defaults.weight_column
-    if options.label_column is not None:
+    if options.label_column:
         label_column = schema.find_column(options.label_column, "--label-column")
-    if options.weight_column is not None:
-        weight_column = schema.find_column(options.weight_column, "--weight-column")
+    if (reference := options.weight_column) is not None:
+        weight_column = schema.find_column(reference, "--weight-column") if reference else None
     targets = label_column, weight_column, offset_column
     numeric = schema.find_columns(options.numeric_columns, "--numeric-columns")
     categorical = schema.find_columns(options.categorical_columns, "--categorical-columns")

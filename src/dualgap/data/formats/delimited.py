@@ -6,6 +6,7 @@ import itertools
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -42,6 +43,10 @@ class DelimitedSource(TableSource):
         super().__init__(request)
         self._layout = detect_layout(request)
         self.resolve_columns(self._layout.schema)
+        delimiter = request.known_specification.delimiter
+        if request.options.delimiter or not self._layout.schema.has_header:
+            delimiter = self._layout.delimiter
+        self.specification = msgspec.structs.replace(self.specification, delimiter=delimiter)
         self._quoting = Quoting(request, self._layout.delimiter)
         self.first_position = self._layout.skipped_line_count + 1
         # Where rows lack labels, a blank row is valid, and skipping it would shift predictions.

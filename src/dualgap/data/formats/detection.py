@@ -8,6 +8,7 @@ from dualgap.data.formats.source import TABLE_OPTIONS, EmptySource, ReadRequest,
 from dualgap.data.formats.text import quote_text, read_sample
 from dualgap.data.specification import FileFormat
 from dualgap.errors import InvalidInputError
+from dualgap.fork_locks import delay_forks
 
 SIGNATURES: dict[bytes, FileFormat] = {b"PAR1": "parquet", b"PK\x03\x04": "npz"}
 SUFFIXES: dict[str, FileFormat] = {
@@ -40,6 +41,7 @@ LIBSVM_LINE_START = re.compile(
 )
 
 
+@delay_forks()
 def load_source_factory(file_format: FileFormat | None) -> Callable[[ReadRequest], Source]:
     # Only the module that is needed is imported, because pyarrow is slow to import.
     match file_format:
@@ -71,7 +73,7 @@ def detect_format(request: ReadRequest) -> FileFormat | None:
         return request.options.file_format or SIGNATURES[head[:4]]
     sample = read_sample(request.path, SAMPLE_BYTE_COUNT)
     if len(sample) < SAMPLE_BYTE_COUNT and sample.strip() in (b"", b'""'):
-        return None
+        return "csv" if sample and request.expects_single_column else None
     name = PurePath(request.path.name)
     for pattern, description in UNREAD_SIGNATURES.items():
         if re.match(pattern, sample):

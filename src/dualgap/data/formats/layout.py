@@ -10,7 +10,6 @@ from dataclasses import dataclass, replace
 
 from dualgap.data.formats.cells import BOOLEAN_NUMBERS, MISSING_NUMBERS
 from dualgap.data.formats.columns import (
-    DEFAULT_LABEL_COLUMN,
     TableSchema,
     list_used_columns,
     normalize_name,
@@ -21,6 +20,7 @@ from dualgap.data.formats.kinds import NUMBER, ColumnKind, infer_text_kind
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import read_sample
 from dualgap.data.limits import MAX_LINE_BYTE_COUNT
+from dualgap.data.specification import DEFAULT_LABEL_COLUMN
 from dualgap.errors import InvalidInputError
 
 DELIMITERS = "\t;,|"  # In order of preference: cells contain commas more often than tabs.
@@ -90,10 +90,12 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     lines = sample.splitlines(keepends=True)
     if len(sample) == SAMPLE_BYTE_COUNT:
         lines.pop()  # It may be incomplete.
-    delimiter = request.options.delimiter or _detect_delimiter(lines, request.path.name)
+    delimiter = request.options.delimiter or _detect_delimiter(lines, request)
     text = Quoting(request, delimiter).convert_escapes(b"".join(lines))
     all_records = split_records(text.splitlines(keepends=True), delimiter)
     records = list(itertools.islice(all_records, KIND_SAMPLE_ROW_COUNT))
+    if not records and lines and request.expects_single_column:
+        return _create_positional_layout(delimiter, records, 1, request)
     if not records:
         raise InvalidInputError(f"found no complete row in the first {len(sample)} bytes")
     column_count = _find_column_count(records)[0]
@@ -158,14 +160,39 @@ def _is_class_label(cell: str) -> bool:
     return is_text or bool(re.fullmatch(r"[-+]?[01]([.,]0*)?|\W+", cell))
 
 
-def _detect_delimiter(lines: Sequence[bytes], file_name: str) -> str:
-    scores = {delimiter: _score_delimiter(lines, delimiter) for delimiter in DELIMITERS}
-    if any(scores.values()):
-        return max(scores, key=scores.__getitem__)
+def _detect_delimiter(lines: Sequence[bytes], request: ReadRequest) -> str:
+    delimiters = dict.fromkeys(DELIMITERS + (request.known_specification.delimiter or ""))
+    scores = {delimiter: _score_delimiter(lines, delimiter) for delimiter in delimiters}
+    if max_score := max(scores.values()):
+        candidates = [delimiter for delimiter in scores if scores[delimiter] == max_score]
+        hashing = request.known_specification.hashing
+        if len(candidates) > 1 and hashing and hashing.positional_column_count:
+            return max(candidates, key=lambda item: _rank_delimiter(lines, item, request))
+        return candidates[0]
     # In a single column, the delimiter decides only whether a quoted cell can span lines.
     has_open_quote = any(line.startswith(b'"') and line.count(b'"') % 2 for line in lines)
-    suffixes = file_name.lower().split(".")[1:]
+    suffixes = request.path.name.lower().split(".")[1:]
     return "," if "csv" in suffixes or (has_open_quote and "tsv" not in suffixes) else "\t"
+
+
+def _rank_delimiter(
+    lines: Sequence[bytes], delimiter: str, request: ReadRequest
+) -> tuple[int, ...]:
+    """Return a sort key for how well the cells fit a specification of headerless files."""
+    hashing = request.known_specification.hashing
+    assert hashing
+    records = list(itertools.islice(split_records(lines, delimiter), DELIMITER_SAMPLE_ROW_COUNT))
+    cell_count = _find_column_count(_split_unquoted_records(lines, delimiter))[0]
+    names, stored_names = _list_positional_names(cell_count, request)
+    rows = [dict(zip(stored_names, record.cells, strict=False)) for record in records]
+    number_columns = hashing.label_column, *hashing.numeric_columns
+    return (
+        len(names) == hashing.positional_column_count,
+        sum(any(is_number(row.get(name, "")) for row in rows) for name in number_columns),
+        delimiter == "\t",
+        2 * sum(map(request.has_trained_cells, rows)) > len(rows),
+        delimiter == request.known_specification.delimiter,
+    )
 
 
 def _remove_quotes(cell: str) -> str:
@@ -180,9 +207,14 @@ def _find_column_count(records: Iterable[Record]) -> tuple[int, int]:
 
 def _score_delimiter(lines: Sequence[bytes], delimiter: str) -> int:
     """Return the number of first rows that delimiter splits into equally many cells."""
+    return _find_column_count(_split_unquoted_records(lines, delimiter))[1]
+
+
+def _split_unquoted_records(lines: Sequence[bytes], delimiter: str) -> Iterator[Record]:
+    """Return those of the first rows that have several cells, with quoted cells replaced."""
     unquoted = (QUOTED_CELL.sub(b"text", line) for line in lines)
     records = itertools.islice(split_records(unquoted, delimiter), DELIMITER_SAMPLE_ROW_COUNT)
-    return _find_column_count(record for record in records if len(record.cells) > 1)[1]
+    return (record for record in records if len(record.cells) > 1)
 
 
 def is_number(cell: str) -> bool:

@@ -18,7 +18,6 @@ import pyarrow.parquet as pq
 
 from dualgap.data.formats.cells import combine_chunks, convert_numbers, convert_required_numbers
 from dualgap.data.formats.columns import (
-    DEFAULT_LABEL_COLUMN,
     TableSchema,
     normalize_name,
     resolve_offset_column,
@@ -39,7 +38,12 @@ from dualgap.data.formats.table_source import TableSource, encode_groups
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.locations import RemotePath
 from dualgap.data.normalization import find_row
-from dualgap.data.specification import DEFAULT_VECTOR_COLUMN, FeatureSpecification, TargetColumns
+from dualgap.data.specification import (
+    DEFAULT_LABEL_COLUMN,
+    DEFAULT_VECTOR_COLUMN,
+    FeatureSpecification,
+    TargetColumns,
+)
 from dualgap.errors import InvalidInputError, InvalidRowError
 
 INDEX_COLUMN, VALUE_COLUMN = "indices", "values"

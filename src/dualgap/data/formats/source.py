@@ -69,6 +69,13 @@ class ReadRequest:
     def model_hashing(self) -> ColumnHashing | None:
         return self.model_specification.hashing if self.model_specification else None
 
+    @property
+    def expects_single_column(self) -> bool:
+        """Whether rows have one cell and no header, so that even blank lines alone are rows."""
+        hashing = self.model_hashing
+        has_two_columns = hashing is not None and hashing.positional_column_count == 2
+        return has_two_columns and self.options.is_label_absent
+
     def refuse_options(self, names: tuple[str, ...], format_name: str) -> None:
         """Raise InvalidInputError if one of the named options is set, rather than ignore it."""
         if self.group_column is not None and "label_column" in names:

@@ -1,0 +1,66 @@
+"""Headerless rows that several delimiters fit are split like the rows of the model or dataset."""
+
+import numpy as np
+import pytest
+from msgspec import UNSET, structs
+
+from dualgap.data.readers import describe_source
+from dualgap.data.specification import ReadOptions, merge_specifications
+from tests.data.comparison import create_model, hash_key, write_file
+from tests.data.test_row_accounting import create_table_model, predict_content
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "rows.csv"
+
+
+@pytest.mark.parametrize("options", [{}, {"delimiter": ","}])
+@pytest.mark.parametrize("content", ["a,x; y\n", "a,x; y; z\n", "a,x; y\nb,x; z\n"])
+@pytest.mark.parametrize("is_label_absent", [False, True])
+def test_semicolons_in_cells_are_not_delimiters(path, options, content, is_label_absent):
+    model = create_table_model(path, "1,a,x\n0,b,y\n", **options)
+    expected = predict_content(path, content, model, is_label_absent=True, delimiter=",")
+    if not is_label_absent:
+        content = "".join(f"1,{line}\n" for line in content.splitlines())
+    assert predict_content(path, content, model, is_label_absent=is_label_absent) == expected
+
+
+@pytest.mark.parametrize("header", ["", "label^site^agent\n"])
+def test_undetectable_delimiter_need_not_be_repeated(path, header):
+    content = header + "1^a^x,y\n0^b^x,z\n"
+    model = create_table_model(path, content, delimiter="^")
+    expected = predict_content(path, content, model, delimiter="^")
+    assert predict_content(path, content, model) == expected
+    stored = model.metadata.specification
+    assert describe_source(path, ReadOptions(dataset_specification=stored)).specification == stored
+
+
+@pytest.mark.parametrize(
+    ("content", "delimiter", "is_label_absent"),
+    [("a\tx,y\n", "\t", True), ("a;x\n", ";", True), ("1;a,b;x,y\n", ";", False)],
+)
+def test_another_delimiter_is_still_detected(path, content, delimiter, is_label_absent):
+    model = create_table_model(path, "1,a,x\n0,b,y\n")
+    options = {"is_label_absent": is_label_absent}
+    expected = predict_content(path, content, model, delimiter=delimiter, **options)
+    assert predict_content(path, content, model, **options) == expected
+
+
+@pytest.mark.parametrize(("stored", "delimiter", "cell"), [(UNSET, ",", "x;y"), (",", ";", "x,y")])
+def test_trained_categories_identify_the_delimiter(path, stored, delimiter, cell):
+    specification = create_table_model(path, "1,a,x\n0,b,y\n").metadata.specification
+    weights = np.zeros(97)
+    weights[[hash_key(key, 97) for key in ("1=a", f"2={cell}")]] = 1
+    model = create_model(weights, specification=structs.replace(specification, delimiter=stored))
+    content = f"a{delimiter}{cell}\n"
+    expected = predict_content(path, content, model, is_label_absent=True, delimiter=delimiter)
+    assert predict_content(path, content, model, is_label_absent=True) == expected
+
+
+def test_files_with_different_delimiters_form_one_dataset(path):
+    specifications = [
+        (content, describe_source(write_file(path, content), ReadOptions()).specification)
+        for content in ("1,a\n", "1;a\n")
+    ]
+    assert merge_specifications(specifications).delimiter == ";"
