@@ -31,7 +31,12 @@ from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.data.locations import AnyLocation, list_locations
-from dualgap.data.specification import FeatureSpecification, ReadOptions
+from dualgap.data.specification import (
+    DEFAULT_LABEL_COLUMN,
+    FeatureSpecification,
+    ReadOptions,
+    TargetColumns,
+)
 from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.protocol import api
 from dualgap.protocol.duplicates import strip_compression
@@ -253,10 +258,7 @@ class Client:
         """
         if not files:
             return self._send_write(api.SubmitJob(options, attach))
-        datasets = filter(None, (*options.datasets, options.validation_dataset))
-        read_options = self._add_specification(
-            read_options, datasets, options.model if options.warm_start else None
-        )
+        read_options = self._add_job_specification(read_options, options)
         files = list_locations(files)
         with self._open_local_files(files, read_options) as (sources, _):
             if not (inherited_options := self._inherit_hashing_version(read_options, sources)):
@@ -394,6 +396,19 @@ class Client:
         from dualgap.client.downloads import download_model
 
         return self._run_coroutine(download_model(self._connection, model, str(version)))
+
+    def _add_job_specification(self, options: ReadOptions, job: JobOptions) -> ReadOptions:
+        """The validation dataset supplies the features, but not the targets of sparse rows."""
+        model = job.model if job.warm_start else None
+        options = self._add_specification(options, job.datasets, model)
+        if job.datasets or not job.validation_dataset:
+            return options
+        training = options.dataset_specification or FeatureSpecification()
+        holdout = self._add_specification(options, [job.validation_dataset]).dataset_specification
+        if holdout and holdout.target_columns:
+            targets = training.target_columns or TargetColumns(DEFAULT_LABEL_COLUMN, None)
+            holdout = structs.replace(holdout, target_columns=targets)
+        return structs.replace(options, dataset_specification=holdout)
 
     def _add_specification(
         self, options: ReadOptions, datasets: Iterable[str], model: str | None = None
