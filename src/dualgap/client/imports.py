@@ -5,6 +5,7 @@ import dataclasses
 import secrets
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from dualgap.client.import_changes import (
     may_have_more_rows,
     plan_changes,
 )
+from dualgap.client.overlapping_files import refuse_overlapping_files
 from dualgap.client.partition_repair import (
     find_damaged_partitions,
     find_source_indices,
@@ -86,12 +88,13 @@ async def import_sources(
     validate_specification: Callable[[FeatureSpecification | None], None] = lambda _: None,
     volumes: WorkerVolumes | None = None,
     validate_deletions: Callable[[Sequence[Partition]], Awaitable[None]] | None = None,
+    validate_additions: Callable[[Sequence[Partition]], Awaitable[None]] | None = None,
 ) -> ImportResult:
     """With replaces_others, the commit also deletes the partitions that are not among sources.
 
     volumes exempts those whose files may have been lost.
     validate_specification receives the specification of the dataset that the commit would change,
-    and validate_deletions the partitions that it would delete.
+    validate_deletions the partitions that it would delete, and validate_additions the new ones.
     """
     validate_name("dataset", dataset)
     validate_count("expected_partitions", expected_partitions)
@@ -203,6 +206,8 @@ async def import_sources(
         specification = await confirm_columns(stored.specification, descriptions, new, result)
         if validate_deletions:
             await validate_deletions(result.deleted)
+        if validate_additions:
+            await validate_additions(result.added)
         if replaces_others and result.list_kept_partitions():
             _get_compatible_dataset(record, dataset, descriptions, keeps_partitions=True)
         damaged = await find_damaged_partitions(connection.blobs, result.skipped)
@@ -258,6 +263,7 @@ async def submit_with_sources(
     identities = " ".join(compute_identities(descriptions, negative_sampling_rate))
     prefix = f"{TEMPORARY_DATASET_PREFIX}.{compute_digest(options.model.encode())[:16]}."
     dataset = prefix + compute_digest(identities.encode())[:16]
+    validate_additions = partial(refuse_overlapping_files, connection, options.datasets)
     options = replace(options, datasets=(*options.datasets, dataset))
 
     try:
@@ -271,6 +277,7 @@ async def submit_with_sources(
                 negative_sampling_rate,
                 options.expected_partitions,
                 max_invalid_rows=max_invalid_rows,
+                validate_additions=validate_additions,
             )
             job = await connection.send_write(SubmitJob(options, attach))
     except InvalidInputError:
