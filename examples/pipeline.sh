@@ -5,6 +5,7 @@
 #
 # WINDOW and HOLDOUT are files or directories of write_logs.py, as paths or s3:// URIs.
 # Repeating a run with the same RUN_ID and files repeats none of its effects.
+# Runs are ordered by the submission of their jobs, so one that failed earlier counts as new.
 set -euo pipefail
 
 run_id=$1 window=$2 holdout=$3 backup_file=$4
