@@ -46,6 +46,7 @@ class Layout(VersionedRecord):
     """When owner exits, the nodes are killed, and the directory is deleted if is_temporary.
 
     has_plaintext_metadata is True if tls_directory was added after etcd had stored http peer URLs.
+    removed_workers were dropped by a lower worker count. A start drains them until they return.
     """
 
     metadata: str
@@ -58,6 +59,7 @@ class Layout(VersionedRecord):
     directory_uri: str | None = None
     thread_count: int | None = None
     has_plaintext_metadata: bool = False
+    removed_workers: frozenset[str] = frozenset()
 
     def list_nodes(self, role: NodeRole) -> list[NodeEntry]:
         return [node for node in self.nodes if node.role == role]
@@ -143,7 +145,10 @@ def plan_layout(
         for role in get_args(NodeRole)
         for index in range(counts.get(role, 0))
     ]
-    return msgspec.structs.replace(previous, nodes=nodes)
+    removed_workers = {node.node_id for node in previous.list_nodes("worker")[counts["worker"] :]}
+    return msgspec.structs.replace(
+        previous, nodes=nodes, removed_workers=previous.removed_workers | removed_workers
+    )
 
 
 def _add_default_counts(metadata: str, counts: dict[NodeRole, int]) -> dict[NodeRole, int]:

@@ -32,10 +32,10 @@ from dualgap.cluster.processes import (
     kill_process_groups,
 )
 from dualgap.cluster.settings import NodeRole, validate_thread_count
-from dualgap.cluster.status_query import query_status, require_ready_nodes
+from dualgap.cluster.status_query import query_status, require_ready_nodes, send_change
 from dualgap.data.locations import resolve_directory
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
-from dualgap.protocol.api import ClusterStatus
+from dualgap.protocol.api import ClusterStatus, DrainNode
 from dualgap.transport.tls import TlsContext, load_tls
 
 # The first launch after installation compiles the kernels.
@@ -148,6 +148,7 @@ class LocalCluster:
             try:
                 cluster._launch_nodes([node.node_id for node in layout.nodes], release_guard)
                 cluster.wait_until_ready()
+                cluster._drain_removed_workers()
             except BaseException:
                 guard.close()
                 if not was_running:
@@ -272,10 +273,29 @@ class LocalCluster:
             if layout.is_temporary:
                 shutil.rmtree(self.directory)
 
+    def _drain_removed_workers(self) -> None:
+        """Let imports omit those workers, and end the drain of each one that has returned."""
+        layout = read_layout(self.directory)
+        if not layout.removed_workers:
+            return
+        node_ids = {node.node_id for node in layout.nodes}
+        addresses = [node.address for node in layout.list_nodes("coordinator")]
+        for node in self.get_status().nodes:
+            is_removed = node.node_id not in node_ids
+            if node.node_id in layout.removed_workers and node.is_draining != is_removed:
+                change = DrainNode(node.node_id, is_removed)
+                send_change(addresses, _load_node_credential(layout), change)
+        with lock_layout(self.directory):
+            layout = read_layout(self.directory)
+            layout.removed_workers -= node_ids
+            write_layout(self.directory, layout)
+
     def _restore_options(self, previous: Layout) -> None:
         """Undo a failed start. Added servers and etcd members remain, because they may vote."""
         with lock_layout(self.directory):
-            nodes = [node for node in read_layout(self.directory).nodes if node.role != "worker"]
+            layout = read_layout(self.directory)
+            nodes = [node for node in layout.nodes if node.role != "worker"]
+            previous.removed_workers = layout.removed_workers
             previous.nodes = nodes + previous.list_nodes("worker")
             write_layout(self.directory, previous)
 
