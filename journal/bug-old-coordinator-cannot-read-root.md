@@ -15,3 +15,13 @@ exits when it wins an election.
 
 **Cost.** An election during an upgrade can take several attempts. While the registration of an old coordinator remains
 and its address drops packets, each election takes 3 s longer. Otherwise an election makes no further call.
+
+## A coordinator that was paused
+
+An independent model tester of operations found at aba9e37 that a pause during one election suffices, and that new clients
+exited with 2 as well. They now take that error for an unavailable coordinator, and call the others
+(`test_client_fails_over_from_an_outdated_coordinator`).
+
+**Open.** An old client that calls the old coordinator still exits with 2, because no new program takes part
+(`test_outdated_coordinator_serves_an_old_client`, expected to fail). A new leader that waited for a silent old coordinator
+would turn one crash during an upgrade into an outage.

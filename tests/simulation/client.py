@@ -57,6 +57,7 @@ class CheckedClient:
             request,
             request_id=f"request-{len(self._changes)}",
             min_response_index=count_responses(self._history.states[-1].root),
+            retries_conflicts=True,
         )
         self._changes[request.request_id] = request
         self._history.open_requests.append(request)

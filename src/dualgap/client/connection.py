@@ -8,7 +8,7 @@ from pathlib import Path
 from dualgap.client.blob_retries import RetryingBlobClient
 from dualgap.cluster.process_setup import raise_open_file_limit
 from dualgap.concurrency import get_loop_time
-from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.errors import FormatVersionError, InvalidInputError, UnavailableError
 from dualgap.node.changes import commit_planned_change
 from dualgap.node.retries import is_retryable, retry_unavailable
 from dualgap.protocol.api import (
@@ -50,6 +50,11 @@ def parse_cluster_urls(cluster: str | Sequence[str], has_tls: bool) -> list[str]
     if not addresses:
         raise InvalidInputError("no cluster URL: pass --cluster or set DUALGAP_CLUSTER")
     return list(dict.fromkeys(addresses))
+
+
+def _is_outdated_coordinator(error: BaseException | None) -> bool:
+    """Whether a coordinator cannot read the root, which one of a later release has written."""
+    return isinstance(error, FormatVersionError) and str(error).startswith("stored Root has ")
 
 
 class Connection:
@@ -184,7 +189,7 @@ class Connection:
                     untried = [item for item in self._addresses if item not in calls.values()]
                 for task in done:
                     address, error = calls.pop(task), task.exception()
-                    if not is_retryable(error):
+                    if not (is_retryable(error) or _is_outdated_coordinator(error)):
                         self.address = address
                         return task.result()
                     causes[str(error)] = causes.pop(str(error), None)

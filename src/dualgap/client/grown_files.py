@@ -32,6 +32,8 @@ def add_prefixes(
                 rotated[strip_rotation(name)][index] = PurePosixPath(name).name
 
     def list_prefixes(source: Source) -> tuple[RowPrefix, ...]:
+        if not source.is_file:
+            return ()
         workers = set(list_origin_workers(source.origins))
         other_workers = volumes.node_ids - workers if volumes and workers else set()
         name, prefixes = source.description.name, []

@@ -33,6 +33,7 @@ class Source:
     description: SourceDescription
     write_partition: Callable[[PartitionPlan], Awaitable[Partition]]
     origins: tuple[FileOrigin, ...] = ()
+    is_file: bool = True
 
     def collect_workers(self) -> set[str]:
         return {node_id for origin in self.origins for node_id in origin.workers}

@@ -34,7 +34,7 @@ def open_rows(
             return replace(partition, volume_id=None, unterminated_byte_count=0)
 
     return [
-        Source(_describe_rows(rows, name, feature_count), partial(write_rows, rows))
+        Source(_describe_rows(rows, name, feature_count), partial(write_rows, rows), is_file=False)
         for name, rows in partitions.items()
     ]
 

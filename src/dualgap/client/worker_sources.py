@@ -75,7 +75,11 @@ async def open_worker_files(
             request = ImportWorkerFile(create_operation_id(), files[0], unified_options, plan)
             partition: Partition = await send_request(request)
             workers = list_origin_workers(origins)
-            return replace(partition, workers=workers, fingerprint=files[0].fingerprint)
+            # A client of release 0.2.0 takes partitions with equal volume_id for those of one disk.
+            volume_id = origins[0].directory_id.partition("/")[0]
+            return replace(
+                partition, workers=workers, fingerprint=files[0].fingerprint, volume_id=volume_id
+            )
 
         return Source(description, write_partition, origins)
 

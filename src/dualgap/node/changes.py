@@ -7,17 +7,27 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from dualgap.concurrency import get_loop_time
 from dualgap.errors import ForgottenRequestError, StaleRequestError, UnavailableError
 from dualgap.protocol.api import Change
 from dualgap.transport.calls import Reply
 
 # Each conflict means that another change has committed, so the cluster is available.
 MAX_CONFLICT_COUNT = 200
-BACKOFF_SECONDS_PER_CONFLICT, MAX_BACKOFF_SECONDS = 0.02, 0.5
+# A plan needs more passes only if concurrent changes keep invalidating it, which is a conflict too.
+MAX_PLANNING_PASS_COUNT = 5
+# Only one of the overlapping attempts commits, and they slow each other. The backoff is therefore
+# a multiple of an attempt's duration, which adapts it to the number of competitors.
+BACKOFF_FACTOR_PER_CONFLICT, MAX_BACKOFF_SECONDS = 3, 15.0
 
 
 def identify_change(change: Change[Reply], response_count: int) -> Change[Reply]:
-    return replace(change, request_id=secrets.token_hex(8), min_response_index=response_count)
+    return replace(
+        change,
+        request_id=secrets.token_hex(8),
+        min_response_index=response_count,
+        retries_conflicts=True,
+    )
 
 
 async def commit_planned_change(
@@ -30,14 +40,17 @@ async def commit_planned_change(
     plan_change is called again after a conflict, and if it returns None because its reads are old.
     """
     for conflict_count in range(MAX_CONFLICT_COUNT):
-        response_count = await count_responses()
-        if (change := await plan_change()) is None:
-            continue
+        start_time = get_loop_time()
         try:
-            return await send_change(identify_change(change, response_count))
+            for _ in range(MAX_PLANNING_PASS_COUNT):
+                response_count = await count_responses()
+                if (change := await plan_change()) is not None:
+                    return await send_change(identify_change(change, response_count))
         except ForgottenRequestError as error:
             raise UnavailableError(str(error)) from error
         except StaleRequestError:
-            max_seconds = min(conflict_count * BACKOFF_SECONDS_PER_CONFLICT, MAX_BACKOFF_SECONDS)
-            await asyncio.sleep(random.SystemRandom().uniform(0, max_seconds))
+            pass
+        factor = conflict_count * BACKOFF_FACTOR_PER_CONFLICT
+        max_seconds = min(factor * (get_loop_time() - start_time), MAX_BACKOFF_SECONDS)
+        await asyncio.sleep(random.SystemRandom().uniform(0, max_seconds))
     raise UnavailableError(f"the request conflicted with {MAX_CONFLICT_COUNT} concurrent changes")

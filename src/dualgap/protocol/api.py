@@ -20,7 +20,8 @@ from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Reply, Request
 
 Role = Literal["coordinator", "server", "worker"]
-ObjectName = tuple[Literal["dataset", "model", "job", "node"], str]
+# A request that may delete partitions of a dataset also changes its "deletion" name.
+ObjectName = tuple[Literal["dataset", "deletion", "model", "job", "node"], str]
 IMPORT_LEASE_SECONDS = 60.0
 MAX_WAIT_SECONDS = 5.0
 
@@ -31,16 +32,27 @@ class Change(Request[Reply], frozen=True, kw_only=True):
     min_response_index is the reply to a CountResponses that preceded the first copy, and the reads
     that the request is based on. The leader raises StaleRequestError if one of the request's names
     has changed since then, so a request that its sender has abandoned cannot undo a later one.
+    retries_conflicts is False for clients up to release 0.2.0, which fail on that error.
     """
 
     request_id: str = ""
     min_response_index: int = 0
+    retries_conflicts: bool = False
 
     def list_changed_names(self) -> list[ObjectName]:
         raise NotImplementedError
 
     def list_read_names(self) -> list[ObjectName]:
         return []
+
+    def list_accessed_names(self) -> list[ObjectName]:
+        """Omit a "deletion" name, which never changes without its dataset."""
+        names = *self.list_changed_names(), *self.list_read_names()
+        return [name for name in names if name[0] != "deletion"]
+
+    def list_conflicting_names(self) -> list[ObjectName]:
+        """Return the names whose change makes the request stale."""
+        return self.list_accessed_names()
 
 
 class CountResponses(Request[int], frozen=True):
@@ -175,7 +187,14 @@ class AddPartitions(Change[None], frozen=True):
     listing_history: ListingHistory | None = None
 
     def list_changed_names(self) -> list[ObjectName]:
-        return [("dataset", self.dataset)]
+        if self.kept_identities is None:
+            return [("dataset", self.dataset)]
+        return [("dataset", self.dataset), ("deletion", self.dataset)]
+
+    def list_conflicting_names(self) -> list[ObjectName]:
+        if self.retries_conflicts or self.kept_identities is not None:
+            return [("dataset", self.dataset)]
+        return [("deletion", self.dataset)]  # It may have skipped a file whose partition is gone.
 
 
 class ListDatasets(Request[dict[str, Dataset]], frozen=True):
@@ -199,7 +218,7 @@ class DeleteDataset(Change[None], frozen=True):
     used_selectors: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
 
     def list_changed_names(self) -> list[ObjectName]:
-        return [("dataset", self.dataset)]
+        return [("dataset", self.dataset), ("deletion", self.dataset)]
 
 
 class SubmitJob(Change[Job], frozen=True):
@@ -217,6 +236,9 @@ class SubmitJob(Change[Job], frozen=True):
     def list_read_names(self) -> list[ObjectName]:
         names = (*self.options.datasets, self.options.validation_dataset)
         return [("dataset", name) for name in names if name is not None]
+
+    def list_conflicting_names(self) -> list[ObjectName]:
+        return self.list_accessed_names() if self.retries_conflicts else []
 
 
 class JobStatus(msgspec.Struct, frozen=True):

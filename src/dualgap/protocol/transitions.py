@@ -76,15 +76,18 @@ def require_recent_request(root: Root, request: Change[Any]) -> None:
     """
     if not request.request_id:
         return
-    for name in (*request.list_changed_names(), *request.list_read_names()):
+
+    def has_changed(name: ObjectName) -> bool:
         count = root.name_response_counts.get(_hash_name(name), _get_forgotten_name_bound(root))
-        if count <= request.min_response_index:
-            continue
-        if request.min_response_index < root.forgotten_response_count:
-            raise ForgottenRequestError(
-                f"{count_responses(root) - request.min_response_index} changes were committed "
-                "since this request was first sent, and it may have been applied"
-            )
+        return count > request.min_response_index
+
+    may_be_forgotten = request.min_response_index < root.forgotten_response_count
+    if may_be_forgotten and any(map(has_changed, request.list_accessed_names())):
+        raise ForgottenRequestError(
+            f"{count_responses(root) - request.min_response_index} changes were committed "
+            "since this request was first sent, and it may have been applied"
+        )
+    if name := next(filter(has_changed, request.list_conflicting_names()), None):
         raise StaleRequestError(
             f"{name[0]} {name[1]!r} was changed after this request began; repeat the request"
         )

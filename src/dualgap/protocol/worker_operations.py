@@ -27,8 +27,11 @@ class FileListing(msgspec.Struct, frozen=True):
     origins describes files, and the request's stored_origins that are unmodified. Of the others,
     removed_files were removed or overwritten on a file system whose marker has recorded them, or in
     an object store. A file that is unreadable or has no bytes left is in neither.
-    A client of release 0.2.0 needs an entry in devices for each of files. has_lost_volume means
-    that one of the request's stored_volumes was replaced, unmounted or reverted.
+    has_lost_volume means that one of the request's stored_volumes was replaced, unmounted or
+    reverted.
+
+    For a client of release 0.2.0, stored_files are those of the request's stored_names that exist,
+    and devices numbers the file system of each name in files and stored_files.
     """
 
     files: tuple[SourceFile, ...] = ()
@@ -38,6 +41,7 @@ class FileListing(msgspec.Struct, frozen=True):
     devices: dict[str, int] = {}
     volumes: tuple[VolumeState, ...] = ()
     has_lost_volume: bool = False
+    stored_files: tuple[SourceFile, ...] = ()
 
 
 class ListWorkerFiles(Request[FileListing | None], frozen=True):
@@ -51,6 +55,7 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
     node_id: str | None = None
     stored_origins: tuple[FileOrigin, ...] = ()
     stored_volumes: tuple[VolumeState, ...] = ()
+    stored_names: tuple[str, ...] = ()
 
 
 class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):

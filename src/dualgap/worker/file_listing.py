@@ -90,15 +90,29 @@ def create_listing(directory: Location, request: ListWorkerFiles, incarnation: s
         mount_points = {".", *(item.mount_point for item in intact_volumes)}
         mount_points.update(origin.mount_point for origin in origins)
         volumes = [_inspect_volume(root, mount_point) for mount_point in sorted(mount_points)]
+    devices = {file.name: _read_device(path) for file, path in zip(files, paths, strict=True)}
+    stored_files = []
+    for name in request.stored_names:
+        with suppress(InvalidInputError, PermissionDeniedError):
+            path = locate_path(root, name).resolve()
+            file = replace(inspector.inspect_path(path), name=name)
+            devices[name] = _read_device(path)
+            stored_files.append(file)
     return FileListing(
         files,
         tuple(missing_paths),
         tuple(current.values()),
         tuple(origin.fingerprint for origin in absent),
-        {file.name: 0 for file in files},
+        devices,
         tuple(volumes),
         len(intact_volumes) < len(request.stored_volumes),
+        tuple(stored_files),
     )
+
+
+def _read_device(path: Location) -> int:
+    with translate_errors(path):
+        return path.stat().st_dev if isinstance(path, Path) else 0
 
 
 def _inspect_volume(root: Path, mount_point: str) -> VolumeState:

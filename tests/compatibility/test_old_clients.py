@@ -1,0 +1,66 @@
+"""Clients and coordinators of release 0.2.0 that remain after the other nodes' upgrade."""
+
+import pytest
+
+from dualgap import Client, LocalCluster
+from dualgap.errors import FormatVersionError
+from dualgap.protocol.api import GetClusterTag
+from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
+from tests.compatibility.mixed_cluster import MixedCluster, wait_until_ready
+from tests.compatibility.releases import extract_release
+from tests.compatibility.test_rolling_upgrade import write_rows
+
+
+@pytest.fixture
+def python_command(cache):
+    return extract_release("0.2.0", cache)
+
+
+def test_window_slides_with_clients_of_both_releases(tmp_path, python_command):
+    files = tmp_path / "files"
+    files.mkdir()
+    with (
+        LocalCluster.start(tmp_path / "cluster", 1, import_directory=files) as cluster,
+        ClientProcess(python_command, cluster.urls) as old_client,
+        Client(cluster.urls, retry_timeout=RETRY_TIMEOUT) as client,
+    ):
+        paths = [write_rows(files, hour) for hour in (0, 1)]
+        client.import_files("window", ".", on_workers=True)
+        for hour in (2, 3, 4):
+            paths.pop(0).unlink()
+            paths.append(write_rows(files, hour))
+            old_client.call_method("import_files", "window", ".", on_workers=True, replace=True)
+            names = [part.name for part in client.get_dataset("window").partitions]
+            assert names == [path.name for path in paths]
+
+
+@pytest.fixture
+def urls_with_outdated_coordinator(tmp_path, python_command):
+    """The first coordinator cannot read the root that the second has written."""
+    with MixedCluster(tmp_path, {"server": 1, "coordinator": 2}) as cluster:
+        server, old_coordinator, leader = cluster.nodes
+        cluster.start_node(server)
+        cluster.start_node(leader)
+        wait_until_ready(leader)
+        with Client(leader.url, retry_timeout=RETRY_TIMEOUT) as client:
+            client.drain_node(server.node_id, is_draining=False)
+        cluster.start_node(old_coordinator, python_command)
+        with (
+            ClientProcess(python_command, [old_coordinator.url]) as old_client,
+            pytest.raises(FormatVersionError),
+        ):
+            old_client.call_method("list_datasets")
+        yield cluster.urls
+
+
+def test_client_fails_over_from_an_outdated_coordinator(urls_with_outdated_coordinator):
+    with Client(urls_with_outdated_coordinator, retry_timeout=RETRY_TIMEOUT) as client:
+        client._connection.network.cluster_tag = client._send_read(GetClusterTag())
+        client._connection.address = client._connection._addresses[0]
+        assert client.list_datasets() == {}
+
+
+@pytest.mark.xfail(strict=True, raises=FormatVersionError, reason="both programs are released")
+def test_outdated_coordinator_serves_an_old_client(urls_with_outdated_coordinator, python_command):
+    with ClientProcess(python_command, urls_with_outdated_coordinator[:1]) as old_client:
+        assert old_client.call_method("list_datasets") == {}
