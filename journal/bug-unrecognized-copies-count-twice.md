@@ -7,7 +7,6 @@ The seeded model of this fix found the last case.
 |---|---|
 | A shorter copy that no import had seen, once the longer file was gone | A partition has one digest of all its rows, so a prefix could be compared only with a file |
 | A recompressed copy of a partition of release 0.2.0, with hashing version 1 and the log transform, on a CPU with other logarithms | That partition has no digest of the untransformed rows |
-| A decompressed, renamed or grown copy of a compressed partition of release 0.1.0 | That partition has no digest of its rows |
 | A compressed file that ended within a line, and had grown | The partition has a digest of the compressed bytes only |
 | A rotation by copy and truncation, with an import between the two. A mirror's partly grown `log` next to the complete `log.1` | Two files on one disk were always distinct |
 | A log that outgrew its rotated copy, which was then removed | Names were related in one direction |
@@ -26,9 +25,9 @@ would leave the rows doubled for one training.
 **Limit.** Less than about 1 KiB of equal rows is no proof of a copy, because logs with few distinct rows start alike. Such a file is new,
 since skipping it could drop rows. `test_rotated_copy_of_a_few_rows_counts_once` is expected to fail.
 
-**Tests.** `tests/client/test_stored_copies.py`, `test_partitions_without_rows_digest.py`, `test_mirrored_log_counts_once` in `test_grown_files.py`, and `MirrorModel` in
+**Tests.** `tests/client/test_stored_copies.py`, `test_mirrored_log_counts_once` in `test_grown_files.py`, and `MirrorModel` in
 `test_random_growth.py`.
 
 **Cost.** A partition has two more fields. A comparison downloads the common rows twice and loads Numba in the client. A reused name
-costs two blocks while its last partition is from an earlier release. Each import parses and compares a shorter copy, or one of a compressed partition of release 0.1.0, again while it exists.
+costs two blocks while its last partition is from an earlier release. Each import parses a shorter copy again while it exists.
 Describing an object in a store takes one more read.

@@ -39,27 +39,9 @@ class StoredCopies:
         self._known_identities = {part.identity for part in known.values()}
         self._partitions = {part.identity: part for part in (*dataset.partitions, *written)}
         self._depends_on_cpu = depends_on_cpu(dataset.specification)
-        # By row count, the partitions of release 0.1.0 that no source has matched yet.
-        self._undigested = defaultdict[int, list[Partition]](list)
-        for part in dataset.partitions:
-            if _lacks_rows_digest(part) and part.identity not in self._known_identities:
-                self._undigested[part.summary.row_count].append(part)
 
     async def inherit_rows_digest(self, written: Partition) -> Partition:
-        """Give written the digest of a partition that has its rows, but no portable_identity.
-
-        A partition without any digest of its rows gives its identity instead, to one source.
-        """
-        for part in (candidates := self._undigested[written.summary.row_count]):
-            if part.identity in written.predecessors:  # The parser has matched its file's bytes.
-                candidates.remove(part)
-                return written
-            if (
-                _have_similar_summaries(part, written)
-                and await self._match_prefix(part, written, is_complete=True) != PrefixMatch.NONE
-            ):
-                candidates.remove(part)
-                return replace(written, identity=part.identity)
+        """Give written the digest of a partition that has its rows, but no portable_identity."""
         for part in self._dataset.partitions if self._depends_on_cpu else ():
             if (
                 part.rows_identity
@@ -76,19 +58,15 @@ class StoredCopies:
         """Add the prefixes that match approximately. The parser has decided on exact matches."""
         predecessors = list(written.predecessors)
         for part in (self._partitions[prefix.identity] for prefix in prefixes):
-            accepted_matches = {PrefixMatch.APPROXIMATE}
-            has_same_name = _get_file_name(part.name) == _get_file_name(written.name)
-            if has_same_name and _lacks_rows_digest(part):  # The parser had nothing to compare.
-                accepted_matches.add(PrefixMatch.EXACT)
             if (
-                part.identity not in (written.identity, *predecessors)
+                part.identity not in predecessors
                 and (
                     part.summary.row_count < written.summary.row_count
                     or part.identity not in self._known_identities
                 )
                 and (self._depends_on_cpu or _has_unknown_ending(part))
                 and is_distinctive(part)
-                and await self._match_prefix(part, written) in accepted_matches
+                and await self._match_prefix(part, written) == PrefixMatch.APPROXIMATE
             ):
                 predecessors.append(part.identity)
         return replace(written, predecessors=tuple(predecessors))
@@ -167,10 +145,6 @@ class StoredCopies:
         return await self._comparator.match_prefix(
             prefix, partition, self._dataset.specification, not is_complete
         )
-
-
-def _lacks_rows_digest(partition: Partition) -> bool:
-    return partition.summary.row_count > 0 and not partition.rows_identity
 
 
 def _have_similar_summaries(first: Partition, second: Partition) -> bool:
