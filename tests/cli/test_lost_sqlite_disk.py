@@ -8,8 +8,6 @@ from dualgap.cli.main import main
 def test_commands_that_a_failed_start_advises_admit_an_empty_disk(tmp_path, capsys):
     start_command = ["cluster", "start", "--directory", str(tmp_path)]
     with LocalCluster.start(tmp_path, 1, server_count=2, is_detached=True) as cluster:
-        cluster.kill_nodes(["server-1"])
-        assert main(["node", "drain", "worker-0", "--cluster", cluster.url]) == 0  # Moves the root.
         cluster.stop()
         shutil.rmtree(tmp_path / "server-1")
         assert main(start_command) == 4

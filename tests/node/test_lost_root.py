@@ -20,6 +20,8 @@ def test_last_commit_survives_the_server_of_its_root(server_count, has_failed_co
 
     async def replace_disk():
         await operator.start_machines(operator.machines)
+        await asyncio.sleep(30.0)  # The last horizon is committed.
+        await operator.send_request(api.ListDatasets())  # The coordinator caches the root.
         await operator.stop_machines(other_servers)
         await operator.commit_drains(True)
         if has_failed_commit:

@@ -1,6 +1,7 @@
 """Servers whose disks do not belong to the metadata store's history, in the simulator."""
 
 import asyncio
+import contextlib
 import math
 
 import pytest
@@ -344,8 +345,9 @@ def test_new_cluster_requires_coordinators_that_know_no_other():
         for server in operator.servers:
             erase_disks(server)
         await operator.start_machines(operator.machines)
-        with pytest.raises(UnavailableError, match="coordinator with an empty data directory"):
-            await operator.send_request(api.GetStatus(), 10.0)
+        for request in api.GetStatus(), api.GetClusterTag(), api.CountResponses():
+            with pytest.raises(UnavailableError, match="coordinator with an empty data directory"):
+                await operator.send_request(request, 10.0)
         await operator.stop_machines([coordinator])
         coordinator.known_record_disk.restore_snapshot({})
         await operator.start_machines([coordinator])
@@ -353,3 +355,22 @@ def test_new_cluster_requires_coordinators_that_know_no_other():
         assert not operator.refusals and await operator.is_worker_drained()
 
     operator.run_steps(create_second_cluster)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="equals two old disks beside a current etcd"
+)
+def test_restore_that_omits_a_witness_and_the_next_etcd_leader_is_not_undone():
+    operator = Operator(3, 3)
+
+    async def restore_two_servers():
+        await operator.start_machines(operator.machines)
+        backup = copy_disks(operator.servers[1:])
+        await operator.commit_drains(True, False, True, False, True)
+        await operator.stop_machines(operator.machines)
+        restore_disks(backup)
+        await operator.start_machines(operator.machines)
+        with contextlib.suppress(UnavailableError):
+            assert not await operator.is_worker_drained()
+
+    operator.run_steps(restore_two_servers)

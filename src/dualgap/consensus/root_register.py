@@ -92,6 +92,7 @@ class RootRegister:
         self._write_lock = asyncio.Lock()
         self._marked_record: RootRecord | None = None  # None while the stored one is unknown.
         self._newest_marked = INITIAL_RECORD
+        self._recovery_error = ""  # Of the last recover_pointer.
         # Once this record is marked, its votes are also promises for one proposal of a successor.
         self._last_proposal: RootRecord | None = None
 
@@ -114,7 +115,13 @@ class RootRegister:
         three servers of the server set answer.
         """
         async with self._write_lock:
-            return (await self._recover_record()).pointer
+            try:
+                record = await self._recover_record()
+            except UnavailableError as error:
+                self._recovery_error = str(error)
+                raise
+        self._recovery_error = ""
+        return record.pointer
 
     async def swap_pointer(self, expected: RootPointer, new: RootPointer) -> None:
         """Commit new if the pointer is expected.
@@ -196,6 +203,8 @@ class RootRegister:
 
     async def _read_marked_pointer(self, prefetches: list[Prefetch]) -> RootPointer:
         record = await read_root_record(self._metadata)
+        if self._has_marks and not record.witnesses and self._recovery_error:
+            raise UnavailableError(f"the cluster has no leader: {self._recovery_error}")
         prefetches[0](record.pointer)
         mark = await self._raise_marks(record)
         if mark == record:
