@@ -6,7 +6,9 @@ import pytest
 
 from dualgap import Client
 from dualgap.client import evaluation
+from dualgap.client.connection import Connection
 from dualgap.errors import CollectedError, MissingBlobError, NotFoundError
+from dualgap.protocol.api import GetDataset
 from tests.client.problems import create_problem
 
 
@@ -37,6 +39,38 @@ def test_evaluation_restarts_on_replaced_rows(evaluate_after_change, shared_clie
         client.import_matrix(unique_name, matrix[:100], labels[:100])
 
     metrics = evaluate_after_change(replace_rows)
+    assert metrics == shared_client.evaluate_version(unique_name, unique_name)
+
+
+def change_model_and_then_rows(client, name):
+    client.train_model(name, name, l2=1.0)
+    matrix, labels = create_problem()
+    client.import_matrix(name, matrix[50:150], labels[50:150])
+
+
+def test_restarted_evaluation_uses_the_new_version(
+    evaluate_after_change, shared_client, unique_name
+):
+    metrics = evaluate_after_change(lambda client: change_model_and_then_rows(client, unique_name))
+    assert metrics == shared_client.evaluate_version(unique_name, unique_name)
+
+
+def test_version_and_dataset_are_read_from_one_state(
+    shared_cluster, shared_client, unique_name, monkeypatch
+):
+    shared_client.import_matrix(unique_name, *create_problem())
+    shared_client.train_model(unique_name, unique_name)
+    send_read = Connection.send_read
+
+    async def read_after_change(connection, request):
+        if isinstance(request, GetDataset):
+            monkeypatch.undo()
+            await asyncio.to_thread(change_model_and_then_rows, other_client, unique_name)
+        return await send_read(connection, request)
+
+    with Client(shared_cluster.url) as other_client:
+        monkeypatch.setattr(Connection, "send_read", read_after_change)
+        metrics = shared_client.evaluate_version(unique_name, unique_name)
     assert metrics == shared_client.evaluate_version(unique_name, unique_name)
 
 

@@ -377,11 +377,9 @@ class Client:
         """Return the version's number and its metrics on dataset, which workers compute."""
         from dualgap.client.evaluation import evaluate_version
 
-        resolved = self.get_version(model, version)
-        metrics = self._run_coroutine(
-            evaluate_version(self._connection, resolved, dataset, calibration_bins)
+        return self._run_coroutine(
+            evaluate_version(self._connection, model, str(version), dataset, calibration_bins)
         )
-        return {"version": resolved.version, **metrics}
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Reply]) -> Reply:
         return self._loop.run_coroutine(coroutine)

@@ -9,14 +9,27 @@ from dualgap.data.metrics import report_metrics, validate_calibration_bins
 from dualgap.errors import MissingBlobError, RetryTimeoutError
 from dualgap.node.dataset_evaluation import evaluate_dataset
 from dualgap.protocol.api import GetDataset, GetVersion
-from dualgap.protocol.records import Version
+from dualgap.protocol.records import Dataset, Version
+
+
+async def read_version_and_dataset(
+    connection: Connection, model: str, selector: str, name: str
+) -> tuple[Version, Dataset]:
+    """Return values of one state: reads alternate until one of them repeats its result."""
+    version = await connection.send_read(GetVersion(model, selector))
+    dataset = None
+    while dataset != (dataset := await connection.send_read(GetDataset(name))):
+        if version == (version := await connection.send_read(GetVersion(model, selector))):
+            break
+    return version, dataset
 
 
 async def evaluate_version(
-    connection: Connection, version: Version, name: str, calibration_bins: int | None
+    connection: Connection, model: str, selector: str, name: str, calibration_bins: int | None
 ) -> dict[str, Any]:
-    """Start again if the rows are replaced and collected during the evaluation."""
-    dataset, deadline = await connection.send_read(GetDataset(name)), math.inf
+    """Start again if the rows or weights are replaced and collected during the evaluation."""
+    version, dataset = await read_version_and_dataset(connection, model, selector, name)
+    deadline = math.inf
     while True:
         workers = await connection.list_workers()
         try:
@@ -28,13 +41,14 @@ async def evaluate_version(
             break
         except MissingBlobError as error:
             # These reads raise the error of a version or dataset that no longer exists.
-            await connection.send_read(GetVersion(version.model, str(version.version)))
-            previous, dataset = dataset, await connection.send_read(GetDataset(name))
-            if dataset.partitions == previous.partitions:
+            previous = version.version, dataset.partitions
+            version, dataset = await read_version_and_dataset(connection, model, selector, name)
+            if (version.version, dataset.partitions) == previous:
                 raise
             if get_loop_time() >= deadline:
-                message = f"dataset {name!r} changed during each evaluation; run it again"
+                message = f"model {model!r} or dataset {name!r} changed during each evaluation"
                 raise RetryTimeoutError(message) from error
             deadline = min(deadline, get_loop_time() + connection.retry_timeout)
     validate_calibration_bins(result.metadata.objective.loss, calibration_bins)
-    return report_metrics(result.metadata, result.sums, calibration_bins)
+    metrics = report_metrics(result.metadata, result.sums, calibration_bins)
+    return {"version": version.version, **metrics}
