@@ -13,9 +13,8 @@ restarted server again, so a leader confirms its term between its listings and i
 
 **Other late requests.**
 
-- A resumed leader could release the disk of a server whose drain had ended, so that it might start with an empty one. It now confirms
-  its term first. A pause between that read and the write leaves a window until the next maintenance step of the current leader, which
-  revokes such releases.
+- A resumed leader could release the disk of a server whose drain had ended, so that it might start with an empty one. That write is now
+  [conditional](bug-late-release-admits-an-empty-disk.md).
 - Deletions of unreferenced blobs are conditional on stamps, and now on the scan id too. Copies only add replicas.
 - Roots are swapped conditionally. Attempts and loads carry ordered ids, and can only release memory.
 

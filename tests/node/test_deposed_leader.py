@@ -6,9 +6,10 @@ import contextlib
 import pytest
 
 from dualgap.concurrency import start_shared_task
-from dualgap.coordinator import node_registry
+from dualgap.coordinator import disk_releases
 from dualgap.coordinator.operations import Operations
 from dualgap.errors import UnavailableError
+from dualgap.node.disk_registration import DRAINED
 from dualgap.protocol import api
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.maintenance import _MaintenancePass
@@ -21,6 +22,8 @@ from tests.node.test_commit_durability import (
     stage_partition,
 )
 from tests.node.test_replication_status import kill_server, wait_for_repair
+from tests.node.test_restored_history import Operator, erase_disks
+from tests.simulation.metadata import MetadataClient
 from tests.simulation.replicas import get_index_entries
 from tests.simulation.runner import wait_until
 
@@ -117,7 +120,7 @@ def test_late_scan_of_a_restarted_server_deletes_no_surplus(simulation, monkeypa
 
 
 def test_resumed_leader_does_not_release_the_disk_of_an_undrained_server(simulation, monkeypatch):
-    archive_jobs, release_disks = Operations.archive_jobs, node_registry.release_drained_disks
+    archive_jobs, release_disks = Operations.archive_jobs, disk_releases.release_drained_disks
     drained_ids, paused_loops, late_ids = [], [], set()
 
     async def pause_before_release(operations):
@@ -125,10 +128,10 @@ def test_resumed_leader_does_not_release_the_disk_of_an_undrained_server(simulat
             await pause_process(paused_loops)
         await archive_jobs(operations)
 
-    async def record_release(metadata, node_ids, are_blobs_moved):
+    async def record_release(metadata, node_ids, confirm_drained_ids):
         if asyncio.get_running_loop() in paused_loops:
             late_ids.update(node_ids)
-        await release_disks(metadata, node_ids, are_blobs_moved)
+        await release_disks(metadata, node_ids, confirm_drained_ids)
 
     async def resume_after_undrain():
         await drain_server(simulation, simulation.cluster.machines["server-0"])
@@ -140,5 +143,34 @@ def test_resumed_leader_does_not_release_the_disk_of_an_undrained_server(simulat
         assert not late_ids
 
     monkeypatch.setattr(Operations, "archive_jobs", pause_before_release)
-    monkeypatch.setattr(node_registry, "release_drained_disks", record_release)
+    monkeypatch.setattr(disk_releases, "release_drained_disks", record_release)
     run_steps(simulation, resume_after_undrain)
+
+
+@pytest.mark.parametrize("restarts_leader", [False, True])
+def test_late_release_does_not_admit_an_empty_disk_after_an_undrain(monkeypatch, restarts_leader):
+    operator, call_server, late_writes = Operator(1, 2), MetadataClient._call_server, []
+    server, coordinators = operator.servers[1], operator.cluster.list_machines("coordinator")
+
+    async def withhold_release(client, name, operation, *arguments):
+        if arguments[-1:] == (DRAINED,):
+            late_writes.append(lambda: operation(*arguments))
+            raise UnavailableError("the write timed out")
+        return await call_server(client, name, operation, *arguments)
+
+    async def release_after_undrain():
+        await operator.start_machines(operator.machines)
+        await operator.send_request(api.DrainNode(server.node_id))
+        await wait_until(lambda: late_writes)
+        await operator.stop_machines(coordinators * restarts_leader)
+        await operator.start_machines(coordinators * restarts_leader)
+        await operator.send_request(api.DrainNode(server.node_id, False))
+        await operator.stop_machines([server, *coordinators])
+        for apply_write in late_writes:
+            apply_write()
+        erase_disks(server)
+        await operator.start_machines([server])
+        assert "mount that disk" in operator.refusals.get(server.node_id, "")
+
+    monkeypatch.setattr(MetadataClient, "_call_server", withhold_release)
+    operator.run_steps(release_after_undrain)

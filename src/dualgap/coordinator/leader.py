@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time
+from dualgap.coordinator.disk_releases import release_disks, require_undrained_disks
 from dualgap.coordinator.file_workers import FileWorkers
 from dualgap.coordinator.garbage_collector import GarbageCollector
 from dualgap.coordinator.job_queue import JobQueue
@@ -141,12 +142,12 @@ class Leader:
             await asyncio.sleep(MAINTENANCE_SECONDS)
             with contextlib.suppress(UnavailableError):
                 await self._operations.run_exclusively(self._operations.archive_jobs)
+                await require_undrained_disks(self._term)
                 if self._membership.drained_nodes:  # A later leader may have ended the drain.
                     await self._term.confirm_leadership()
                 report = self._collector.report
-                await self._term.registry.release_disks(
-                    report is not None and not report.under_replicated_count
-                )
+                if report is not None and not report.under_replicated_count:
+                    await release_disks(self._term)
                 await self._term.registry.expire_nodes(
                     report is not None and not report.missing_count,
                     self._file_workers.has_imported_rows,
@@ -165,7 +166,7 @@ class Leader:
         self._update_server_set()
         report = await self._collector.confirm_report()
         if report is not None and not report.under_replicated_count:
-            await self._term.registry.release_disks(are_blobs_moved=True)
+            await release_disks(self._term)
         members = self._term.registry.list_known_nodes()
         jobs = self._jobs.list_active_jobs()
         return api.ClusterStatus(

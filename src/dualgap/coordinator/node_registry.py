@@ -7,7 +7,6 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.node.disk_registration import release_drained_disks
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol.api import Role
 from dualgap.protocol.heartbeats import NodeIdentity
@@ -99,14 +98,6 @@ class NodeRegistry:
                 if role == "worker":
                     self.expired_workers.add(node_id)
                 logger.info("node_expired node=%s", node_id)
-
-    async def release_disks(self, are_blobs_moved: bool) -> None:
-        """Without replicas, let drained servers return with an empty disk if are_blobs_moved."""
-        if self._metadata.replica_count == 1:
-            nodes = self.list_known_nodes()  # An expired node may have been a server.
-            other_ids = {key for key, node in nodes.items() if node.identity.role != "server"}
-            drained_ids = set(self._membership.drained_nodes) - other_ids
-            await release_drained_disks(self._metadata, drained_ids, are_blobs_moved)
 
     def _is_expired(self, node_id: str) -> bool:
         membership = self._membership

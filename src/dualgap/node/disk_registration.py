@@ -7,8 +7,9 @@ in the metadata store. An empty disk lacks the stored id, and so does a copy onc
 
 import contextlib
 import logging
+from collections.abc import Awaitable, Callable, Collection
 
-from dualgap.concurrency import run_disk_operation
+from dualgap.concurrency import get_loop_time, run_disk_operation
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_copies import recover_root_copy
 from dualgap.consensus.root_record import NO_BALLOT, PeekMark
@@ -28,13 +29,18 @@ logger = logging.getLogger(__name__)
 
 DISK_FILE_PREFIX = "disk-"
 DISK_KEY_PREFIX = "disks/"
-# A key with this prefix lets a server start once with any disk.
+# A key with this prefix lets a server start once with any disk if its value is DRAINED or LOST.
 RELEASE_KEY_PREFIX = "released-disks/"
 DRAINED, LOST = b"drained", b"lost"
 
 
 async def _is_disk_required(metadata: MetadataStore, node_id: str) -> bool:
-    return await metadata.read_value(RELEASE_KEY_PREFIX + node_id) is None
+    return await metadata.read_value(RELEASE_KEY_PREFIX + node_id) not in (DRAINED, LOST)
+
+
+async def revoke_release(metadata: MetadataStore, node_id: str, nonce: str) -> None:
+    """nonce must be new, so that a delayed swap in release_drained_disks fails."""
+    await metadata.put_value(RELEASE_KEY_PREFIX + node_id, f"required {nonce}".encode())
 
 
 async def release_lost_disk(
@@ -54,24 +60,30 @@ async def release_lost_disk(
     await metadata.put_value(RELEASE_KEY_PREFIX + node_id, LOST)
 
 
-async def revoke_loss_declaration(metadata: MetadataStore, node_id: str) -> None:
+async def revoke_loss_declaration(context: NodeContext) -> None:
     """Require the disk of a running server again, which was silent when it was declared lost."""
-    key = RELEASE_KEY_PREFIX + node_id
+    metadata, key = context.metadata, RELEASE_KEY_PREFIX + context.node_id
     if metadata.replica_count == 1 and await metadata.read_value(key) == LOST:
-        await metadata.delete_value(key)
+        await revoke_release(metadata, context.node_id, f"{context.incarnation} {get_loop_time()}")
 
 
 async def release_drained_disks(
-    metadata: MetadataStore, drained_ids: set[str], are_blobs_moved: bool
+    metadata: MetadataStore,
+    node_ids: set[str],
+    confirm_drained_ids: Callable[[], Awaitable[Collection[str]]],
 ) -> None:
-    """Release the disks of drained_ids if are_blobs_moved, and require those of others again."""
-    keys = {RELEASE_KEY_PREFIX + node_id for node_id in drained_ids}
-    releases = await metadata.list_values(RELEASE_KEY_PREFIX)
-    for key, cause in releases.items():
-        if cause == DRAINED and key not in keys:
-            await metadata.delete_value(key)
-    for key in sorted(keys - releases.keys()) if are_blobs_moved else ():
-        await metadata.put_value(key, DRAINED)
+    """Release each disk of node_ids, unless its drain ends before the write takes effect."""
+    for node_id in sorted(node_ids):
+        key = RELEASE_KEY_PREFIX + node_id
+        value = await metadata.read_value(key)
+        if value not in (DRAINED, LOST) and node_id in await confirm_drained_ids():
+            await metadata.swap_value(key, value, DRAINED)
+
+
+async def list_released_ids(metadata: MetadataStore) -> set[str]:
+    """Return the servers whose disks a drain has released."""
+    values = await metadata.list_values(RELEASE_KEY_PREFIX)
+    return {key.removeprefix(RELEASE_KEY_PREFIX) for key in values if values[key] == DRAINED}
 
 
 def _create_disk_error(node_id: str) -> ConflictError:
@@ -173,5 +185,5 @@ async def register_disk(context: NodeContext, disk: Disk, has_mark: bool) -> lis
     if result != new_name.encode():
         raise UnavailableError(f"another process is starting as node {node_id}")
     if not is_required:
-        await metadata.delete_value(RELEASE_KEY_PREFIX + node_id)
+        await revoke_release(metadata, node_id, context.incarnation)
     return sorted(names - {new_name})

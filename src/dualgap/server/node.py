@@ -100,7 +100,7 @@ class Server:
             await asyncio.sleep(REGISTRATION_SECONDS)
             with contextlib.suppress(UnavailableError):
                 await self._witness_service.verify_history()
-                await revoke_loss_declaration(self._context.metadata, self._context.node_id)
+                await revoke_loss_declaration(self._context)
 
     async def _verify_disks(self) -> None:
         """Without replicas, raise ConflictError unless the disks and the store belong together."""

@@ -1,0 +1,36 @@
+"""Without replicas, lets a server return with an empty disk only while it is drained."""
+
+from dualgap.coordinator.term import Term
+from dualgap.node.disk_registration import list_released_ids, release_drained_disks, revoke_release
+
+
+async def release_disks(term: Term) -> None:
+    """The blobs of all drained servers must have moved."""
+
+    async def confirm_drained_ids() -> tuple[str, ...]:
+        await term.confirm_leadership()
+        return term.writer.root.drained_nodes
+
+    node_ids = _select_servers_with_disk_ids(term, set(term.membership.drained_nodes))
+    await release_drained_disks(term.context.metadata, node_ids, confirm_drained_ids)
+
+
+async def require_disk(term: Term, node_id: str) -> None:
+    """Revoke the release of node_id, including one that a leader is about to write."""
+    if _select_servers_with_disk_ids(term, {node_id}):
+        await revoke_release(term.context.metadata, node_id, str(term.create_id()))
+
+
+async def require_undrained_disks(term: Term) -> None:
+    """Complete the requests that ended a drain, but failed after their commit."""
+    if term.context.metadata.replica_count == 1:
+        released_ids = await list_released_ids(term.context.metadata)
+        for node_id in sorted(released_ids.difference(term.writer.root.drained_nodes)):
+            await revoke_release(term.context.metadata, node_id, str(term.create_id()))
+
+
+def _select_servers_with_disk_ids(term: Term, node_ids: set[str]) -> set[str]:
+    if term.context.metadata.replica_count > 1:
+        return set()
+    nodes = term.registry.list_known_nodes()  # An expired node may have been a server.
+    return node_ids - {key for key, node in nodes.items() if node.identity.role != "server"}
