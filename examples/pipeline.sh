@@ -5,7 +5,7 @@
 #
 # WINDOW and HOLDOUT are files or directories of write_logs.py, as paths or s3:// URIs.
 # Repeating a run with the same RUN_ID and files repeats none of its effects.
-# Runs are ordered by the submission of their jobs, so one that failed earlier counts as new.
+# Use one directory for every BACKUP_FILE: its bids-runs.txt records the order of the runs.
 set -euo pipefail
 
 run_id=$1 window=$2 holdout=$3 backup_file=$4
@@ -15,7 +15,11 @@ columns=(
   --offset-column position_bias --cross site,device --cross advertiser,country
 )
 
-later_job=$("${run_state[@]}" later-job "bids-$run_id" bids)
+# This precedes every request, because a run can fail before the cluster has a record of it.
+run_log=$(dirname "$backup_file")/bids-runs.txt
+echo "bids-$run_id" >>"$run_log"
+
+later_job=$("${run_state[@]}" later-job "bids-$run_id" bids "$run_log")
 if [[ -n $later_job ]]; then
   echo "run $run_id is superseded by the released job $later_job; a new RUN_ID trains again" >&2
   exit 0

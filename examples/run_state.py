@@ -4,7 +4,9 @@ Usage: DUALGAP_CLUSTER=URL run_state.py QUERY ARGUMENT...
 
 job-id RUN DATASET...    RUN, or RUN+2 and so on once the rows have changed or the job has failed
 release JOB_ID MODEL     The retained version of MODEL that the job has trained, if any
-later-job RUN MODEL      A job that began after RUN and has been released as MODEL, if any
+later-job RUN MODEL LOG  A job of a later run that has been released as MODEL, if any
+
+Each attempt appends its RUN to the file LOG. A run is later if its first line or job is.
 """
 
 import itertools
@@ -12,6 +14,7 @@ import os
 import re
 import sys
 from collections.abc import Callable
+from pathlib import Path
 
 from dualgap import Client
 from dualgap.protocol.records import Dataset, Job
@@ -58,12 +61,15 @@ def find_release(client: Client, job_id: str, model: str) -> str:
     return str(list_releases(client, model).get(job_id, ""))
 
 
-def find_later_job(client: Client, run: str, model: str) -> str:
+def find_later_job(client: Client, run: str, model: str, log_path: str) -> str:
+    runs = Path(log_path).read_text().splitlines()
     job_ids = [job.options.job_id for job in client.list_jobs()]
     releases = list_releases(client, model)
     # A released job that is no longer listed is older than all listed ones.
     job_ids = [job_id for job_id in releases if job_id not in job_ids] + job_ids
     later_ids = job_ids[job_ids.index(run) + 1 :] if run in job_ids else []
+    later_runs = set(runs) - set(runs[: runs.index(run) + 1])
+    later_ids += [key for key in releases if later_runs & {key, re.sub(r"\+\d+$", "", key)}]
     released_ids = (job_id for job_id in later_ids if job_id in releases)
     return next((job_id for job_id in released_ids if not job_id.startswith(f"{run}+")), "")
 

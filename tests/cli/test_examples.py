@@ -85,8 +85,14 @@ def test_pipeline_releases_its_best_candidate_once(
     remove_last_row(holdout)
     run_program(EXAMPLES / "pipeline.sh", "first", window, holdout, backup)
     assert shared_client.get_version("bids").job != released.job
+    absent_path = tmp_path / "absent"
+    run_program(EXAMPLES / "pipeline.sh", "failed", absent_path, holdout, backup, exit_status=2)
     run_program(EXAMPLES / "pipeline.sh", "second", window, holdout, backup)
     expected = shared_client.list_versions("bids")
+    for run_id in ("first", "failed"):
+        run_program(EXAMPLES / "pipeline.sh", run_id, window, holdout, backup)
+    assert shared_client.list_versions("bids") == expected
+    (tmp_path / "bids-runs.txt").unlink()
     run_program(EXAMPLES / "pipeline.sh", "first", window, holdout, backup)
     assert shared_client.list_versions("bids") == expected and expected[-1].job == "bids-second"
 
