@@ -9,7 +9,7 @@
 **Fix.** Before that dataset is committed, its partitions are compared with those of related names in the job's datasets. A common prefix
 is refused. The error names the remedy, an import, which supersedes the shorter partition.
 
-**Limit.** Two stored datasets are not compared: a job on both counts only their equal partitions once.
+[Two stored datasets](bug-datasets-of-a-job-overlap.md) had the same fault.
 
 **Test.** `tests/client/test_overlapping_files.py`.
 

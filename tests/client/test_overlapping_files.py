@@ -5,7 +5,9 @@ import pytest
 from dualgap import create_job_options
 from dualgap.errors import InvalidInputError
 from tests.client.test_grown_files import write_lines
+from tests.client.test_known_limits import mark_open_bug
 from tests.client.worker_disks import write_rows
+from tests.coordinator.helpers import send_request
 
 
 @pytest.fixture
@@ -35,3 +37,28 @@ def test_other_version_of_a_stored_file_is_refused(
 def test_equal_and_unrelated_files_are_accepted(count_trained_rows, tmp_path):
     assert count_trained_rows(write_lines(tmp_path / "log.gz", 600)) == 600
     assert count_trained_rows(write_rows(tmp_path / "log", 700)) == 1300
+
+
+def test_datasets_with_two_versions_of_a_log_are_refused(shared_client, tmp_path, unique_name):
+    datasets = [unique_name, f"{unique_name}-grown"]
+    for name in datasets:
+        shared_client.import_files(name, write_lines(tmp_path / "log", 600))
+    expected = shared_client.train_model(unique_name, datasets, job_id=unique_name)
+    shared_client.import_files(datasets[1], write_lines(tmp_path / "log", 900))
+    for files in (), write_rows(tmp_path / "other", 5):
+        with pytest.raises(InvalidInputError, match="would count twice; delete the shorter"):
+            shared_client.submit_job(create_job_options(unique_name, datasets), files)
+    assert shared_client.train_model(unique_name, datasets, job_id=unique_name) == expected
+
+
+@mark_open_bug("datasets-of-a-job-overlap")
+def test_http_job_does_not_count_two_versions_of_a_log(
+    shared_cluster, shared_client, tmp_path, unique_name
+):
+    row_counts = {unique_name: 600, f"{unique_name}-grown": 900}
+    for name, row_count in row_counts.items():
+        shared_client.import_files(name, write_lines(tmp_path / "log", row_count))
+    body = {"id": unique_name, "model": unique_name, "dataset": list(row_counts), "l2": 1.0}
+    if send_request("POST", f"{shared_cluster.url}/v1/jobs", body).status < 400:
+        shared_client.wait_for_job(unique_name)
+        assert shared_client.download_model(unique_name).metadata.row_count == 900
