@@ -31,3 +31,4 @@ mark exits. A starting server takes the last commit as its mark, so that every c
 This costs one more SQLite read and write per commit. Carrying the revisions in the next record would be free, but would miss the last commit.
 A server whose mark files are deleted or corrupt is not checked. Nor can its mark reveal blobs that it stored just before it failed to store the
 mark, or a copy whose packs are older than its marks. Such losses appear as `missing_blobs`.
+`test_server_without_replicas_refuses_outdated_packs` is expected to fail. No fix was tried.

@@ -20,4 +20,5 @@ several old witness disks, which only a minority's marks could repair, now needs
 
 **What remains.** A restore that omits most witnesses equals a rollback with old disks on a minority, which must be repaired.
 `test_restore_that_omits_a_majority_of_witnesses_is_not_undone` is expected to fail. The omitted mark also proves nothing about peers that the
-discarded history had replaced as witnesses; the cluster then follows it if their successors run.
+discarded history had replaced as witnesses; the cluster then follows it if their successors run
+(`test_restore_that_omits_a_witness_with_running_successors_is_not_undone`, expected to fail).

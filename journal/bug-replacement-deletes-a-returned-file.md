@@ -8,7 +8,8 @@ deleted its partition, which the dataset has in both serial orders.
 **Cause.** The client listed again only before deleting a partition that was newer than its listing.
 
 **Fix.** It lists again before every deletion, and starts over if a changed file has the content or the missing name of a deleted
-partition. A file that returns with both another name and other bytes is not recognized.
+partition. A file that returns with both another name and other bytes is not recognized:
+`test_replacement_keeps_a_file_that_returns_compressed_under_another_name` is expected to fail.
 
 **Test.** `test_replacement_keeps_a_returned_file_that_a_concurrent_import_skipped` in `tests/client/test_concurrent_changes.py`.
 

@@ -24,8 +24,7 @@ file, a file on nine workers, or a dataset of release 0.1.0.
 **Rejected.** A marker with a counter: after a revert, later imports raise the counter past the recorded values. A newer unmodified file
 as proof on a read-only disk: renaming a directory does not alter its files' change times, so it is one more inference.
 
-**Limits.** A file that is moved to another disk and lost there before any import has listed it was, to every observer, removed. A file
-that is cut to some of its rows is an overwritten one.
+**Limits.** See [bug-damage-resembles-a-removal.md](bug-damage-resembles-a-removal.md).
 
 **Tests.** `tests/client/test_worker_volumes.py` has the triggers. `tests/client/test_random_replacements.py` runs seeded sequences of
 writes, removals, moves, rotations, copies, truncations, disk losses, reverts and concurrent imports on three workers, against a model of

@@ -18,3 +18,4 @@ were found by repeating every command after a lost reply.
 
 **What remains.** A retry is a new process, and nothing tells it from a new command with the same arguments. It deletes what
 someone imported under that name in between, and without `--job-id` it trains again if the first job has ended.
+`test_retried_deletion_keeps_a_later_import` and `test_retried_training_attaches_to_its_ended_job` are expected to fail.

@@ -14,6 +14,8 @@ categories that have weights, and the stored delimiter. All but the last also ap
 **Rejected.** Always applying the stored delimiter would stop a model of CSV files from scoring TSV files.
 
 **Limit.** If both splits have the right column count and no number or weight decides, a model of an earlier release still prefers the semicolon.
+A model of semicolon files can have the same bytes, and a refusal would stop its correct scoring.
+`test_model_without_a_stored_delimiter_does_not_split_cells_at_semicolons` is expected to fail.
 
 **Test.** `tests/data/test_stored_delimiters.py`.
 

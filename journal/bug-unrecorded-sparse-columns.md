@@ -27,3 +27,4 @@ old files are parsed in the client. `ColumnChoice` has two more optional fields.
 
 **Limit.** Stated columns are trusted. With more than 8 numeric columns, a known file is compared with only the 64 choices
 that are most similar to them.
+`test_file_with_many_numeric_columns_does_not_count_twice` is expected to fail.

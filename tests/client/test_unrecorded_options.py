@@ -1,5 +1,6 @@
 """Imports into datasets of release 0.2.0, which stored only some of their read options."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -16,6 +17,7 @@ from dualgap.protocol.api import AddPartitions
 from tests.client.test_stored_specification import SPARSE_COLUMNS
 from tests.data.comparison import write_file
 from tests.data.test_directories import VECTOR_TYPE
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 WEIGHTED = ReadOptions(weight_column="weight")
 
@@ -139,3 +141,17 @@ def test_omitted_feature_count_does_not_keep_a_partial_file(
     assert shared_client.import_files(unique_name, malformed, options).skipped
     with pytest.raises(InvalidInputError, match="without 1 rows that exceeded --features 2"):
         shared_client.import_files(unique_name, partial, options)
+
+
+@mark_known_issue("unrecorded-sparse-columns")
+def test_file_with_many_numeric_columns_does_not_count_twice(
+    shared_client, tmp_path, unique_name, import_like_second_release
+):
+    columns = {f"c{index}": [1.0, 2.0, index + 3.0] for index in range(12)}
+    pq.write_table(pa.table({"indices": [[1]] * 3, **columns}), path := tmp_path / "rows.parquet")
+    import_like_second_release(path, ReadOptions(label_column="c11", weight_column="c10"))
+    other_options = ReadOptions(label_column="c0", weight_column="c1")
+    with suppress(InvalidInputError):
+        if shared_client.import_files(unique_name, path, other_options).added:
+            assert len(shared_client.get_dataset(unique_name).partitions) == 2
+            raise KnownIssueError("the file has two partitions")

@@ -9,6 +9,7 @@ from benchmarks.simulation import create_job
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective
 from dualgap.solver.dense.lattice import find_integer_combination
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 WIDE_ROWS = [
     {1: 1.04, 2: 0.02, 3: 0.67, 6: -0.14, 9: -0.76, 12: -0.12, 18: -1.33},
@@ -69,14 +70,15 @@ def test_squared_loss_certifies_with_many_timestamps_in_nanoseconds(
 
 @pytest.mark.parametrize(
     "sparse_count",
-    [0, pytest.param(500, marks=pytest.mark.xfail(strict=True, reason="tolerances are too small"))],
+    [0, pytest.param(500, marks=mark_known_issue("dual-grid-too-coarse"))],
 )
 def test_lasso_certifies_with_100_columns_of_very_large_values(sparse_count):
     generator = np.random.default_rng(0)
     factors = generator.random((4000, 100))
     labels = factors @ generator.normal(0, 0.3, 100) + generator.normal(size=4000)
     matrix = np.c_[(1e12 * factors).round(), generator.random((4000, sparse_count)) < 0.01]
-    assert count_job_rounds(create_rows(matrix, labels), "squared", "l1") <= 60
+    if count_job_rounds(create_rows(matrix, labels), "squared", "l1") > 60:
+        raise KnownIssueError("the job did not certify within 60 rounds")
 
 
 @pytest.mark.parametrize("worker_count", [1, 16])

@@ -10,6 +10,7 @@ from benchmarks.simulation import count_rounds, create_job
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective
 from dualgap.solver.dense.algebra import compute_factor, solve_proximal_problem
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 MAX_ROUND_COUNT = 1500
 
@@ -60,18 +61,20 @@ def test_large_columns_outside_the_dense_block_certify(loss, penalty, scale):
     assert_certified(generate_short_rows(20_000, 1000, scale), loss, penalty)
 
 
-@pytest.mark.xfail(strict=True, reason="hinge loss with only L1 can stall on large values")
+@mark_known_issue("hinge-loss-with-sentinels")
 def test_hinge_loss_with_only_l1_certifies_with_a_sentinel_in_one_class():
     case = Case("999999999 in one class", "hinge", "l1", False, False, 1, True)
     for seed in range(24, 44):
-        assert (
-            hard_inputs.count_rounds(case._replace(seed=seed), MAX_ROUND_COUNT) <= MAX_ROUND_COUNT
-        )
+        if hard_inputs.count_rounds(case._replace(seed=seed), MAX_ROUND_COUNT) > MAX_ROUND_COUNT:
+            raise KnownIssueError(f"the job with seed={seed} did not certify")
 
 
-@pytest.mark.xfail(strict=True, reason="no REPAIR step covers the columns outside the dense block")
+@mark_known_issue("many-large-columns")
 def test_short_rows_with_600_columns_of_timestamps_certify():
-    assert_certified(generate_short_rows(4000, 600, 1e9, 1.7e12), "squared", "l1")
+    rows = generate_short_rows(4000, 600, 1e9, 1.7e12)
+    job = create_job([rows], create_objective(rows, "squared", "l1"), 4)
+    if count_verified_rounds(job, rows, False, MAX_ROUND_COUNT) > MAX_ROUND_COUNT:
+        raise KnownIssueError("no REPAIR step covers the columns outside the dense block")
 
 
 def generate_count_rows(seed, index):

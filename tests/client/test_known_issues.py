@@ -1,0 +1,97 @@
+"""Open bugs of clients. Each test names its file in journal/."""
+
+import gzip
+import shutil
+import signal
+import subprocess
+
+import pytest
+from msgspec import UNSET, structs
+
+from dualgap import Client
+from dualgap.errors import DiskFullError
+from dualgap.protocol import api
+from tests.client.problems import create_problem
+from tests.client.test_concurrent_changes import fail_request, run_before
+from tests.client.test_forked_processes import run_program
+from tests.client.worker_disks import format_rows, write_rows
+from tests.data.comparison import create_model
+from tests.data.test_row_accounting import create_table_model, predict_content
+from tests.known_issues import KnownIssueError, mark_known_issue
+
+DAEMON_PROGRAM = """
+import resource
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+reader = ModelReader(*sys.argv[1:], poll_seconds=None)
+continue_in_child(os.fork)
+reader.refresh_model()
+os.closerange(3, 1024)
+signal.signal(signal.SIGUSR1, lambda *_: None)
+for thread in threading.enumerate():  # Interrupt the event loop's wait, as its next timer would.
+    signal.pthread_kill(thread.ident, signal.SIGUSR1)
+reader.refresh_model()
+"""
+
+
+@mark_known_issue("closed-descriptors-abort-a-child")
+def test_forked_child_may_close_its_descriptors(shared_cluster, shared_client, unique_name):
+    shared_client.import_matrix(unique_name, *create_problem())
+    shared_client.train_model(unique_name, unique_name)
+    try:
+        run_program(DAEMON_PROGRAM, shared_cluster.url, unique_name)
+    except subprocess.CalledProcessError as error:
+        assert error.returncode == signal.SIGABRT
+        raise KnownIssueError("the child aborted") from error
+
+
+@mark_known_issue("scoring-forgets-the-delimiter")
+def test_model_without_a_stored_delimiter_does_not_split_cells_at_semicolons(tmp_path):
+    path, content = tmp_path / "rows.csv", "a,x; y\n"
+    model = create_table_model(path, "1,a,x\n0,b,y\n")
+    expected = predict_content(path, content, model, is_label_absent=True)
+    specification = structs.replace(model.metadata.specification, delimiter=UNSET)
+    model = create_model(model.weights, specification=specification)
+    assert predict_content(path, content, model, is_label_absent=True, delimiter=",") == expected
+    if predict_content(path, content, model, is_label_absent=True) != expected:
+        raise KnownIssueError("the row was split at its semicolon")
+
+
+@mark_known_issue("retry-repeats-or-denies-a-change")
+def test_retried_deletion_keeps_a_later_import(shared_cluster, shared_client, unique_name):
+    shared_client.import_matrix(unique_name, *create_problem())
+    with fail_request(api.DeleteDataset, is_applied=True), pytest.raises(DiskFullError):
+        shared_client.delete_dataset(unique_name)
+    with Client(shared_cluster.urls) as other_client:
+        other_client.import_matrix(unique_name, *create_problem())
+    shared_client.delete_dataset(unique_name)
+    if unique_name not in shared_client.list_datasets():
+        raise KnownIssueError("the retry deleted the new dataset")
+
+
+@mark_known_issue("damage-resembles-a-removal")
+def test_file_that_is_moved_to_a_disk_that_reverts_keeps_its_partition(disks):
+    """Disk b reverts to a snapshot from between the import and the move."""
+    paths = [write_rows(disks / f"a/logs/hour-{hour}", hour) for hour in (1, 2)]
+    assert disks.import_files() == [1, 2]
+    shutil.move(paths[0], disks / "b/logs/hour-1").unlink()
+    if (row_counts := disks.import_files()) == [2]:
+        raise KnownIssueError("the partition of hour-1 was deleted")
+    assert row_counts == [1, 2]
+
+
+@mark_known_issue("replacement-deletes-a-returned-file")
+def test_replacement_keeps_a_file_that_returns_compressed_under_another_name(
+    shared_client, tmp_path, unique_name
+):
+    def import_returned_file():
+        (path := tmp_path / "returned.gz").write_bytes(gzip.compress(format_rows(200)))
+        assert shared_client.import_files(unique_name, path).skipped
+
+    paths = [write_rows(tmp_path / f"part-{count}", count) for count in (200, 300)]
+    shared_client.import_files(unique_name, tmp_path)
+    paths[0].unlink()
+    with run_before(api.AddPartitions, import_returned_file):
+        shared_client.import_files(unique_name, tmp_path, replace=True)
+    assert (tmp_path / "returned.gz").exists()
+    if len(shared_client.get_dataset(unique_name).partitions) == 1:
+        raise KnownIssueError("the rows of returned.gz were deleted")

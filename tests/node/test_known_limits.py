@@ -1,0 +1,134 @@
+"""Open bugs of recovery and availability, in the simulator."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from dualgap.concurrency import get_loop_time
+from dualgap.consensus.lease import LeaderLease
+from dualgap.consensus.mark_file import SLOT_NAMES
+from dualgap.errors import UnavailableError
+from dualgap.protocol import api
+from tests.known_issues import KnownIssueError, mark_known_issue
+from tests.node.test_failing_workers import run_job
+from tests.node.test_history_branches import BranchOperator
+from tests.node.test_restored_history import Operator, copy_disks, restore_disks
+from tests.simulation.cluster import Machine
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Scenario
+from tests.storage.fakes import MemoryStore, measure_duration, use_virtual_time
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+@mark_known_issue("empty-sqlite-server-takes-the-root")
+@pytest.mark.parametrize("marks", ["deleted", "corrupt", "current"])
+def test_server_without_replicas_refuses_outdated_packs(marks):
+    operator = Operator(1, 1)
+    (server,) = operator.servers
+
+    async def start_with_copy():
+        await operator.start_machines(operator.machines)
+        backup, mark_disk = copy_disks([server]), server.disks[1]
+        await operator.commit_drains(True)
+        await operator.stop_machines([server])
+        if marks == "current":
+            del backup[mark_disk]
+        restore_disks(backup)
+        for name in set(SLOT_NAMES).intersection(mark_disk.list_files()):
+            if marks == "deleted":
+                mark_disk.delete_file(name)
+            elif marks == "corrupt":
+                mark_disk.corrupt_byte(name, 0)
+        await operator.start_machines([server])
+        if not operator.refusals:
+            raise KnownIssueError("the server runs without the blobs of the last commit")
+
+    operator.run_steps(start_with_copy)
+
+
+async def require_drained_worker(operator):
+    with contextlib.suppress(UnavailableError):
+        if not await operator.is_worker_drained():
+            raise KnownIssueError("the cluster serves a history without the drain of worker-0")
+
+
+@mark_known_issue("sqlite-store-behind-its-servers")
+def test_store_is_not_served_without_the_commits_that_only_an_added_server_has():
+    operator = Operator(1, 1)
+    store, added = operator.cluster.metadata, [Machine(operator.cluster, "server", 1)]
+
+    async def start_with_old_store():
+        await operator.start_machines(operator.machines)
+        old_revisions = store.revisions[-1:]
+        await operator.stop_machines(operator.servers)
+        await operator.start_machines(added)
+        await operator.commit_drains(True)
+        await operator.stop_machines(operator.machines + added)
+        store.revisions = old_revisions
+        await operator.start_machines(operator.machines + added)
+        await require_drained_worker(operator)
+
+    operator.run_steps(start_with_old_store)
+
+
+@mark_known_issue("omitted-witness-undoes-a-restore")
+def test_restore_that_omits_a_witness_with_running_successors_is_not_undone():
+    operator = BranchOperator()
+    successors, restored = operator.create_servers([3, 4]), operator.servers[1:]
+
+    async def restore_backup():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True)
+        await operator.stop_machines(operator.machines)
+        backup, revisions = copy_disks(restored), operator.cluster.metadata.revisions[-1:]
+        await operator.start_machines(operator.machines + successors)
+        await operator.drain_servers(restored)
+        await operator.commit_drains(False)
+        await operator.replace_store(revisions, operator.servers + successors)
+        restore_disks(backup)
+        await operator.start_machines(operator.machines + successors)
+        await require_drained_worker(operator)
+
+    operator.run_steps(restore_backup)
+
+
+@mark_known_issue("slow-failover-after-short-terms")
+@use_virtual_time
+async def test_leader_is_replaced_within_two_seconds_after_short_terms():
+    store, durations = MemoryStore(3), []
+    leader, follower = LeaderLease(store, "a"), LeaderLease(store, "b")
+    await leader.acquire_lease()
+    for _ in range(14):
+        durations.append(await measure_duration(follower.acquire_lease()))
+        await leader.hold_lease()
+        leader, follower = follower, leader
+    assert max(durations[:4]) < 2 and max(durations) < 27
+    if max(durations) > 2:
+        raise KnownIssueError(f"failovers took {durations} s")
+
+
+@mark_known_issue("partly-connected-server-delays-a-job")
+@pytest.mark.parametrize("unreachable_role", ["server", "worker"])
+def test_job_starts_promptly_with_a_partly_connected_server(unreachable_role):
+    simulation = Simulation(Scenario(0, server_count=5, activities=(), read_seconds=50.0))
+    states, rules, durations = simulation.history.states, simulation.cluster.bus.rules, []
+
+    def delay_messages(source, target, name):
+        peers = {source, target} - {"server-0"}
+        return 1000 * (source != target and len(peers) == 1 and unreachable_role in peers.pop())
+
+    async def start_job():
+        await wait_until(lambda: states[-1].datasets)
+        await simulation.client.send_request(api.GetStatus())
+        rules.append(delay_messages)
+        start_time, job = get_loop_time(), asyncio.create_task(run_job(simulation, "job", gap=0.01))
+        await wait_until(lambda: states[-1].jobs and states[-1].jobs[-1].round_count)
+        durations.append(get_loop_time() - start_time)
+        await asyncio.wait_for(job, 80.0)
+        rules.clear()
+
+    simulation.run_scenario(start_job)
+    if durations[0] > 5:
+        raise KnownIssueError(f"the first round took {durations[0]} s")
