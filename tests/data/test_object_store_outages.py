@@ -15,13 +15,13 @@ from dualgap.transport.tls import load_tls
 from tests.cli.test_object_store_access import run_endpoint
 
 
-def create_file_system(scheme, address, protocol):
+def create_file_system(scheme, address, protocol, retry_seconds=0.1):
     if scheme == "gs":
         return fs.GcsFileSystem(
             anonymous=True,
             scheme=protocol,
             endpoint_override=address,
-            retry_time_limit=timedelta(seconds=0.1),
+            retry_time_limit=timedelta(seconds=retry_seconds),
         )
     return fs.AzureFileSystem(
         "account",

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import quote, unquote, urlsplit
 
 from dualgap.data.caching import cache_property
-from dualgap.errors import InvalidInputError
+from dualgap.errors import InvalidInputError, UnavailableError
 
 Item = TypeVar("Item")
 
@@ -21,6 +21,8 @@ URI = re.compile(r"([a-z][a-z0-9+.-]*://[^/?]*)([^?]*)(\?.*)?")
 # Each read of a remote file is a request.
 REMOTE_BUFFER_BYTE_COUNT = 2**22
 NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
+# pyarrow sets no errno for these errors of S3 and Azure.
+ACCESS_DENIED = re.compile(r"AWS Error ACCESS_DENIED|Azure Error: \[\w*\] 40[13]")
 
 
 class RemoteStatus(NamedTuple):
@@ -75,16 +77,24 @@ class RemotePath:
 
     def is_also_prefix(self) -> bool:
         """Whether keys exist below this object. Its parent's listing has them as a directory."""
-        if self.listed_info:
+        # An HDFS file has no children, and listing it raises an OSError without errno.
+        if self.listed_info or self._locate()[0].type_name == "hdfs":
             return False
         try:
-            return any(info.path != self._info.path for info in self._list_children())
-        except (FileNotFoundError, NotADirectoryError, PermissionError):
+            # Without allow_not_found, GCS raises such an error too if there are no keys.
+            children = self._list_children(allow_not_found=True)
+        except (FileNotFoundError, NotADirectoryError):
             return False
         except OSError as error:  # Credentials may allow reading an object, but no listing.
-            if "ACCESS_DENIED" not in str(error) or not self._info.size:
+            if not (isinstance(error, PermissionError) or ACCESS_DENIED.search(str(error))):
                 raise
+            if not self._info.size:
+                raise PermissionError(
+                    "the object is empty and may be a directory marker; omit it, or use "
+                    f"credentials that allow listing: {error}"
+                ) from error
             return False
+        return any(info.path != self._info.path for info in children)
 
     def stat(self) -> RemoteStatus:
         if not self.exists():
@@ -110,7 +120,11 @@ class RemotePath:
 
     def open_native(self) -> Any:
         file_system, path = self._locate()
-        return file_system.open_input_file(path)
+        file = file_system.open_input_file(path)
+        if file.closed:  # GCS starts the download here, and discards the error if that fails.
+            file_system.open_input_stream(path, compression=None).close()  # Raises the error.
+            raise UnavailableError(f"{self}: cannot read: the download failed temporarily")
+        return file
 
     @cache_property
     def _info(self) -> Any:
@@ -122,11 +136,11 @@ class RemotePath:
         """Some writers create an empty object with the name of each prefix."""
         return bool(self._info.is_file) and not self._info.size and self.is_also_prefix()
 
-    def _list_children(self) -> list[Any]:
+    def _list_children(self, allow_not_found: bool = False) -> list[Any]:
         from pyarrow.fs import FileSelector
 
         file_system, path = self._locate()
-        return list(file_system.get_file_info(FileSelector(path)))
+        return list(file_system.get_file_info(FileSelector(path, allow_not_found)))
 
     def _locate(self) -> tuple[Any, str]:
         file_system, root = _open_file_system(self.origin, self.query, tuple(os.environ.items()))
