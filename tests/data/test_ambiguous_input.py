@@ -106,6 +106,35 @@ def test_first_row_of_unique_words_is_scored_if_the_model_has_them(path, row):
     assert len(predict_content(path, content, model, is_label_absent=True)) == 31
 
 
+def predict_with_collisions(path, first_line, keys, density, row="us,web"):
+    """Score first_line above 20 rows. keys and a fraction density of all indices have weights."""
+    model = create_trained_model(path, "1,us,web\n", keys)
+    weights = model.weights + (np.random.default_rng(0).random(len(model.weights)) < density)
+    model = create_model(weights, "squared", model.metadata.specification)
+    return predict_content(path, f"{first_line}\n" + f"{row}\n" * 20, model, is_label_absent=True)
+
+
+@pytest.mark.parametrize("density", [0.18, 0.45])
+def test_trained_first_row_is_scored_despite_collisions(path, density):
+    assert len(predict_with_collisions(path, "de,app", ["1=de", "2=app"], density)) == 21
+
+
+def test_trained_first_row_may_have_a_weight_of_zero(path):
+    predictions = predict_with_collisions(
+        path, "abcdefab,bcdefabc", ["2=bcdefabc"], 0.18, row="cdefabcd,defabcde"
+    )
+    assert len(predictions) == 21
+
+
+@pytest.mark.parametrize(
+    ("header", "keys", "density"),
+    [("geo,site", ["1=geo", "2=site"], 0.18), ("id,url", ["1=id"], 0.18), ("id,url", [], 1)],
+)
+def test_header_is_refused_despite_collisions(path, header, keys, density):
+    with pytest.raises(InvalidInputError, match="remove line 1, or use --no-header"):
+        predict_with_collisions(path, header, keys, density)
+
+
 @pytest.mark.parametrize(
     ("header", "row", "row_count"),
     [
@@ -166,11 +195,21 @@ def test_tab_separated_times_need_a_format(path, content):
     assert describe_source(path, ReadOptions(file_format="csv")).specification.hashing
 
 
+def test_truncated_libsvm_line_does_not_select_tsv(path):
+    with pytest.raises(InvalidInputError, match="--format csv or --format libsvm"):
+        read_file(write_file(path, "\N{BYTE ORDER MARK}+1\t12:30\n-1e0\t12:30\n1\t12"))
+
+
 @pytest.mark.parametrize(
     ("content", "options", "is_table"),
     [
         ("label\ttime\n1\t12:30\n", {}, True),
         ("1\t12:30\t13:00\tus\n", {}, True),
+        ("1\t5\t12:30\n", {}, True),
+        ("1\t/p/5\t12:30\n", {}, True),
+        ("1\t12:30\t東京\n", {}, True),
+        ("true\t12:30\n", {}, True),
+        ("1\t\t12:30\n0\t5\t12:30\n" * 2, {}, True),
         ("1\t12:30\n", {"header": False}, True),
         ("1\t12:30\n", {"label_column": "0"}, True),
         ("1\t12:30\n", {"index_base": 0}, False),

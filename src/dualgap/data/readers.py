@@ -87,7 +87,7 @@ def open_source(
     needs_labels: bool = True,
     class_labels: tuple[float, float] | None = None,
     group_column: str | None = None,
-    has_trained_cells: Callable[[Mapping[str, str]], bool] = lambda cells: False,
+    has_trained_cells: Callable[[Mapping[str, str], float], bool] = lambda *_: False,
 ) -> Source:
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
     path = parse_location(location)

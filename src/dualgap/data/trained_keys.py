@@ -10,7 +10,7 @@ from dualgap.data.categories import format_category
 from dualgap.data.formats.hashing import hash_keys
 from dualgap.data.model_file import Model
 
-MAX_ROW_COLLISION_PROBABILITY = 0.01  # That hash collisions alone make a header count as a row.
+MAX_ROW_COLLISION_PROBABILITY = 0.01  # That coincidences make a header count as a row.
 MAX_CELL_COUNT = 100  # Keeps the binomial coefficients within the range of a float.
 
 
@@ -31,8 +31,12 @@ def compute_collision_probability(weight_count: int, key_count: int, model: Mode
     )
 
 
-def has_trained_cells(cells: Mapping[str, str], model: Model) -> bool:
-    """Return whether most categorical cells of a row have weights that are hardly collisions."""
+def has_trained_cells(cells: Mapping[str, str], pattern_probability: float, model: Model) -> bool:
+    """Return whether most categorical cells of a row have weights that are hardly collisions.
+
+    pattern_probability is the probability that a line which is no row resembles the file's rows
+    as much as cells does; 1 is no evidence.
+    """
     hashing = model.metadata.specification.hashing
     assert hashing
     counts = [
@@ -41,4 +45,7 @@ def has_trained_cells(cells: Mapping[str, str], model: Model) -> bool:
         if cells.get(name)
     ][:MAX_CELL_COUNT]
     probability = compute_collision_probability(sum(counts), len(counts), model)
-    return 2 * sum(counts) > len(counts) and probability < MAX_ROW_COLLISION_PROBABILITY
+    probability *= pattern_probability
+    # A trained key can have weight 0, so half of the cells suffice if the patterns agree.
+    min_weight_count = (len(counts) + (pattern_probability == 1)) / 2
+    return sum(counts) >= min_weight_count and probability < MAX_ROW_COLLISION_PROBABILITY

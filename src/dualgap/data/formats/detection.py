@@ -36,6 +36,7 @@ UNREAD_CODECS = {".snappy", ".lz4", ".lzo", ".lzo_deflate", ".deflate", ".br"}
 SAMPLE_BYTE_COUNT = 2**16
 SAMPLE_LINE_COUNT = 20
 TIME_CELL = re.compile(rb"(?<![^\t])\d?\d:[0-5]\d(?![^\t])")
+INTEGER_LIBSVM_LINE = re.compile(rb"\s*+([-+.,\deE]++(?!\S))?(\s*+\d++:\d++)*+\s*")
 LIBSVM_LINE_START = re.compile(
     rb"((,?[-+]?[.\d]++([eE][-+]?\d++)?(?=[,\s]))+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)"
 )
@@ -121,7 +122,8 @@ def _is_table_of_times(sample: bytes, request: ReadRequest) -> bool:
     if not (time := TIME_CELL.search(cells)) or re.search(rb"[:#]", TIME_CELL.sub(b"", cells)):
         return False
     has_table_option = any(getattr(options, name) not in (None, ()) for name in TABLE_OPTIONS)
-    if has_table_option or re.search(rb"\t[A-Za-z]", lines[0]):
+    complete_lines = lines[:-1] or lines  # The last line of a LIBSVM file may be truncated.
+    if has_table_option or not all(map(INTEGER_LIBSVM_LINE.fullmatch, complete_lines)):
         return True
     raise InvalidInputError(
         f"{quote_text(time[0].decode())} can be a time in a TSV table, or an index and a value in "

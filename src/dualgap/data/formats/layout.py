@@ -4,6 +4,7 @@ import csv
 import itertools
 import math
 import re
+import unicodedata
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -32,6 +33,9 @@ MAX_AMBIGUOUS_POSITION_COUNT = 3
 MIN_POSITION_SAMPLE_ROW_COUNT = 10
 # A first row of unique words is taken for a header if such a row is less probable than this.
 MAX_OUTLIER_PROBABILITY = 0.01
+# A pattern of n characters is assumed to match 1 / max(n, TYPICAL_NAME_LENGTH) of column names.
+TYPICAL_NAME_LENGTH = 5
+MIN_PATTERN_PROBABILITY = 0.02  # The patterns of names such as c1,c2,c3 are not independent.
 # A quoted cell between any of DELIMITERS.
 QUOTED_CELL = re.compile(rb'"(?<![^\t;,|\r\n]")(?:[^"\t\r\n]|"")*"(?![^\t;,|\r\n])')
 DIGITS = re.compile(r"\d+")
@@ -190,7 +194,7 @@ def _rank_delimiter(
         len(names) == hashing.positional_column_count,
         sum(any(is_number(row.get(name, "")) for row in rows) for name in number_columns),
         delimiter == "\t",
-        2 * sum(map(request.has_trained_cells, rows)) > len(rows),
+        2 * sum(request.has_trained_cells(row, 1.0) for row in rows) > len(rows),
         delimiter == request.known_specification.delimiter,
     )
 
@@ -309,8 +313,24 @@ def _resembles_header(
             any(infer_text_kind(column) == "integer" for _, column in named)
             or _is_unique_row_improbable(different_columns)
         )
-        and not request.has_trained_cells(dict(zip(stored_names, record.cells, strict=True)))
+        and not request.has_trained_cells(
+            dict(zip(stored_names, record.cells, strict=True)), _estimate_pattern_probability(named)
+        )
     )
+
+
+def _estimate_pattern_probability(pairs: Iterable[tuple[str, Sequence[str]]]) -> float:
+    """Return the probability that column names have the patterns of their columns' cells.
+
+    A pattern is the sequence of character classes. Return 1 if a cell of pairs has a new pattern.
+    """
+    probability = 1.0
+    for cell, column in pairs:
+        patterns = {tuple(map(unicodedata.category, text)) for text in set(column)}
+        if tuple(map(unicodedata.category, cell)) not in patterns:
+            return 1.0
+        probability *= min(1.0, sum(1 / max(len(item), TYPICAL_NAME_LENGTH) for item in patterns))
+    return max(probability, MIN_PATTERN_PROBABILITY)
 
 
 def _is_unique_row_improbable(columns: Sequence[Sequence[str]]) -> bool:

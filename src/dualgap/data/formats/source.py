@@ -35,7 +35,7 @@ class ReadRequest:
 
     Without needs_labels, labels may be absent and row weights are not read, so no row is dropped.
     With class_labels, a row of another class is an error. group_column is returned as text.
-    has_trained_cells tells whether training evidently saw a row's categories, keyed by column name.
+    has_trained_cells is the function of that name in trained_keys, bound to the model.
     """
 
     path: Location
@@ -44,7 +44,7 @@ class ReadRequest:
     needs_labels: bool
     class_labels: tuple[float, float] | None
     group_column: str | None = None
-    has_trained_cells: Callable[[Mapping[str, str]], bool] = lambda cells: False
+    has_trained_cells: Callable[[Mapping[str, str], float], bool] = lambda *_: False
 
     @property
     def known_specification(self) -> FeatureSpecification:
