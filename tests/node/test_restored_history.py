@@ -1,11 +1,12 @@
 """Servers whose disks do not belong to the metadata store's history, in the simulator."""
 
 import asyncio
-import contextlib
+import itertools
 import math
 
 import pytest
 
+from dualgap.consensus.mark_file import SLOT_NAMES
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.node.cluster_binding import CLUSTER_FILE
 from dualgap.node.disk_registration import DISK_KEY_PREFIX
@@ -357,20 +358,32 @@ def test_new_cluster_requires_coordinators_that_know_no_other():
     operator.run_steps(create_second_cluster)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="equals two old disks beside a current etcd"
+@pytest.mark.parametrize(
+    ("server_count", "decision"), [(3, "restore"), (3, "keep_commits"), (5, "restore")]
 )
-def test_restore_that_omits_a_witness_and_the_next_etcd_leader_is_not_undone():
-    operator = Operator(3, 3)
+def test_restore_that_omits_a_witness_and_the_next_etcd_leader_waits(server_count, decision):
+    operator = Operator(3, server_count)
+    store, restored = operator.cluster.metadata, operator.servers[1:]
 
-    async def restore_two_servers():
+    async def restore_other_servers():
         await operator.start_machines(operator.machines)
-        backup = copy_disks(operator.servers[1:])
+        partial_backup, backup = copy_disks(restored), copy_disks(operator.servers)
+        store_backup = store.revisions[-1:]
         await operator.commit_drains(True, False, True, False, True)
         await operator.stop_machines(operator.machines)
-        restore_disks(backup)
+        restore_disks(partial_backup)
+        await operator.start_machines(operator.servers)
+        await operator.start_machines([item for item in operator.machines if item.role != "server"])
+        with pytest.raises(UnavailableError, match="restore all servers and metadata nodes"):
+            await operator.send_request(api.ListDatasets(), 10.0)
+        await operator.stop_machines(operator.machines)
+        if decision == "restore":
+            restore_disks(backup)
+            store.revisions = store_backup
+        else:
+            for server, name in itertools.product(restored, SLOT_NAMES):
+                server.disks[1].delete_file(name)
         await operator.start_machines(operator.machines)
-        with contextlib.suppress(UnavailableError):
-            assert not await operator.is_worker_drained()
+        assert await operator.is_worker_drained() == (decision == "keep_commits")
 
-    operator.run_steps(restore_two_servers)
+    operator.run_steps(restore_other_servers)

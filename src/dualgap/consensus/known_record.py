@@ -8,19 +8,20 @@ coordinator knows. A known record decides nothing else, because backups do not c
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Hashable, Iterable
 
 from dualgap.concurrency import gather_results, run_disk_operation
 from dualgap.consensus.mark_file import MarkFile, WitnessState
 from dualgap.consensus.root_record import RootRecord
 from dualgap.errors import UnavailableError
 from dualgap.storage.disk import Disk
-from dualgap.tasks import Batcher
+from dualgap.tasks import Batcher, TaskCache
 from dualgap.transport.calls import Network, Request
 
 logger = logging.getLogger(__name__)
 
 QUERY_TIMEOUT = 1.0
+SAVE_TIMEOUT = 1.0
 # By the address of the coordinator.
 KnownRecords = dict[str, RootRecord]
 KnownRecordReader = Callable[[], Awaitable[KnownRecords]]
@@ -42,6 +43,10 @@ async def query_known_records(network: Network, addresses: Iterable[str]) -> Kno
     return {address: record for address, record in records.items() if record.cluster_id}
 
 
+def _get_record_key(record: RootRecord) -> Hashable:
+    return record.cluster_id, record.witnesses
+
+
 class KnownRecordFile:
     """Is written once per epoch. A coordinator whose disk fails continues without it."""
 
@@ -50,6 +55,7 @@ class KnownRecordFile:
         self._record: RootRecord | None = None
         self._load_lock = asyncio.Lock()
         self._writes = Batcher(self._write_record)
+        self._saves = TaskCache[Hashable, None](1)
 
     async def read_record(self) -> RootRecord:
         async with self._load_lock:
@@ -59,12 +65,20 @@ class KnownRecordFile:
 
     async def save_record(self, record: RootRecord) -> None:
         """Store a marked record, unless the file has one with its cluster and witnesses."""
-        known = await self.read_record()
-        is_known = (known.cluster_id, known.witnesses) == (record.cluster_id, record.witnesses)
-        if record.cluster_id and not record.outgoing_witnesses and not is_known:
-            await self._writes.submit_item(record)
+        if record.cluster_id and not record.outgoing_witnesses:
+            await self._saves.get_result(_get_record_key(record), lambda: self._await_write(record))
+
+    async def _await_write(self, record: RootRecord) -> None:
+        """The write continues after SAVE_TIMEOUT."""
+        try:
+            async with asyncio.timeout(SAVE_TIMEOUT):
+                await self._writes.submit_item(record)
+        except TimeoutError:
+            logger.warning("known_record_delayed timeout=%g", SAVE_TIMEOUT)
 
     async def _write_record(self, records: list[RootRecord]) -> None:
+        if _get_record_key(await self.read_record()) == _get_record_key(records[-1]):
+            return
         try:
             await run_disk_operation(self._file.save_state, WitnessState(records[-1]))
         except OSError as error:

@@ -1,7 +1,8 @@
 """Detects a witness whose directory the restore of a backup has omitted.
 
 Its mark resembles the proof of a rollback of etcd. But a rollback is repaired only together with
-one old disk, whereas a restore gives old disks to all other witnesses.
+one old disk, whereas a restore gives old disks to all other witnesses. etcd need not be behind,
+because the restore may also have omitted the member that won the next election.
 """
 
 from collections.abc import Iterable
@@ -15,7 +16,7 @@ class MarkConflictError(UnavailableError):
 
 
 def require_consistent_marks(replies: Iterable[MarkReply], stored: RootRecord) -> None:
-    """Raise MarkConflictError if a minority has commits that stored and several peers have lost."""
+    """Raise MarkConflictError if a minority has commits that several peers have lost."""
     by_node_id = {reply.node_id: reply for reply in replies if reply.mark.witnesses}
 
     def list_replies(witnesses: Iterable[Witness]) -> list[MarkReply]:
@@ -24,7 +25,7 @@ def require_consistent_marks(replies: Iterable[MarkReply], stored: RootRecord) -
     for mark in dict.fromkeys(reply.mark for reply in by_node_id.values()):
         parent_witnesses = mark.outgoing_witnesses or mark.witnesses
         behind = [item for item in list_replies(parent_witnesses) if mark.contradicts(item.mark)]
-        if not mark.contradicts(stored) or not _has_several_old_disks(mark, behind):
+        if not _has_several_old_disks(mark, behind):
             continue
         witnesses = stored.witnesses or mark.witnesses
         ahead = [item for item in list_replies(witnesses) if not mark.contradicts(item.mark)]
@@ -32,10 +33,14 @@ def require_consistent_marks(replies: Iterable[MarkReply], stored: RootRecord) -
             ahead_ids, behind_ids = (
                 ", ".join(sorted(item.node_id for item in group)) for group in (ahead, behind)
             )
+            remedy = (
+                f"stop {ahead_ids}, and restore or empty each data directory"
+                if mark.contradicts(stored)
+                else "stop every node, and restore all servers and metadata nodes again"
+            )
             raise MarkConflictError(
-                f"the metadata store and the witnesses {behind_ids} have lost commits that are "
-                f"stored on {ahead_ids}. If a backup was restored, stop {ahead_ids}, and restore "
-                "or empty each data directory. To keep the commits instead, restart "
+                f"the witnesses {behind_ids} have lost commits that are stored on {ahead_ids}. If "
+                f"a backup was restored, {remedy}. To keep the commits instead, restart "
                 f"{behind_ids} without marks/mark-0 and marks/mark-1"
             )
 

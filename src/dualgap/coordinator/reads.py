@@ -63,6 +63,8 @@ class StateReader:
                 return await self._read_cached_record(digest, record_type)
             if await self._is_record_expected(digest, record_type):
                 raise LostRecordError(message)
+        if record_type is Root:
+            message += ": if a backup was restored, repeat that with all servers and metadata nodes"
         raise UnavailableError(message)
 
     async def _read_cached_record(self, digest: Digest, record_type: type[Record]) -> Record:
