@@ -8,10 +8,12 @@
 
 | The file was | Its partition is now kept |
 |---|---|
-| Cut to some of its rows | While a file on its worker has only its first rows, which a [comparison with the stored rows](bug-unrecognized-copies-count-twice.md) shows |
+| Cut to some of its rows | While a file on any worker has only its first rows, which a [comparison with the stored rows](bug-unrecognized-copies-count-twice.md) shows |
 | Moved to another disk, and lost there before an import listed it | If its inode vanished between the same two imports as any volume. The dataset records each volume's inodes and the size of its marker. A worker that left with imported files counts too |
 | Omitted by a restore that left a newer file | If a restored file precedes it in its numbered series and in age |
 | Lost in a restore that brought back no listed file | If a file returned whose rows had expired on that worker. The dataset records the last 1,024 of those above about 1 KiB |
+
+[Later fixes](bug-truncation-after-rotation.md) made these rules [more exact](bug-removals-resemble-restores.md).
 
 **What no import can detect.** In these cases the fault and an ordinary change make the same system calls, and a replacement must delete
 after the ordinary one.

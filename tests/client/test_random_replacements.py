@@ -39,6 +39,7 @@ class FileModel:
         self.affected = set()  # May stay, because they were once on a disk that had a fault.
         self.deleted_count = 0
         self.has_unlisted_fault = False
+        self.possibly_moved = set()  # May stay, until an import lists them again.
         write_rows(disks / "a/logs/permanent", PERMANENT_CONTENT)
 
     def run_step(self):
@@ -190,16 +191,10 @@ class FileModel:
         self.listed_files, self.rewritten_paths = dict(self.files), set()
 
     def record_possible_moves(self):
-        """Any file that vanished since the last import may have moved to a disk with a fault."""
+        """A content that vanished since the last import may have moved to a disk with a fault."""
         if self.has_unlisted_fault:
-            unchanged = (self.unmodified_paths & self.files.keys()) - self.rewritten_paths
-            self.affected |= {
-                self.listed_files[path] for path in self.listed_files.keys() - unchanged
-            }
-            self.affected |= set(self.disks.list_row_counts()) - {
-                *self.files.values(),
-                PERMANENT_CONTENT,
-            }
+            self.possibly_moved.update(self.listed_files.values())
+        self.possibly_moved.difference_update(self.files.values())
         self.has_unlisted_fault = False
 
     def import_files(self, replace):
@@ -213,7 +208,8 @@ class FileModel:
             self.seen[node_id] = self.list_contents(node_id)
         assert counts.keys() >= {*existing, *self.lost}
         if replace:
-            assert (counts - Counter([*existing, PERMANENT_CONTENT])).keys() <= self.affected
+            kept = counts - Counter([*existing, PERMANENT_CONTENT])
+            assert kept.keys() <= self.affected | self.possibly_moved
             self.deleted_count += len(previous - counts.keys())
 
     def import_concurrently(self):

@@ -126,22 +126,23 @@ def plan_changes(
     for index, identity in longer_partitions.items():
         longer = grown.get(identity, holders[identity])
         grown[identity] = _inherit_predecessors(longer, [source_holders[index]])
-    deleted = [part for part in stored if replaces_others and part.identity not in seen]
+    replaceable = [part for part in stored if part.identity not in seen]
     origins = None
     if volumes:
         origins = volumes.update_origins(replace(dataset, partitions=stored + new), seen)
-        deleted = volumes.list_replaceable(deleted, origins, empty_files)
+        replaceable = volumes.list_replaceable(replaceable, origins, empty_files)
         files = {
             key: seen[part.identity]
             for part in source_holders.values()
             for key in list_identities(part)
         }
-        deleted = [
+        replaceable = [
             part
-            for part in deleted
-            if not _is_truncated(grown.get(part.identity, part), origins, files)
+            for part in replaceable
+            if not _is_truncated(grown.get(part.identity, part), origins, files, volumes)
         ]
-    omitted = {part.identity for part in deleted}
+        volumes.record_removed_files(replaceable, origins)
+    omitted = {part.identity for part in replaceable if replaces_others}
     aliases = {source_partitions[index].identity: part for index, part in source_holders.items()}
     find_superseded = _create_predecessor_resolver(stored, sources, source_holders)
     stored_identities = {part.identity for part in stored}
@@ -179,11 +180,18 @@ def plan_changes(
     return result, origins
 
 
-def _is_truncated(partition: Partition, origins: PartitionOrigins, files: PartitionOrigins) -> bool:
-    """Whether a worker that had its file now has only the first rows. files are the import's."""
-    workers = {node_id for item in origins.get(partition.identity, ()) for node_id in item.workers}
+def _is_truncated(
+    partition: Partition, origins: PartitionOrigins, files: PartitionOrigins, volumes: WorkerVolumes
+) -> bool:
+    """Whether only the first rows of its file remain, on a worker that had it or in the cluster.
+
+    files are the import's.
+    """
+    stored = origins.get(partition.identity, ())
+    is_gone = bool(stored) and not any(map(volumes.has_file, stored))
+    workers = {node_id for item in stored for node_id in item.workers}
     prefixes = (file for identity in partition.predecessors for file in files.get(identity, ()))
-    return any(workers.intersection(file.workers) for file in prefixes)
+    return any(is_gone or workers.intersection(file.workers) for file in prefixes)
 
 
 def _find_originals(

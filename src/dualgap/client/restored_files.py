@@ -5,6 +5,7 @@ under any name (journal/bug-restore-evidence-depends-on-names.md).
 """
 
 import re
+from bisect import bisect, insort
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import PurePosixPath
@@ -34,12 +35,14 @@ def find_unrestored_files(
     undecided, unrestored = set(stored) - successors.keys(), set[FileOrigin]()
     for key in sorted(stored_groups, key=lambda key: -len(key[1].parts)):
         files, new_files = sort_by_age(stored_groups[key]), new_groups.get(key, [])
+        has_returned_file = any(file.fingerprint in returned_fingerprints for file in new_files)
         if remaining := {file: successors[file] for file in files if file in successors}:
-            unrestored |= undecided.intersection(_list_unproven(files, remaining, new_files))
-            unrestored |= undecided.intersection(_list_series_gaps(files, remaining, new_files))
-        elif _has_expired_file(files, new_files) or any(
-            file.fingerprint in returned_fingerprints for file in new_files
-        ):
+            missing = _list_unproven(files, remaining, new_files)
+            missing += _list_series_gaps(files, remaining, new_files)
+            if _is_refilled(remaining) and not has_returned_file:
+                missing = _exclude_cyclic_starts(missing, remaining, new_files)
+            unrestored |= undecided.intersection(missing)
+        elif has_returned_file or _has_expired_file(files, new_files):
             unrestored |= undecided.intersection(files)
         else:
             continue
@@ -79,18 +82,24 @@ def _list_series_gaps(
     """Return the missing files that follow a restored file of their series, in number and in age.
 
     A window loses its first files, so such a gap is an omission of the restore. A file whose name
-    now has new rows was overwritten.
+    now has new rows was overwritten. Files with new modification times may be their owner's
+    copies, so they count as restored only up to the next file that has kept its inode.
     """
     current_series = _find_number_ranges([*remaining, *new_files]).keys()
     new_names = {file.name for file in new_files}
     lowest_restored: dict[tuple[str | int, ...], list[int]] = {}
-    gaps = []
+    gaps, series_with_old_times = [], set[tuple[str | int, ...]]()
     for file in files:
         ranges = _find_number_ranges([file])
         if successor := remaining.get(file):
-            if successor.inode_id != file.inode_id and not _was_compressed(file, successor):
-                for series, (numbers, _) in ranges.items():
+            for series, (numbers, _) in ranges.items():
+                if successor.inode_id == file.inode_id:
+                    if series not in series_with_old_times:
+                        lowest_restored.pop(series, None)
+                elif not _was_compressed(file, successor):
                     lowest_restored[series] = min(numbers, lowest_restored.get(series, numbers))
+                    if successor.modification_time == file.modification_time:
+                        series_with_old_times.add(series)
         elif file.name not in new_names:
             series = max(ranges.keys() & current_series, key=len, default=())
             if series in lowest_restored and lowest_restored[series] < ranges[series][0]:
@@ -105,10 +114,7 @@ def _exclude_series_starts(
 
     It has slid past a file if the rewritten files of its series, and a new one, have higher ones.
     """
-    if any(
-        file.name != successor.name or file.modification_time == successor.modification_time
-        for file, successor in remaining.items()
-    ):
+    if not _is_refilled(remaining):
         return missing
     rewritten, added = _find_number_ranges(remaining), _find_number_ranges(new_files)
     extended = {key for key in rewritten.keys() & added.keys() if added[key][1] > rewritten[key][1]}
@@ -124,6 +130,42 @@ def _exclude_series_starts(
     return [file for file in missing if not has_expired(file)]
 
 
+def _exclude_cyclic_starts(
+    missing: list[FileOrigin], remaining: Successors, new_files: Sequence[FileOrigin]
+) -> list[FileOrigin]:
+    """After its numbers wrap, as hours do at midnight, a window ends below its first files.
+
+    Those follow a rewritten file, then a new one, and then at least one unused number.
+    """
+    current = defaultdict[str, list[tuple[list[int], bool]]](list)
+    for file in (*remaining, *new_files):
+        pattern, numbers = _split_numbers(file)
+        insort(current[pattern], (numbers, file not in remaining))
+
+    def has_expired(file: FileOrigin) -> bool:
+        pattern, numbers = _split_numbers(file)
+        lower = current[pattern][: bisect(current[pattern], (numbers, True))]
+        if not lower:
+            return False
+        last, is_new = lower[-1]
+        indices = [index for index, number in enumerate(numbers) if number != last[index]]
+        has_gap = len(indices) == 1 and numbers[indices[0]] > last[indices[0]] + 1
+        return is_new and has_gap and not all(is_added for _, is_added in lower)
+
+    return [file for file in missing if not has_expired(file)]
+
+
+def _is_refilled(remaining: Successors) -> bool:
+    return all(
+        file.name == successor.name and file.modification_time != successor.modification_time
+        for file, successor in remaining.items()
+    )
+
+
+def _split_numbers(file: FileOrigin) -> tuple[str, list[int]]:
+    return NUMBER.sub("0", file.name), list(map(int, NUMBER.findall(file.name)))
+
+
 def _find_number_ranges(
     files: Iterable[FileOrigin],
 ) -> dict[tuple[str | int, ...], tuple[list[int], list[int]]]:
@@ -133,7 +175,7 @@ def _find_number_ranges(
     """
     groups = defaultdict[tuple[str | int, ...], list[list[int]]](list)
     for file in files:
-        pattern, numbers = NUMBER.sub("0", file.name), list(map(int, NUMBER.findall(file.name)))
+        pattern, numbers = _split_numbers(file)
         for count in range(len(numbers)):
             groups[(pattern, *numbers[:count])].append(numbers)
     return {series: (min(group), max(group)) for series, group in groups.items()}

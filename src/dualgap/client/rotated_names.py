@@ -29,6 +29,9 @@ def strip_rotation(path: str) -> str:
 
 
 def is_rotation_of(rotated_path: str, path: str) -> bool:
+    """A rotation copies log to log.1, and then log.1 to log.1.gz."""
+    if rotated_path != path == strip_compression(rotated_path):
+        return bool(strip_rotation(path))
     return strip_rotation(rotated_path) == strip_compression(path)
 
 

@@ -8,9 +8,9 @@ from posixpath import basename
 from msgspec.structs import replace
 
 from dualgap.client.import_changes import Source
-from dualgap.client.rotated_names import RotationIndex
+from dualgap.client.rotated_names import RotationIndex, is_rotation_of
 from dualgap.client.stored_rows import PrefixMatch, RowComparator
-from dualgap.client.worker_volumes import WorkerVolumes
+from dualgap.client.worker_volumes import WorkerVolumes, list_file_keys
 from dualgap.protocol.duplicates import (
     depends_on_cpu,
     get_rows_digest,
@@ -66,7 +66,8 @@ class StoredCopies:
                 )
                 and (self._depends_on_cpu or _has_unknown_ending(part))
                 and is_distinctive(part)
-                and await self._match_prefix(part, written) == PrefixMatch.APPROXIMATE
+                and await self._match_prefix(part, written)
+                in (PrefixMatch.APPROXIMATE, PrefixMatch.CORRECTED)
             ):
                 predecessors.append(part.identity)
         return replace(written, predecessors=tuple(predecessors))
@@ -76,7 +77,7 @@ class StoredCopies:
     ) -> dict[int, str]:
         """Return, by source index, a partition that starts with its rows, and whose file is gone.
 
-        Before a replacement deletes a partition, even one row under its path shows a truncation.
+        Before a replacement deletes a partition, a row under its path or inode shows a truncation.
         """
         longer: dict[int, str] = {}
         file_names = {_get_file_name(source.description.name) for source in self._sources}
@@ -88,10 +89,14 @@ class StoredCopies:
             if volumes:
                 is_gone = not any(map(volumes.has_file, origins))
             else:
-                is_gone = _get_file_name(part.name) in file_names
-            may_be_copy = index in written and is_distinctive(prefix)
+                file_name = _get_file_name(part.name)
+                is_gone = file_name in file_names or is_rotation_of(basename(name), file_name)
+            has_full_head = bool(source.description.head_digest) and prefix.summary.row_count > 1
+            may_be_copy = index in written and (has_full_head or is_distinctive(prefix))
+            inode_ids = {origin.inode_id for origin in source.origins} - {""}
             may_be_truncated = replaces_others and any(
-                origin.name == name == prefix.name for origin in origins
+                origin.name == name == prefix.name or origin.inode_id in inode_ids
+                for origin in origins
             )
             if (
                 index not in longer
@@ -99,13 +104,26 @@ class StoredCopies:
                 and (may_be_copy or may_be_truncated)
                 and may_be_shorter(prefix, part)
                 and prefix.identity not in part.predecessors
-                and await self._match_prefix(prefix, part) != PrefixMatch.NONE
+                and await self._is_shorter_copy(prefix, part, replaces_others)
             ):
                 longer[index] = part.identity
         return longer
 
+    async def _is_shorter_copy(
+        self, prefix: Partition, partition: Partition, replaces_others: bool
+    ) -> bool:
+        """With equal row counts, the last row may have been corrected instead of cut off.
+
+        A hashed cell does not show which, so a replacement imports it.
+        """
+        match = await self._match_prefix(prefix, partition)
+        if prefix.summary.row_count < partition.summary.row_count:
+            return match != PrefixMatch.NONE
+        is_ambiguous = replaces_others and self._dataset.specification.hashing
+        return not is_ambiguous and match in (PrefixMatch.APPROXIMATE, PrefixMatch.EXACT)
+
     def _list_candidates(self, written: Mapping[int, Partition]) -> Iterator[tuple[int, Partition]]:
-        """Pair files with the partitions of related names that no source has or supersedes."""
+        """Pair files, by name or inode, with the partitions that no source has or supersedes."""
         partitions = {**self._known, **written}
         digests = {digest for part in partitions.values() for digest in list_digests(part)}
         superseded = {identity for part in written.values() for identity in part.predecessors}
@@ -118,19 +136,28 @@ class StoredCopies:
         stored = self._dataset.partitions
         # Each partition without a first_row_digest costs a download, so a name has only its last.
         newest = {part.name: part.identity for part in stored if not part.first_row_digest}
-        stored_paths = [
-            (index, name)
+        unmatched = {
+            index: part
             for index, part in enumerate(stored)
-            if (part.first_row_digest in first_rows or newest.get(part.name) == part.identity)
+            if (part.first_row_digest or newest.get(part.name) == part.identity)
             and part.identity not in superseded
             and digests.isdisjoint(list_digests(part))
-            for name in self._dataset.collect_file_names(part)
-        ]
-        if not stored_paths:
+        }
+        if not unmatched:
             return
+        stored_paths, by_file_key = [], defaultdict(list)
+        for other, part in unmatched.items():
+            if not part.first_row_digest or part.first_row_digest in first_rows:
+                stored_paths += [(other, name) for name in self._dataset.collect_file_names(part)]
+            for origin in self._dataset.origins.get(part.identity, ()):
+                for key in list_file_keys(origin, origin.workers):
+                    by_file_key[key].append(other)
         file_index, stored_index = RotationIndex(files), RotationIndex(stored_paths)
         related = defaultdict[int, set[int]](set)
         for index, name in files:
+            for origin in self._sources[index].origins:
+                for key in list_file_keys(origin, origin.workers):
+                    related[index].update(by_file_key[key])
             related[index].update(other for other, _ in stored_index.find_former_names(name))
         for other, name in stored_paths:
             for index, _ in file_index.find_former_names(name):

@@ -21,14 +21,23 @@ READ_TIMEOUT = 120.0
 BATCH_BYTE_COUNT = 2**21
 # Logarithms are accurate to a few units in the last place.
 LOGARITHM_TOLERANCE = 16 * float(np.finfo(float).eps)
+RowFields = dict[int | str, str]
 
 
 class PrefixMatch(enum.Enum):
-    """APPROXIMATE allows the logarithms of another CPU, and a last row from a cut-off line."""
+    """APPROXIMATE allows the logarithms of another CPU, and a last row from a cut-off line.
+
+    CORRECTED differs from it in a number of that row, whose digits do not start the complete one.
+    """
 
     NONE = enum.auto()
+    CORRECTED = enum.auto()
     APPROXIMATE = enum.auto()
     EXACT = enum.auto()
+
+
+def _may_end_within_first_row(partition: Partition) -> bool:
+    return partition.summary.row_count == 1 and bool(partition.unterminated_byte_count)
 
 
 class RowComparator:
@@ -65,7 +74,8 @@ class RowComparator:
     ) -> PrefixMatch:
         remaining_count, match = prefix.summary.row_count, PrefixMatch.EXACT
         first_rows = {prefix.first_row_digest, partition.first_row_digest} - {""}
-        if len(first_rows) > 1 or remaining_count > partition.summary.row_count:
+        has_other_first_row = len(first_rows) > 1 and not _may_end_within_first_row(prefix)
+        if has_other_first_row or remaining_count > partition.summary.row_count:
             return PrefixMatch.NONE
         tolerance = LOGARITHM_TOLERANCE * depends_on_cpu(specification)
         async with aclosing(self._read_aligned_rows(prefix, partition)) as batches:
@@ -75,7 +85,10 @@ class RowComparator:
                     continue
                 match, stop = PrefixMatch.APPROXIMATE, rows.row_count
                 if not remaining_count and may_end_within_line:
-                    stop -= _is_last_row_truncated(rows, expected, specification)
+                    last, complete = (list_row_fields(item, stop - 1) for item in (rows, expected))
+                    stop -= _is_last_row_truncated(last, complete, specification)
+                    if _has_corrected_number(last, complete, specification):
+                        match = PrefixMatch.CORRECTED
                 complete_rows = slice_rows(rows, 0, stop), slice_rows(expected, 0, stop)
                 if not _have_equal_rows(*complete_rows, tolerance):
                     return PrefixMatch.NONE
@@ -128,12 +141,28 @@ def _have_equal_rows(rows: Rows, expected: Rows, value_tolerance: float) -> bool
     )
 
 
-def _is_last_row_truncated(rows: Rows, expected: Rows, specification: FeatureSpecification) -> bool:
+def _has_corrected_number(
+    fields: RowFields, complete: RowFields, specification: FeatureSpecification
+) -> bool:
+    """Hashed values may be transformed. A cut-off number may also have lost its exponent."""
+
+    def is_numeric_prefix(number: float, expected: float) -> bool:
+        if not number:
+            return abs(expected) < 1
+        digits, all_digits = (f"{item:.6e}".partition("e")[0] for item in (number, expected))
+        return all_digits.startswith(digits[:-1].rstrip("0"))  # The last digit is rounded.
+
+    keys = {"label"} if specification.hashing else fields.keys() & complete.keys()
+    return not all(is_numeric_prefix(float(fields[key]), float(complete[key])) for key in keys)
+
+
+def _is_last_row_truncated(
+    fields: RowFields, complete: RowFields, specification: FeatureSpecification
+) -> bool:
     """A cut-off line lacks its last cells, and one cell may be incomplete.
 
     Only hashing gives that cell other features: its own, and those of its crosses.
     """
-    fields, complete = (list_row_fields(item, item.row_count - 1) for item in (rows, expected))
     changed_count = len(fields.items() - complete.items())
     if specification.hashing:
         return changed_count <= 1 + len(specification.hashing.crosses)

@@ -18,6 +18,7 @@ from dualgap.protocol.file_origins import (
     FileOrigin,
     ListingHistory,
     PartitionOrigins,
+    VolumeState,
 )
 from dualgap.protocol.records import Dataset, Partition
 from dualgap.storage.digests import Digest, compute_digest
@@ -39,6 +40,11 @@ def assign_origins(
             for node_id in [item for item in origin.workers if item in assigned] or node_ids:
                 assigned[node_id].append(origin)
     return {node_id: tuple(origins) for node_id, origins in assigned.items()}
+
+
+def list_file_keys(origin: FileOrigin, node_ids: Iterable[str]) -> list[tuple[str, str]]:
+    """A truncated file keeps one of these: its name, or its inode if it was also renamed."""
+    return [(node_id, key) for node_id in node_ids for key in (origin.name, origin.inode_id) if key]
 
 
 class WorkerVolumes:
@@ -89,10 +95,8 @@ class WorkerVolumes:
                 else:
                     self._removed.add(origin)
         self._history = history
+        self._removed_entirely = set[FileOrigin]()  # Those of _removed that were not truncated.
         self._new_files = set[tuple[str, str]]()  # The node id and name of each with new rows.
-        if self._has_lost_volume():  # Any file whose inode is gone may have been moved there first.
-            inode_ids = {"", *(origin.inode_id for origin in self._current.values())}
-            self._lost.update(file for file in self._removed if file.inode_id not in inode_ids)
         self._removed -= unproven | self._lost
 
     def get_origin(self, fingerprint: Digest) -> FileOrigin:
@@ -105,6 +109,8 @@ class WorkerVolumes:
         """seen has the files of this import, by the identity of their partition in dataset."""
         updated, matched = {}, _match_identical_files(dataset, seen)
         self._record_unrestored_files(dataset, seen)
+        if self._has_lost_volume():
+            self._record_possible_moves({file for key in seen for file in matched[key]})
         for identity, stored in matched.items():
             files = seen.get(identity, ())
             workers = _collect_workers(files)
@@ -131,13 +137,12 @@ class WorkerVolumes:
         empty_files: Iterable[FileOrigin],
     ) -> list[Partition]:
         """origins are the result of update_origins. empty_files are the import's without rows."""
-        truncated = {(node_id, file.name) for file in empty_files for node_id in file.workers}
+        truncated = {key for file in empty_files for key in list_file_keys(file, file.workers)}
 
         def is_removed(origin: FileOrigin) -> bool:
             node_ids = self.node_ids.intersection(origin.workers) or self.node_ids
-            return origin in self._removed and truncated.isdisjoint(
-                (node_id, origin.name) for node_id in node_ids
-            )
+            keys = list_file_keys(origin, node_ids)
+            return origin in self._removed and truncated.isdisjoint(keys)
 
         def is_replaceable(partition: Partition) -> bool:
             if partition not in self._listed_partitions:  # It is from a concurrent import.
@@ -150,12 +155,22 @@ class WorkerVolumes:
 
         return list(filter(is_replaceable, partitions))
 
+    def record_removed_files(
+        self, replaceable: Iterable[Partition], origins: PartitionOrigins
+    ) -> None:
+        files = (file for part in replaceable for file in origins.get(part.identity, ()))
+        self._removed_entirely = self._removed.intersection(files)
+
     def create_history(self, dataset: Dataset, deleted: Sequence[Partition]) -> ListingHistory:
         """A file that was overwritten has not expired, because its owner may write it back."""
         history = dataset.listing_history or self._history
-        volumes = history.volumes
+        volumes, removed_files = history.volumes, history.removed_files
         if volumes == self._history.volumes:  # Those of a concurrent import may be newer.
-            volumes = {key: listing.volumes for key, listing in sorted(self._listings.items())}
+            volumes = {key: self._list_persistent_volumes(key) for key in sorted(self._listings)}
+            removed = self._removed_entirely.difference(
+                *(dataset.origins.get(part.identity, ()) for part in deleted)
+            )
+            removed_files = tuple(sorted(file.fingerprint for file in removed))
         expired = (
             _hash_expired_file(node_id, part)
             for part in filter(is_distinctive, deleted)
@@ -163,7 +178,26 @@ class WorkerVolumes:
             for node_id in origin.workers
             if origin in self._removed and (node_id, origin.name) not in self._new_files
         )
-        return ListingHistory(volumes, (*history.expired_files, *expired)[-MAX_EXPIRED_FILE_COUNT:])
+        expired_files = (*history.expired_files, *expired)[-MAX_EXPIRED_FILE_COUNT:]
+        return ListingHistory(volumes, expired_files, removed_files)
+
+    def _list_persistent_volumes(self, node_id: str) -> tuple[VolumeState, ...]:
+        """A directory that was replaced before it had a file is ephemeral, until it has one."""
+        listing, previous = self._listings[node_id], self._history.volumes.get(node_id)
+        has_marker = any(volume.marker_id for volume in (*(previous or ()), *listing.volumes))
+        was_replaced = listing.has_lost_volume or previous == ()
+        return () if was_replaced and not (has_marker or listing.origins) else listing.volumes
+
+    def _record_possible_moves(self, files_with_copies: set[FileOrigin]) -> None:
+        """A file that was unlinked since the last listing may have been moved to a lost volume."""
+        removed_earlier = set(self._history.removed_files)
+        inode_ids = {"", *(origin.inode_id for origin in self._current.values())}
+        self._lost.update(
+            file
+            for file in self._removed - files_with_copies
+            if file.inode_id not in inode_ids and file.fingerprint not in removed_earlier
+        )
+        self._removed -= self._lost
 
     def _has_lost_volume(self) -> bool:
         """Whether a volume of the last listing is gone, or has left with its worker."""

@@ -45,11 +45,13 @@ class ListingHistory(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the imports of a dataset have seen on workers, apart from its partitions' files.
 
     volumes are those of the last listing, by node id. expired_files has a digest of the node id
-    and the rows for each of the last files whose removal deleted a partition.
+    and the rows for each of the last files whose removal deleted a partition. removed_files
+    are the fingerprints of the origins that were already removed at the last listing.
     """
 
     volumes: dict[str, tuple[VolumeState, ...]] = {}
     expired_files: tuple[str, ...] = ()
+    removed_files: tuple[Digest, ...] = ()
 
 
 # By partition identity.
