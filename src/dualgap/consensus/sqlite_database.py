@@ -28,6 +28,8 @@ class SqliteDatabase:
     def __init__(self, path: str) -> None:
         self._path = path
         self._connection: sqlite3.Connection | None = None
+        # Closed only after the connection, because that releases this process's locks on the file.
+        self._descriptor: int | None = None
 
     def read_value(self, key: str) -> bytes | None:
         query = "SELECT value FROM entries WHERE key = ?"
@@ -46,8 +48,12 @@ class SqliteDatabase:
             return value
 
     def put_value(self, key: str, value: bytes) -> None:
+        """Raises OSError, and changes nothing, if the database file cannot grow to hold value."""
         with self._begin_write() as connection:
+            previous_size = self._read_database_size()
             connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
+            if (size := self._read_database_size()) > previous_size:
+                self._reserve_space(size)
 
     def delete_value(self, key: str) -> None:
         with self._begin_write() as connection:
@@ -57,6 +63,9 @@ class SqliteDatabase:
         if self._connection is not None:
             connection, self._connection = self._connection, None
             connection.close()
+        if self._descriptor is not None:
+            descriptor, self._descriptor = self._descriptor, None
+            os.close(descriptor)
 
     def open_connection(self) -> sqlite3.Connection:
         if self._connection is None:
@@ -73,6 +82,16 @@ class SqliteDatabase:
                 raise
             self._connection = connection
         return self._connection
+
+    def _read_database_size(self) -> int:
+        query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
+        return int(self.open_connection().execute(query).fetchall()[0][0])
+
+    def _reserve_space(self, size: int) -> None:
+        """A committed page that does not fit fails every checkpoint, so the log is never reused."""
+        if self._descriptor is None:
+            self._descriptor = os.open(self._path, os.O_RDWR)
+        os.posix_fallocate(self._descriptor, 0, size)
 
     @contextlib.contextmanager
     def _begin_write(self) -> Iterator[sqlite3.Connection]:
