@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
-from dualgap.errors import UnavailableError
+from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.protocol import api
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.digests import compute_digest
 from tests.node.test_restored_history import Operator, erase_disks
 from tests.simulation.network import LOST
 
@@ -73,3 +75,37 @@ def test_server_that_resumes_after_it_was_declared_lost_requires_its_disk_again(
         assert operator.refusals.keys() == {server.node_id}
 
     operator.run_steps(restart_with_empty_disk)
+
+
+@pytest.mark.parametrize("is_disk_erased", [False, True])
+def test_server_that_is_declared_lost_needs_no_replacement(is_disk_erased):
+    operator = Operator(1, 2)
+    server = operator.servers[1]
+    coordinator = operator.cluster.machines["coordinator-0"]
+    blobs = BlobClient(operator._network)
+
+    async def count_servers():
+        return len((await operator.send_request(api.GetStatus())).server_set.servers)
+
+    async def remove_server():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines([server])
+        await asyncio.sleep(15.0)
+        assert await count_servers() == 2
+        for _ in range(2):
+            await operator.send_request(api.DeclareServerLost(server.node_id))
+            await asyncio.sleep(5.0)
+            blobs.server_set = coordinator.node.blobs.server_set
+            with pytest.raises(MissingBlobError):
+                await blobs.get_blob(compute_digest(b"lost"), 5.0)
+            await operator.stop_machines([coordinator])
+            await operator.start_machines([coordinator])
+        if is_disk_erased:
+            erase_disks(server)
+        await operator.start_machines([server])
+        assert not operator.refusals and await count_servers() == 2
+        await operator.stop_machines([server])
+        await asyncio.sleep(15.0)
+        assert await count_servers() == 2
+
+    operator.run_steps(remove_server)

@@ -1,7 +1,12 @@
 """Without replicas, lets a server return with an empty disk only while it is drained."""
 
 from dualgap.coordinator.term import Term
-from dualgap.node.disk_registration import list_released_ids, release_drained_disks, revoke_release
+from dualgap.node.disk_registration import (
+    DRAINED,
+    list_released_ids,
+    release_drained_disks,
+    revoke_release,
+)
 
 
 async def release_disks(term: Term) -> None:
@@ -24,7 +29,7 @@ async def require_disk(term: Term, node_id: str) -> None:
 async def require_undrained_disks(term: Term) -> None:
     """Complete the requests that ended a drain, but failed after their commit."""
     if term.context.metadata.replica_count == 1:
-        released_ids = await list_released_ids(term.context.metadata)
+        released_ids = await list_released_ids(term.context.metadata, DRAINED)
         for node_id in sorted(released_ids.difference(term.writer.root.drained_nodes)):
             await revoke_release(term.context.metadata, node_id, str(term.create_id()))
 

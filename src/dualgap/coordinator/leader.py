@@ -141,6 +141,7 @@ class Leader:
         while True:
             await asyncio.sleep(MAINTENANCE_SECONDS)
             with contextlib.suppress(UnavailableError):
+                await self._term.registry.expire_lost_servers()  # Archiving may depend on it.
                 await self._operations.run_exclusively(self._operations.archive_jobs)
                 await require_undrained_disks(self._term)
                 if self._membership.drained_nodes:  # A later leader may have ended the drain.

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.consensus.metadata import MetadataStore
+from dualgap.node.disk_registration import LOST, list_released_ids
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol.api import Role
 from dualgap.protocol.heartbeats import NodeIdentity
@@ -91,13 +92,33 @@ class NodeRegistry:
                 continue
             # A heartbeat may have arrived while the datasets were read.
             if self._is_expired(node_id) and (role != "server" or are_blobs_reachable):
-                membership.members.pop(node_id, None)
-                self._registered[node_id] = member  # Remains until the deletion has succeeded.
-                await self._metadata.delete_value(get_registration_key(role, node_id))
-                del self._registered[node_id]
-                if role == "worker":
-                    self.expired_workers.add(node_id)
-                logger.info("node_expired node=%s", node_id)
+                await self._remove_node(member)
+
+    async def expire_lost_servers(self) -> None:
+        """Without replicas, remove the absent servers that were declared lost, if another is live.
+
+        A blob counts as lost only once every registered server has reported that it lacks it.
+        """
+        if self._metadata.replica_count > 1:
+            return
+        membership = self._membership
+        for node_id in sorted(await list_released_ids(self._metadata, LOST)):
+            member = self.list_known_nodes().get(node_id)
+            has_live_server = any(map(membership.is_live, membership.list_members("server")))
+            if member is None or member.identity.role != "server":
+                continue
+            if has_live_server and not membership.is_live(member):
+                await self._remove_node(member)
+
+    async def _remove_node(self, member: Member) -> None:
+        node_id, role = member.identity.node_id, member.identity.role
+        self._membership.members.pop(node_id, None)
+        self._registered[node_id] = member  # Remains until the deletion has succeeded.
+        await self._metadata.delete_value(get_registration_key(role, node_id))
+        del self._registered[node_id]
+        if role == "worker":
+            self.expired_workers.add(node_id)
+        logger.info("node_expired node=%s", node_id)
 
     def _is_expired(self, node_id: str) -> bool:
         membership = self._membership

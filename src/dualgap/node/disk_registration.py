@@ -49,7 +49,8 @@ async def release_lost_disk(
     """Apply an operator's decision that a server will not return with its disk."""
     metadata = context.metadata
     addresses = [server.address for server in registered_servers if server.node_id == node_id]
-    if not addresses and await metadata.read_value(DISK_KEY_PREFIX + node_id) is None:
+    is_known = addresses or node_id in await list_released_ids(metadata, LOST)
+    if not is_known and await metadata.read_value(DISK_KEY_PREFIX + node_id) is None:
         raise NotFoundError(f"node {node_id!r} is not a server")
     for address in addresses:
         with contextlib.suppress(UnavailableError):
@@ -80,10 +81,10 @@ async def release_drained_disks(
             await metadata.swap_value(key, value, DRAINED)
 
 
-async def list_released_ids(metadata: MetadataStore) -> set[str]:
-    """Return the servers whose disks a drain has released."""
+async def list_released_ids(metadata: MetadataStore, reason: bytes) -> set[str]:
+    """Return the servers whose disks are released for reason, which is DRAINED or LOST."""
     values = await metadata.list_values(RELEASE_KEY_PREFIX)
-    return {key.removeprefix(RELEASE_KEY_PREFIX) for key in values if values[key] == DRAINED}
+    return {key.removeprefix(RELEASE_KEY_PREFIX) for key in values if values[key] == reason}
 
 
 def _create_disk_error(node_id: str) -> ConflictError:
