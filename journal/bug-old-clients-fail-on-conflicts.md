@@ -14,3 +14,4 @@ An old client's other changes are still refused after a concurrent one, with the
 
 **Cost.** As in 0.2.0, an old client's abandoned import or submission can take effect after a later command. A deletion takes
 two of the 256 names that the root remembers.
+`test_abandoned_submission_of_an_old_client_has_no_effect` is expected to fail.

@@ -14,4 +14,4 @@
 
 **What remains.** If no witness with a later mark answers, the others adopt etcd's record. Its root is then on no restored server, so the cluster
 is unavailable, and the error now advises repeating the restore. With five witnesses, an omitted one that starts after that can supply the root.
-That last case is from reading the code, and has no test.
+`test_restore_that_omits_the_etcd_leader_and_a_late_witness_is_not_undone` is expected to fail.

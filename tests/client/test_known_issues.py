@@ -4,12 +4,14 @@ import gzip
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 
 import pytest
 from msgspec import UNSET, structs
 
-from dualgap import Client
-from dualgap.errors import DiskFullError
+from dualgap import Client, create_job_options
+from dualgap.client.connection import Connection
+from dualgap.errors import DiskFullError, StaleRequestError
 from dualgap.protocol import api
 from tests.client.problems import create_problem
 from tests.client.test_concurrent_changes import fail_request, run_before
@@ -95,3 +97,28 @@ def test_replacement_keeps_a_file_that_returns_compressed_under_another_name(
     assert (tmp_path / "returned.gz").exists()
     if len(shared_client.get_dataset(unique_name).partitions) == 1:
         raise KnownIssueError("the rows of returned.gz were deleted")
+
+
+@mark_known_issue("old-clients-fail-on-conflicts")
+def test_abandoned_submission_of_an_old_client_has_no_effect(
+    shared_client, unique_name, monkeypatch
+):
+    call_coordinators, late_calls = Connection._call_coordinators, []
+
+    async def withhold_submission(connection, request, *arguments):
+        if not isinstance(request, api.SubmitJob) or late_calls:
+            return await call_coordinators(connection, request, *arguments)
+        old_request = structs.replace(request, retries_conflicts=False)
+        late_calls.append(lambda: call_coordinators(connection, old_request, *arguments))
+        raise DiskFullError("an error that the client does not retry")
+
+    monkeypatch.setattr(Connection, "_call_coordinators", withhold_submission)
+    shared_client.import_matrix(unique_name, *create_problem())
+    with pytest.raises(DiskFullError):
+        shared_client.submit_job(create_job_options(unique_name, unique_name, unique_name))
+    expected = shared_client.train_model(unique_name, unique_name, l2=1.0)
+    with suppress(StaleRequestError):
+        shared_client._run_coroutine(late_calls[0]())
+        shared_client.wait_for_job(unique_name)
+    if shared_client.get_version(unique_name).job != expected.job:
+        raise KnownIssueError("the abandoned job replaced the version of a later one")

@@ -8,12 +8,13 @@ import pytest
 from dualgap.concurrency import get_loop_time
 from dualgap.consensus.lease import LeaderLease
 from dualgap.consensus.mark_file import SLOT_NAMES
-from dualgap.errors import UnavailableError
+from dualgap.consensus.root_copies import COPY_KEY_PREFIX
+from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.protocol import api
 from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.node.test_failing_workers import run_job
 from tests.node.test_history_branches import BranchOperator
-from tests.node.test_restored_history import Operator, copy_disks, restore_disks
+from tests.node.test_restored_history import Operator, copy_disks, erase_disks, restore_disks
 from tests.simulation.cluster import Machine
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
@@ -132,3 +133,48 @@ def test_job_starts_promptly_with_a_partly_connected_server(unreachable_role):
     simulation.run_scenario(start_job)
     if durations[0] > 5:
         raise KnownIssueError(f"the first round took {durations[0]} s")
+
+
+@mark_known_issue("omitted-machine-undoes-a-restore")
+def test_restore_that_omits_the_etcd_leader_and_a_late_witness_is_not_undone():
+    operator = Operator(3, 5)
+    omitted, *restored = operator.servers
+
+    async def restore_backup():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True)
+        backup = copy_disks(restored)
+        await operator.commit_drains(False, True, False, True, False)
+        await operator.stop_machines(operator.machines)
+        restore_disks(backup)
+        await operator.start_machines([item for item in operator.machines if item is not omitted])
+        await operator.start_machines([omitted])
+        await require_drained_worker(operator)
+
+    operator.run_steps(restore_backup)
+
+
+@mark_known_issue("declare-lost-cannot-recover-the-root")
+def test_cluster_continues_after_the_loss_of_a_root_that_an_earlier_release_committed():
+    operator = Operator(1, 2)
+    (server, other_server), store = operator.servers, operator.cluster.metadata
+
+    async def replace_disk():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines([other_server])
+        await operator.commit_drains(True)
+        await operator.stop_machines(operator.machines)
+        for key in store.list_values(COPY_KEY_PREFIX):  # Earlier releases write no copy.
+            store.put_value(key, None)
+        erase_disks(server)
+        await operator.start_machines([item for item in operator.machines if item is not server])
+        await operator.send_request(api.DeclareServerLost(server.node_id))
+        await operator.start_machines([server])
+        assert not operator.refusals
+        try:
+            await operator.send_request(api.ListDatasets(), 20.0)
+        except (MissingBlobError, UnavailableError) as error:
+            assert "no server has Root" in str(error)
+            raise KnownIssueError("the cluster has no root") from error
+
+    operator.run_steps(replace_disk)
