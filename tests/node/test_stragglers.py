@@ -140,7 +140,7 @@ def is_straggler_interrupted(factor, seed=0):
 
 def test_certificate_does_not_wait_for_a_straggler():
     """The durations are random: in about one of eight seeds, the straggler is not interrupted."""
-    assert sum(is_straggler_interrupted(60, seed) for seed in range(12)) > 6
+    assert sum(is_straggler_interrupted(60, seed) for seed in range(48)) >= 36
 
 
 @pytest.mark.xfail(
