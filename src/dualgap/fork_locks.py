@@ -26,6 +26,7 @@ _HELD_LOCKS = ExitStack()
 @contextmanager
 def delay_forks() -> Iterator[None]:
     """Block the forks of other threads. Several threads may be within this context at once."""
+    _install_audit_hook()
     with _CONDITION:
         _DELAYING_THREAD_IDS.append(thread_id := threading.get_ident())
     try:
@@ -55,11 +56,30 @@ def delay_forks_during_first_call(
     return call_function
 
 
+@contextmanager
+def _hold_locks() -> Iterator[None]:
+    with _CONDITION:
+        _CONDITION.wait_for(lambda: set(_DELAYING_THREAD_IDS) <= {threading.get_ident()})
+        module = sys.modules.get("numba.core.compiler_lock")
+        with getattr(module, "global_compiler_lock", nullcontext()):
+            yield
+
+
+@functools.cache
+def _install_audit_hook() -> None:
+    """Wait before the fork handlers too, because CPython discards a signal's exception in those."""
+
+    def wait_before_fork(event: str, _arguments: object) -> None:
+        if event in {"os.fork", "os.forkpty"}:
+            with _hold_locks():
+                pass
+
+    sys.addaudithook(wait_before_fork)
+
+
 def _acquire_locks() -> None:
     _CONDITION.acquire()
-    _CONDITION.wait_for(lambda: set(_DELAYING_THREAD_IDS) <= {threading.get_ident()})
-    module = sys.modules.get("numba.core.compiler_lock")
-    _HELD_LOCKS.enter_context(getattr(module, "global_compiler_lock", nullcontext()))
+    _HELD_LOCKS.enter_context(_hold_locks())
 
 
 def _release_locks() -> None:

@@ -58,3 +58,35 @@ def test_child_scores_a_row(
     shared_client.train_model(unique_name, unique_name)
     arguments = shared_cluster.urls[0], unique_name, str(path), blocked_module, expression
     assert run_program(PROGRAM, *arguments) == "True"
+
+
+INTERRUPTED_PROGRAM = """
+import signal
+from dualgap import fork_locks
+
+def interrupt_waiting_fork():
+    with fork_locks.delay_forks():
+        is_blocked.set()
+        while not fork_locks._CONDITION._waiters:
+            has_returned.wait(0.01)
+        while not has_returned.wait(0.1):
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM)
+
+def raise_exit(*_):
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    sys.exit()
+
+has_returned = threading.Event()
+signal.signal(signal.SIGTERM, raise_exit)
+start_blocked_thread(interrupt_waiting_fork)
+try:
+    if not os.fork():
+        os._exit(0)
+except SystemExit:
+    print("interrupted")
+has_returned.set()
+"""
+
+
+def test_signal_interrupts_a_waiting_fork():
+    assert run_program(INTERRUPTED_PROGRAM) == "interrupted"

@@ -1,5 +1,6 @@
 """The work of an import's planning, which must not prevent the renewal of its lease."""
 
+import asyncio
 import cProfile
 import itertools
 import pstats
@@ -9,9 +10,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from dualgap import ReadOptions
 from dualgap.client import imports
 from dualgap.client.connection import Connection
 from dualgap.client.rotated_names import RotationIndex
+from dualgap.client.stored_copies import StoredCopies
 from dualgap.protocol import duplicates
 from dualgap.protocol.api import OpenImport
 from dualgap.protocol.duplicates import number_copies
@@ -77,3 +80,17 @@ def test_lease_is_renewed_during_planning(shared_client, unique_name, monkeypatc
     monkeypatch.setattr(imports, function_name, call_after_renewal)
     monkeypatch.setattr(Connection, "send_read", record_renewal)
     assert shared_client.import_matrix(unique_name, *create_problem()).added
+
+
+def test_search_for_equal_rows_yields_to_the_event_loop(shared_client, unique_name, tmp_path):
+    (path := tmp_path / "rows.csv").write_text("label,price\n0,1.5\n1,2.5\n")
+    options = ReadOptions(hashing_version=1, numeric_transform="log", feature_count=64)
+    (partition,) = shared_client.import_files(unique_name, path, options).added
+    copies = StoredCopies(None, shared_client.get_dataset(unique_name), [], {}, [])
+
+    async def search_beside_renewal():
+        asyncio.get_running_loop().call_soon((renewal := asyncio.Event()).set)
+        assert await copies.inherit_rows_digest(partition) == partition
+        assert renewal.is_set()
+
+    asyncio.run(search_beside_renewal())

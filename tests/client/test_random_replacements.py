@@ -222,7 +222,7 @@ class FileModel:
             self.import_files(replace=self.random.random() < 0.5)
             self.run_step()
 
-        async def commit_late(connection, plan_change):
+        async def commit_late(connection, plan_change, dataset):
             async def plan_and_wait(*arguments):
                 request = await plan_change(*arguments)
                 if request and imports.commit_with_lease is commit_late:
@@ -230,7 +230,7 @@ class FileModel:
                     await to_thread(run_other_import)
                 return request
 
-            return await commit_with_lease(connection, plan_and_wait)
+            return await commit_with_lease(connection, plan_and_wait, dataset)
 
         self.import_files(replace=False)
         with pytest.MonkeyPatch.context() as patch, suppress(InvalidInputError):

@@ -3,8 +3,9 @@
 import pytest
 
 from dualgap import Client, LocalCluster
-from dualgap.errors import FormatVersionError
+from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.protocol.api import GetClusterTag
+from dualgap.worker.volume_markers import MARKER_NAME
 from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
 from tests.compatibility.mixed_cluster import MixedCluster, wait_until_ready
 from tests.compatibility.releases import extract_release
@@ -32,6 +33,57 @@ def test_window_slides_with_clients_of_both_releases(tmp_path, python_command):
             old_client.call_method("import_files", "window", ".", on_workers=True, replace=True)
             names = [part.name for part in client.get_dataset("window").partitions]
             assert names == [path.name for path in paths]
+
+
+@pytest.fixture
+def replace_window(tmp_path, python_command):
+    """Import tmp_path / "files" with either client, and return the seeds of the stored files."""
+    (files := tmp_path / "files").mkdir()
+    with (
+        LocalCluster.start(tmp_path / "cluster", 1, import_directory=files) as cluster,
+        ClientProcess(python_command, cluster.urls) as old_client,
+        Client(cluster.urls, retry_timeout=RETRY_TIMEOUT) as client,
+    ):
+
+        def import_files(is_old):
+            if is_old:
+                old_client.call_method("import_files", "window", ".", on_workers=True, replace=True)
+            else:
+                client.import_files("window", ".", on_workers=True, replace=True)
+            return [int(part.name[0]) for part in client.get_dataset("window").partitions]
+
+        yield import_files
+
+
+def test_window_slides_with_alternating_releases(tmp_path, replace_window):
+    paths = [write_rows(tmp_path / "files", hour) for hour in (0, 1)]
+    assert replace_window(is_old=True) == replace_window(is_old=False) == [0, 1]
+    for hour in (2, 3, 4):
+        paths.pop(0).unlink()
+        paths.append(write_rows(tmp_path / "files", hour))
+        assert replace_window(is_old=hour % 2) == [hour - 1, hour]
+
+
+def test_old_client_keeps_the_partitions_of_an_emptied_disk(tmp_path, replace_window):
+    files = tmp_path / "files"
+    paths = [write_rows(files, hour) for hour in (0, 1)]
+    replace_window(is_old=False)
+    for path in (*paths, files / MARKER_NAME):
+        path.unlink()
+    write_rows(files, 2)
+    assert replace_window(is_old=False) == replace_window(is_old=True) == [0, 1, 2]
+
+
+def test_old_client_cannot_delete_a_partition_that_a_new_client_kept(tmp_path, replace_window):
+    files = tmp_path / "files"
+    paths = [write_rows(files, hour) for hour in (0, 1)]
+    replace_window(is_old=False)
+    for path in (paths[1], files / MARKER_NAME):
+        path.unlink()
+    assert replace_window(is_old=False) == [0, 1]
+    with pytest.raises(InvalidInputError, match="upgrade this client"):
+        replace_window(is_old=True)
+    assert replace_window(is_old=False) == [0, 1]
 
 
 @pytest.fixture

@@ -64,3 +64,11 @@ def test_files_with_different_delimiters_form_one_dataset(path):
         for content in ("1,a\n", "1;a\n")
     ]
     assert merge_specifications(specifications).delimiter == ";"
+
+
+@pytest.mark.parametrize(("delimiter", "cell"), [("\t", "Washington, DC"), (",", "a;b")])
+def test_single_column_has_the_stored_delimiter(path, delimiter, cell):
+    model = create_table_model(path, f"1{delimiter}{cell}\n0{delimiter}Rome\n", delimiter=delimiter)
+    content = f"Rome\n{cell}\nRome\n"
+    expected = predict_content(path, content, model, is_label_absent=True, delimiter=delimiter)
+    assert predict_content(path, content, model, is_label_absent=True) == expected

@@ -405,9 +405,11 @@ class Client:
             return options
         training = options.dataset_specification or FeatureSpecification()
         holdout = self._add_specification(options, [job.validation_dataset]).dataset_specification
-        if holdout and holdout.target_columns:
+        if holdout and (holdout.target_columns or training.target_columns):
             targets = training.target_columns or TargetColumns(DEFAULT_LABEL_COLUMN, None)
             holdout = structs.replace(holdout, target_columns=targets)
+        if holdout and training.vector_column and not holdout.vector_column:
+            holdout = structs.replace(holdout, vector_column=training.vector_column)
         return structs.replace(options, dataset_specification=holdout)
 
     def _add_specification(

@@ -141,7 +141,7 @@ def plan_changes(
             for part in replaceable
             if not _is_truncated(grown.get(part.identity, part), origins, files, volumes)
         ]
-        volumes.record_removed_files(replaceable, origins)
+        volumes.record_removed_files(replaceable, origins, seen)
     omitted = {part.identity for part in replaceable if replaces_others}
     aliases = {source_partitions[index].identity: part for index, part in source_holders.items()}
     find_superseded = _create_predecessor_resolver(stored, sources, source_holders)

@@ -28,7 +28,7 @@ from dualgap.client.stored_copies import StoredCopies
 from dualgap.client.stored_rows import RowComparator
 from dualgap.client.unrecorded_columns import confirm_columns
 from dualgap.client.worker_volumes import WorkerVolumes
-from dualgap.concurrency import gather_results, run_blocking
+from dualgap.concurrency import gather_results, get_loop_time, run_blocking
 from dualgap.data.sampling import validate_sampling_rate
 from dualgap.data.specification import (
     FeatureSpecification,
@@ -64,6 +64,8 @@ from dualgap.transport.calls import Reply
 RENEWAL_SECONDS = IMPORT_LEASE_SECONDS / 30
 MAX_LEASE_COUNT = 3
 HINT_TIMEOUT = 1.0
+# A new import waits for those into its dataset that have had a conflict, at most until the timeout.
+ADMISSION_POLL_SECONDS, ADMISSION_TIMEOUT = 0.25, 120.0
 TEMPORARY_DATASET_PREFIX = "train-input"
 # Its second argument caches what it has written under the lease, for its call after a conflict.
 ChangePlanner = Callable[[ImportLease, dict[Any, Any]], Coroutine[Any, Any, Change[Reply] | None]]
@@ -241,7 +243,7 @@ async def import_sources(
             volumes.create_history(stored, result.deleted) if volumes else None,
         )
 
-    await commit_with_lease(connection, plan_import)
+    await commit_with_lease(connection, plan_import, dataset)
     return result
 
 
@@ -311,23 +313,26 @@ def _get_compatible_dataset(
     return replace(stored, specification=specification) if stored else Dataset(specification, ())
 
 
-async def commit_with_lease(connection: Connection, plan_change: ChangePlanner[Reply]) -> Reply:
+async def commit_with_lease(
+    connection: Connection, plan_change: ChangePlanner[Reply], dataset: str = ""
+) -> Reply:
     """Like Connection.send_planned_change, while a lease protects the blobs of plan_change."""
     for _ in range(MAX_LEASE_COUNT):
         with suppress(ExpiredStampError):
-            return await _commit_with_one_lease(connection, plan_change)
+            return await _commit_with_one_lease(connection, plan_change, dataset)
     raise UnavailableError(f"the import's lease expired {MAX_LEASE_COUNT} times")
 
 
 async def _commit_with_one_lease(
-    connection: Connection, plan_change: ChangePlanner[Reply]
+    connection: Connection, plan_change: ChangePlanner[Reply], dataset: str
 ) -> Reply:
     """The lease's expiry cancels plan_change, but no request, which may have been committed."""
     lease_id = secrets.token_hex(8)
     cache: dict[Any, Any] = {}
+    has_planned = is_retrying = False
 
     async def open_lease(stamp: int | None) -> ImportLease:
-        lease = await connection.send_read(OpenImport(lease_id, stamp))
+        lease = await connection.send_read(OpenImport(lease_id, stamp, dataset, is_retrying))
         connection.blobs.server_set = lease.server_set
         return lease
 
@@ -339,10 +344,13 @@ async def _commit_with_one_lease(
                     return
 
     async def plan_until_expired() -> Change[Reply] | None:
+        nonlocal has_planned, is_retrying
+        is_retrying = has_planned
         work = asyncio.create_task(connection.blobs.await_with_servers(plan_change(lease, cache)))
         try:
             await asyncio.wait([work, renewal], return_when=asyncio.FIRST_COMPLETED)
             if work.done():
+                has_planned |= work.result() is not None
                 return work.result()
             renewal.result()
             raise ExpiredStampError(f"the lease of stamp={lease.stamp} has expired")
@@ -350,7 +358,10 @@ async def _commit_with_one_lease(
             work.cancel()
             await asyncio.gather(work, return_exceptions=True)
 
-    lease = await open_lease(None)
+    lease, deadline = await open_lease(None), get_loop_time() + ADMISSION_TIMEOUT
+    while lease.has_retrying_import and get_loop_time() < deadline:
+        await asyncio.sleep(ADMISSION_POLL_SECONDS)
+        lease = await open_lease(lease.stamp)
     renewal = asyncio.create_task(renew_until_expired(lease.stamp))
     try:
         return await connection.send_planned_change(plan_until_expired)

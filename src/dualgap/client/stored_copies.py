@@ -1,5 +1,6 @@
 """Finds the copies of stored rows that no digest identifies, by comparing the rows themselves."""
 
+import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -42,7 +43,10 @@ class StoredCopies:
 
     async def inherit_rows_digest(self, written: Partition) -> Partition:
         """Give written the digest of a partition that has its rows, but no portable_identity."""
-        for part in self._dataset.partitions if self._depends_on_cpu else ():
+        if not self._depends_on_cpu:
+            return written
+        await asyncio.sleep(0)  # The scans for thousands of files must not block lease renewals.
+        for part in self._dataset.partitions:
             if (
                 part.rows_identity
                 and not part.portable_identity

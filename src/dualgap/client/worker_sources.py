@@ -70,13 +70,12 @@ async def open_worker_files(
 
     def create_source(files: list[SourceFile], description: SourceDescription) -> Source:
         origins = tuple(volumes.get_origin(file.fingerprint) for file in files)
+        volume_id = volumes.assign_volume_id(origins[0])
 
         async def write_partition(plan: PartitionPlan) -> Partition:
             request = ImportWorkerFile(create_operation_id(), files[0], unified_options, plan)
             partition: Partition = await send_request(request)
             workers = list_origin_workers(origins)
-            # A client of release 0.2.0 takes partitions with equal volume_id for those of one disk.
-            volume_id = origins[0].directory_id.partition("/")[0]
             return replace(
                 partition, workers=workers, fingerprint=files[0].fingerprint, volume_id=volume_id
             )

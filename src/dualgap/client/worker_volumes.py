@@ -98,6 +98,21 @@ class WorkerVolumes:
         self._removed_entirely = set[FileOrigin]()  # Those of _removed that were not truncated.
         self._new_files = set[tuple[str, str]]()  # The node id and name of each with new rows.
         self._removed -= unproven | self._lost
+        self._unproven_identities: tuple[str, ...] = ()
+        self._volume_ids = {
+            (node_id, file.mount_point): part.volume_id
+            for part in (dataset.partitions if dataset else ())
+            if part.volume_id is not None and (file := self._current.get(part.fingerprint))
+            for node_id in file.workers
+        }
+
+    def assign_volume_id(self, origin: FileOrigin) -> str:
+        """Return the id of a stored file that remains on origin's file system, or else a new one.
+
+        A client of release 0.2.0 takes a file for proof that no file with its volume_id was lost.
+        """
+        key = origin.workers[0], origin.mount_point
+        return self._volume_ids.setdefault(key, origin.fingerprint)
 
     def get_origin(self, fingerprint: Digest) -> FileOrigin:
         return self._current[fingerprint]
@@ -156,8 +171,10 @@ class WorkerVolumes:
         return list(filter(is_replaceable, partitions))
 
     def record_removed_files(
-        self, replaceable: Iterable[Partition], origins: PartitionOrigins
+        self, replaceable: Sequence[Partition], origins: PartitionOrigins, seen: PartitionOrigins
     ) -> None:
+        absent = {part.identity for part in self._listed_partitions} - seen.keys()
+        self._unproven_identities = tuple(sorted(absent - {part.identity for part in replaceable}))
         files = (file for part in replaceable for file in origins.get(part.identity, ()))
         self._removed_entirely = self._removed.intersection(files)
 
@@ -165,12 +182,14 @@ class WorkerVolumes:
         """A file that was overwritten has not expired, because its owner may write it back."""
         history = dataset.listing_history or self._history
         volumes, removed_files = history.volumes, history.removed_files
+        unproven = tuple(sorted({*history.unproven_identities, *self._unproven_identities}))
         if volumes == self._history.volumes:  # Those of a concurrent import may be newer.
             volumes = {key: self._list_persistent_volumes(key) for key in sorted(self._listings)}
             removed = self._removed_entirely.difference(
                 *(dataset.origins.get(part.identity, ()) for part in deleted)
             )
             removed_files = tuple(sorted(file.fingerprint for file in removed))
+            unproven = self._unproven_identities
         expired = (
             _hash_expired_file(node_id, part)
             for part in filter(is_distinctive, deleted)
@@ -179,7 +198,7 @@ class WorkerVolumes:
             if origin in self._removed and (node_id, origin.name) not in self._new_files
         )
         expired_files = (*history.expired_files, *expired)[-MAX_EXPIRED_FILE_COUNT:]
-        return ListingHistory(volumes, expired_files, removed_files)
+        return ListingHistory(volumes, expired_files, removed_files, unproven)
 
     def _list_persistent_volumes(self, node_id: str) -> tuple[VolumeState, ...]:
         """A directory that was replaced before it had a file is ephemeral, until it has one."""

@@ -15,6 +15,7 @@ from dualgap.coordinator.lost_job_records import remove_lost_job_records
 from dualgap.coordinator.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.preloader import Preloader
+from dualgap.coordinator.retrying_imports import RetryingImports
 from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.coordinator.weight_migration import migrate_weights
 from dualgap.errors import UnavailableError
@@ -57,6 +58,7 @@ class Leader:
         self._preloader = Preloader(term, term.worker_history)
         self._operations = Operations(term)
         self._file_workers = FileWorkers(term)
+        self._retrying_imports = RetryingImports()
         self._removal_deadline = 0.0
         self._server_set = term.blobs.server_set
         self._server_set_id = term.create_id()
@@ -109,8 +111,15 @@ class Leader:
             case api.OpenImport():
                 self._update_server_set()
                 stamp = writer.renew_import_lease(request.lease_id, request.stamp)
-                return api.ImportLease(stamp, self._server_set, self._term.context.address)
+                self._retrying_imports.record_renewal(request)
+                return api.ImportLease(
+                    stamp,
+                    self._server_set,
+                    self._term.context.address,
+                    self._retrying_imports.has_import(request.dataset),
+                )
             case api.CloseImport():
+                self._retrying_imports.remove_lease(request.lease_id)
                 return writer.release_import_lease(request.lease_id)
             case api.DeleteModel() | api.DeleteDataset():
                 self._removal_deadline = get_loop_time() + LOST_RECORD_REMOVAL_SECONDS

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -35,6 +35,7 @@ from dualgap.protocol.records import (
     Job,
     JobArchive,
     JobOptions,
+    Partition,
     Root,
     RoundHistory,
     Version,
@@ -141,6 +142,8 @@ class Operations:
             if len(kept) < len(identities):
                 raise NotFoundError(f"partitions of {owner} were deleted during the import")
         partitions = remove_duplicates(kept + request.partitions)
+        if not request.retries_conflicts:
+            _refuse_unproven_deletions(dataset, partitions)
         origins = dataset.origins if request.origins is None else request.origins
         updated = replace(dataset, specification=specification, partitions=partitions)
         history = request.listing_history or dataset.listing_history
@@ -377,3 +380,17 @@ class Operations:
 
     async def _put_record(self, record: msgspec.Struct, stamp: int) -> Digest:
         return await self._term.blobs.put_record(record, stamp, RECORD_TIMEOUT)
+
+
+def _refuse_unproven_deletions(dataset: Dataset, remaining: Sequence[Partition]) -> None:
+    """Apply the last listing's result to --on-workers --replace of a client up to release 0.2.0."""
+    if not dataset.listing_history or all(part.volume_id is None for part in remaining):
+        return
+    unproven = set(dataset.listing_history.unproven_identities)
+    unproven.difference_update(part.identity for part in remaining)
+    for partition in dataset.partitions:
+        if partition.identity in unproven:
+            raise InvalidInputError(
+                f"--replace would delete partition {partition.name!r}, whose file may have been "
+                "lost; upgrade this client, or use `dataset delete --partition` first"
+            )

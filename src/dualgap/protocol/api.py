@@ -137,6 +137,7 @@ class ImportLease(msgspec.Struct, frozen=True):
     stamp: int
     server_set: ServerSet
     leader_address: str
+    has_retrying_import: bool = False
 
 
 class OpenImport(Request[ImportLease], frozen=True):
@@ -144,10 +145,15 @@ class OpenImport(Request[ImportLease], frozen=True):
 
     Repeat the request with that stamp every few seconds to renew it, also with a new leader. If
     the reply has another stamp, the lease had expired and uncommitted blobs must be written again.
+
+    is_retrying reports that the import into dataset has had a conflict. The reply's
+    has_retrying_import tells whether an import into dataset has recently reported one.
     """
 
     lease_id: str
     stamp: int | None = None
+    dataset: str = ""
+    is_retrying: bool = False
 
 
 class AnnounceBlocks(Request[None], frozen=True):

@@ -47,11 +47,13 @@ class ListingHistory(msgspec.Struct, frozen=True, omit_defaults=True):
     volumes are those of the last listing, by node id. expired_files has a digest of the node id
     and the rows for each of the last files whose removal deleted a partition. removed_files
     are the fingerprints of the origins that were already removed at the last listing.
+    unproven_identities are the partitions whose files may have been lost before that listing.
     """
 
     volumes: dict[str, tuple[VolumeState, ...]] = {}
     expired_files: tuple[str, ...] = ()
     removed_files: tuple[Digest, ...] = ()
+    unproven_identities: tuple[str, ...] = ()
 
 
 # By partition identity.

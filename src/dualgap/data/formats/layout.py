@@ -165,10 +165,13 @@ def _is_class_label(cell: str) -> bool:
 
 
 def _detect_delimiter(lines: Sequence[bytes], request: ReadRequest) -> str:
-    delimiters = dict.fromkeys(DELIMITERS + (request.known_specification.delimiter or ""))
+    stored = request.known_specification.delimiter or ""
+    delimiters = dict.fromkeys(DELIMITERS + stored)
     scores = {delimiter: _score_delimiter(lines, delimiter) for delimiter in delimiters}
     if max_score := max(scores.values()):
         candidates = [delimiter for delimiter in scores if scores[delimiter] == max_score]
+        if stored and request.expects_single_column and _is_within_cells(lines, candidates[0]):
+            return stored
         hashing = request.known_specification.hashing
         if len(candidates) > 1 and hashing and hashing.positional_column_count:
             return max(candidates, key=lambda item: _rank_delimiter(lines, item, request))
@@ -177,6 +180,14 @@ def _detect_delimiter(lines: Sequence[bytes], request: ReadRequest) -> str:
     has_open_quote = any(line.startswith(b'"') and line.count(b'"') % 2 for line in lines)
     suffixes = request.path.name.lower().split(".")[1:]
     return "," if "csv" in suffixes or (has_open_quote and "tsv" not in suffixes) else "\t"
+
+
+def _is_within_cells(lines: Sequence[bytes], delimiter: str) -> bool:
+    """Whether some rows lack delimiter, and it separates a possible label in at most half."""
+    records = list(itertools.islice(split_records(lines, delimiter), DELIMITER_SAMPLE_ROW_COUNT))
+    split_rows = [record.cells for record in records if len(record.cells) > 1]
+    labeled_count = sum(any(map(is_number, cells)) for cells in split_rows)
+    return len(split_rows) < len(records) and 2 * labeled_count <= len(records)
 
 
 def _rank_delimiter(
