@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from dualgap.errors import UnavailableError
 from dualgap.storage.blob_messages import DeleteBlobs, PutBlob
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
@@ -124,3 +125,22 @@ async def test_surplus_replica_stays_until_the_retained_one_is_verified():
     disk.capacity = 0
     assert (await maintain_blobs(client, [digest], 2)).deleted_count == 0
     assert await client.get_blob(digest, 5.0) == b"content"
+
+
+@use_virtual_time
+async def test_deposed_leader_deletes_no_former_garbage_from_a_restarted_server():
+    async def reject_leader():
+        raise UnavailableError("this coordinator is no longer the leader")
+
+    cluster = MemoryCluster(2, 1)
+    client = cluster.create_client()
+    for address, stamp in ("s0", 1), ("s1", 9):  # The successor imports deleted content again.
+        await cluster.call(address, PutBlob(DIGESTS[0], stamp, False, memoryview(CONTENTS[0])), 5.0)
+    cluster.update_server("s1", is_draining=True)
+    report = await maintain_blobs(client, DIGESTS[:1], 5, scan_id=(2, 1))
+    assert report.under_replicated_count == 0
+    cluster.stop_server("s1")
+    cluster.start_server("s0")
+    with pytest.raises(UnavailableError):
+        await maintain_blobs(client, [], 5, scan_id=(1, 1), confirm_references=reject_leader)
+    assert await client.get_blob(DIGESTS[0], 5.0) == CONTENTS[0]

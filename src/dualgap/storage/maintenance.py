@@ -175,13 +175,9 @@ class _MaintenancePass:
             return
         if not server.is_draining:
             self._servers[server.address] = server
-        garbage, min_stamp = [], self._protected_stamps.min_stamp
         for digest, stamp, length in listing:
             self._stored_byte_count += max(0, length)
             if digest not in self._referenced:
-                if stamp < min_stamp:
-                    garbage.append((digest, stamp, length))
-                    continue
                 if stamp not in self._protected_stamps:
                     unconfirmed = self._unconfirmed_garbage.setdefault(server.address, [])
                     unconfirmed.append((digest, stamp, length))
@@ -194,7 +190,6 @@ class _MaintenancePass:
             if digest not in self._replicas:
                 self._replicas[digest] = _Replicas(length)
             self._replicas[digest].stamps[server.address] = stamp
-        await self._delete_garbage(server.address, garbage)
 
     async def _delete_garbage(self, address: str, listing: list[tuple[Digest, int, int]]) -> None:
         if listing:
