@@ -447,3 +447,17 @@ async def test_register_is_linearizable_under_random_faults(seed):
             while history.newest_digest.count(",") < digest_after_faults.count(",") + 3:
                 for task in (await asyncio.wait(tasks, timeout=0.1))[0]:
                     task.result()
+
+
+@use_virtual_time
+async def test_read_omits_the_error_of_a_recovery_that_another_leader_has_completed():
+    cluster = MemoryCluster(3)
+    follower = cluster.create_register()
+    cluster.paused.update(["s0", "s1"])
+    with pytest.raises(UnavailableError, match="start the servers"):
+        await follower.recover_pointer()
+    cluster.paused.clear()
+    assert await advance_pointer(cluster.create_register()) == await follower.read_pointer()
+    cluster.metadata.values = {}
+    with pytest.raises(UnavailableError, match="no leader has initialized or restored"):
+        await follower.read_pointer()

@@ -92,7 +92,7 @@ class RootRegister:
         self._write_lock = asyncio.Lock()
         self._marked_record: RootRecord | None = None  # None while the stored one is unknown.
         self._newest_marked = INITIAL_RECORD
-        self._recovery_error = ""  # Of the last recover_pointer.
+        self._recovery_error = ""  # Of the last recover_pointer, until a record is marked.
         # Once this record is marked, its votes are also promises for one proposal of a successor.
         self._last_proposal: RootRecord | None = None
 
@@ -116,12 +116,10 @@ class RootRegister:
         """
         async with self._write_lock:
             try:
-                record = await self._recover_record()
+                return (await self._recover_record()).pointer
             except UnavailableError as error:
                 self._recovery_error = str(error)
                 raise
-        self._recovery_error = ""
-        return record.pointer
 
     async def swap_pointer(self, expected: RootPointer, new: RootPointer) -> None:
         """Commit new if the pointer is expected.
@@ -235,6 +233,7 @@ class RootRegister:
         mark = await self._marks.raise_marks(record) if self._has_marks else record
         if mark == record:
             self._newest_marked = select_newest([self._newest_marked, record])
+            self._recovery_error = ""
             if self._has_marks and self._known_record_file:
                 await self._known_record_file.save_record(record)
         return mark
