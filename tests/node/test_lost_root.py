@@ -109,3 +109,20 @@ def test_server_that_is_declared_lost_needs_no_replacement(is_disk_erased):
         assert await count_servers() == 2
 
     operator.run_steps(remove_server)
+
+
+def test_undrain_keeps_a_loss_declaration():
+    operator = Operator(1, 2)
+    server = operator.servers[1]
+
+    async def replace_disk():
+        await operator.start_machines(operator.machines)
+        await operator.send_request(api.DrainNode(server.node_id))
+        await operator.stop_machines([server])
+        erase_disks(server)
+        await operator.send_request(api.DeclareServerLost(server.node_id))
+        await operator.send_request(api.DrainNode(server.node_id, False))
+        await operator.start_machines([server])
+        assert not operator.refusals
+
+    operator.run_steps(replace_disk)

@@ -5,7 +5,7 @@ from dualgap.node.disk_registration import (
     DRAINED,
     list_released_ids,
     release_drained_disks,
-    revoke_release,
+    revoke_drain_release,
 )
 
 
@@ -23,7 +23,7 @@ async def release_disks(term: Term) -> None:
 async def require_disk(term: Term, node_id: str) -> None:
     """Revoke the release of node_id, including one that a leader is about to write."""
     if _select_servers_with_disk_ids(term, {node_id}):
-        await revoke_release(term.context.metadata, node_id, str(term.create_id()))
+        await revoke_drain_release(term.context.metadata, node_id, str(term.create_id()))
 
 
 async def require_undrained_disks(term: Term) -> None:
@@ -31,7 +31,7 @@ async def require_undrained_disks(term: Term) -> None:
     if term.context.metadata.replica_count == 1:
         released_ids = await list_released_ids(term.context.metadata, DRAINED)
         for node_id in sorted(released_ids.difference(term.writer.root.drained_nodes)):
-            await revoke_release(term.context.metadata, node_id, str(term.create_id()))
+            await revoke_drain_release(term.context.metadata, node_id, str(term.create_id()))
 
 
 def _select_servers_with_disk_ids(term: Term, node_ids: set[str]) -> set[str]:

@@ -43,6 +43,14 @@ async def revoke_release(metadata: MetadataStore, node_id: str, nonce: str) -> N
     await metadata.put_value(RELEASE_KEY_PREFIX + node_id, f"required {nonce}".encode())
 
 
+async def revoke_drain_release(metadata: MetadataStore, node_id: str, nonce: str) -> None:
+    """Like revoke_release, but a declaration of loss remains."""
+    key, required = RELEASE_KEY_PREFIX + node_id, f"required {nonce}".encode()
+    value = await metadata.read_value(key)
+    while value not in (LOST, required):
+        value = await metadata.swap_value(key, value, required)
+
+
 async def release_lost_disk(
     context: NodeContext, node_id: str, registered_servers: list[NodeIdentity]
 ) -> None:
