@@ -7,7 +7,7 @@
 **Cause.** Coordinators skipped only servers whose drain a leader of this release had recorded in the store.
 
 **Fix.** They also skip a server that the stored root lists as drained, if an undrained one runs. The successor of that root is written to an undrained
-server, and each of those must still confirm the store.
+server, and each of those must still confirm the store. The exception is [a root that ends the drain](bug-old-store-omits-an-undrain.md).
 
 **Test.** `tests/node/test_drained_server_start.py`.
 
