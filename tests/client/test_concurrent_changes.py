@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gzip
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
@@ -128,11 +129,13 @@ def test_replacement_keeps_a_concurrently_imported_file_of_its_directory(
     assert sorted(list_names(shared_client, unique_name)) == ["part-0", "part-1", "part-2"]
 
 
-@pytest.mark.parametrize("name", ["part-2.libsvm", "renamed.libsvm"])
+@pytest.mark.parametrize("name", ["part-2.libsvm", "renamed.libsvm", "renamed.libsvm.gz"])
 def test_replacement_keeps_a_returned_file_that_a_concurrent_import_skipped(
     shared_client, paths, tmp_path, unique_name, name
 ):
     def import_returned_file():
+        if name.endswith(".gz"):
+            hidden.write_bytes(gzip.compress(hidden.read_bytes()))
         assert shared_client.import_files(unique_name, hidden.rename(tmp_path / name)).skipped
 
     shared_client.import_files(unique_name, tmp_path)

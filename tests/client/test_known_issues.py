@@ -1,6 +1,5 @@
 """Open bugs of clients. Each test names its file in journal/."""
 
-import gzip
 import shutil
 import signal
 import subprocess
@@ -14,9 +13,9 @@ from dualgap.client.connection import Connection
 from dualgap.errors import DiskFullError, StaleRequestError
 from dualgap.protocol import api
 from tests.client.problems import create_problem
-from tests.client.test_concurrent_changes import fail_request, run_before
+from tests.client.test_concurrent_changes import fail_request
 from tests.client.test_forked_processes import run_program
-from tests.client.worker_disks import format_rows, write_rows
+from tests.client.worker_disks import write_rows
 from tests.data.comparison import create_model
 from tests.data.test_row_accounting import create_table_model, predict_content
 from tests.known_issues import KnownIssueError, mark_known_issue
@@ -79,24 +78,6 @@ def test_file_that_is_moved_to_a_disk_that_reverts_keeps_its_partition(disks):
     if (row_counts := disks.import_files()) == [2]:
         raise KnownIssueError("the partition of hour-1 was deleted")
     assert row_counts == [1, 2]
-
-
-@mark_known_issue("replacement-deletes-a-returned-file")
-def test_replacement_keeps_a_file_that_returns_compressed_under_another_name(
-    shared_client, tmp_path, unique_name
-):
-    def import_returned_file():
-        (path := tmp_path / "returned.gz").write_bytes(gzip.compress(format_rows(200)))
-        assert shared_client.import_files(unique_name, path).skipped
-
-    paths = [write_rows(tmp_path / f"part-{count}", count) for count in (200, 300)]
-    shared_client.import_files(unique_name, tmp_path)
-    paths[0].unlink()
-    with run_before(api.AddPartitions, import_returned_file):
-        shared_client.import_files(unique_name, tmp_path, replace=True)
-    assert (tmp_path / "returned.gz").exists()
-    if len(shared_client.get_dataset(unique_name).partitions) == 1:
-        raise KnownIssueError("the rows of returned.gz were deleted")
 
 
 @mark_known_issue("old-clients-fail-on-conflicts")

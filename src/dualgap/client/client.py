@@ -138,9 +138,16 @@ class Client:
                 )
             except InvalidInputError as error:  # A file is being written or removed.
                 raise StaleListingError from error
-            for item in changed:
+            listed_names = {item.name for item in listing.descriptions}
+            for file, item in changed:
+                # A listed file that keeps growing has the first row of its superseded partition.
                 has_returned = (
-                    item.content_digest in digests or strip_compression(item.name) in missing_names
+                    item.content_digest in digests
+                    or strip_compression(item.name) in missing_names
+                    or (
+                        item.name not in listed_names
+                        and await listing.shares_first_row(file, deleted)
+                    )
                 )
                 if has_new_partition or has_returned:
                     raise StaleListingError

@@ -16,7 +16,14 @@ from dualgap.data.locations import AnyLocation, format_location, parse_location
 from dualgap.data.parallel import count_cores
 from dualgap.data.specification import ReadOptions
 from dualgap.ingest.importer import Segment, write_partition
-from dualgap.ingest.parser_pool import DescribeFiles, ListFiles, ParseFile, ParseResult, ParserPool
+from dualgap.ingest.parser_pool import (
+    DescribeFiles,
+    HashFirstRow,
+    ListFiles,
+    ParseFile,
+    ParseResult,
+    ParserPool,
+)
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.records import Partition
@@ -53,10 +60,13 @@ class LocalFiles:
 
     async def describe_changed_files(
         self, paths: Sequence[AnyLocation], skip_invalid: bool
-    ) -> list[SourceDescription]:
+    ) -> list[tuple[SourceFile, SourceDescription]]:
         """Return the files that were added or modified since describe_files."""
-        files = await self._describe_new_files(paths, allow_missing=True, skip_invalid=skip_invalid)
-        return [description for _, description in files]
+        return await self._describe_new_files(paths, allow_missing=True, skip_invalid=skip_invalid)
+
+    async def shares_first_row(self, file: SourceFile, partitions: Sequence[Partition]) -> bool:
+        digests = await self._pool.collect_replies(HashFirstRow(file, self._options))
+        return any(part.first_row_digest in digests for part in partitions)
 
     async def _describe_new_files(
         self, paths: Sequence[AnyLocation], allow_missing: bool = False, skip_invalid: bool = False

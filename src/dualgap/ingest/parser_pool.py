@@ -45,6 +45,13 @@ class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, 
     skip_invalid: bool = False
 
 
+class HashFirstRow(Request[str], frozen=True, tag=True):
+    """There is no reply for an empty or invalid file."""
+
+    file: SourceFile
+    options: ReadOptions
+
+
 class ParseResult(NamedTuple):
     """The fields of a partition that only the parser knows."""
 

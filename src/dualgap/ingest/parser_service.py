@@ -4,6 +4,7 @@ import os
 import socket
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import msgspec
 import numpy as np
@@ -13,13 +14,20 @@ from dualgap.data.locations import format_location, parse_location
 from dualgap.data.normalization import normalize_rows
 from dualgap.data.readers import list_partition_files
 from dualgap.errors import DualgapError, InvalidInputError
-from dualgap.ingest.parser_pool import HEADER, DescribeFiles, ListFiles, ParseFile
-from dualgap.ingest.source_files import describe_file, encode_file, inspect_file
+from dualgap.ingest.parser_pool import HEADER, DescribeFiles, HashFirstRow, ListFiles, ParseFile
+from dualgap.ingest.source_files import (
+    describe_file,
+    encode_file,
+    inspect_file,
+    read_first_row_digest,
+)
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import encode_error
 
 # The caller's working directory, and its request.
-_DECODER = msgspec.msgpack.Decoder(tuple[bytes, ListFiles | DescribeFiles | ParseFile])
+_DECODER = msgspec.msgpack.Decoder(
+    tuple[bytes, ListFiles | DescribeFiles | HashFirstRow | ParseFile]
+)
 
 
 def serve_requests(connection: socket.socket) -> None:
@@ -49,7 +57,9 @@ def _encode_replies(body: bytes) -> Iterator[tuple[int, bytes]]:
         yield ERROR, encode_error(error)
 
 
-def _compute_replies(request: ListFiles | DescribeFiles | ParseFile) -> Iterator[object]:
+def _compute_replies(
+    request: ListFiles | DescribeFiles | HashFirstRow | ParseFile,
+) -> Iterator[object]:
     match request:
         case ListFiles(paths, allow_missing):
             files = list_partition_files(list(map(os.fsdecode, paths)), allow_missing=allow_missing)
@@ -63,6 +73,10 @@ def _compute_replies(request: ListFiles | DescribeFiles | ParseFile) -> Iterator
                 except InvalidInputError:
                     if not skip_invalid:
                         raise
+        case HashFirstRow(file, options):
+            with suppress(InvalidInputError):
+                if digest := read_first_row_digest(parse_location(file.name), options):
+                    yield digest
         case ParseFile(file, options, plan, thread_count):
             yield from encode_file(parse_location(file.name), file, options, plan, thread_count)
 

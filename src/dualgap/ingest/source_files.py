@@ -120,6 +120,15 @@ def _list_default_fields(
         yield "vector_column"
 
 
+def read_first_row_digest(path: Location, options: ReadOptions) -> str:
+    """Return the first_row_digest that the file's partition would have."""
+    digests: list[str] = []
+    for _ in hash_first_row(read_source(open_source(path, options), 1), digests):
+        if digests:
+            break
+    return "".join(digests)
+
+
 def encode_file(
     path: Location, file: SourceFile, options: ReadOptions, plan: PartitionPlan, thread_count: int
 ) -> Iterator[Segment | ParseResult]:
