@@ -1,8 +1,11 @@
 """A job on files and datasets never counts the first rows of a log twice."""
 
+from unittest import mock
+
 import pytest
 
 from dualgap import create_job_options
+from dualgap.client import imports
 from dualgap.errors import InvalidInputError
 from tests.client.test_grown_files import write_lines
 from tests.client.test_known_limits import mark_open_bug
@@ -32,6 +35,19 @@ def test_other_version_of_a_stored_file_is_refused(
         count_trained_rows(path)
     shared_client.import_files(unique_name, path)
     assert count_trained_rows(()) == max(600, row_count)
+
+
+def test_leftover_temporary_dataset_is_checked(shared_client, tmp_path, unique_name):
+    shared_client.import_files(unique_name, write_rows(tmp_path / "other", 5))
+    path = write_lines(tmp_path / "log.gz", 900)
+    options = create_job_options(unique_name, unique_name, l2=1.0)
+    with mock.patch.object(imports, "delete_if_present"):  # As if the client was killed.
+        shared_client.submit_job(options, path)
+        shared_client.wait_for_job(options.job_id)
+        shared_client.import_files(unique_name, write_lines(tmp_path / "log", 600))
+        assert shared_client.submit_job(options, path).state == "certified"
+    with pytest.raises(InvalidInputError, match="would count twice; import the file"):
+        shared_client.submit_job(create_job_options(unique_name, unique_name), path)
 
 
 def test_equal_and_unrelated_files_are_accepted(count_trained_rows, tmp_path):

@@ -18,7 +18,7 @@ from dualgap.client.import_changes import (
     may_have_more_rows,
     plan_changes,
 )
-from dualgap.client.overlapping_files import refuse_overlapping_files
+from dualgap.client.overlapping_files import is_known_job, refuse_overlapping_files
 from dualgap.client.partition_repair import (
     find_damaged_partitions,
     find_source_indices,
@@ -269,6 +269,9 @@ async def submit_with_sources(
     options = replace(options, datasets=(*options.datasets, dataset))
 
     try:
+        leftover = await find_dataset(connection, dataset) if len(options.datasets) > 1 else None
+        if leftover and not await is_known_job(connection, options.job_id):
+            await validate_additions(leftover.partitions)
         try:  # Before any file is parsed, this attaches to a known job or refuses invalid options.
             job = await connection.send_write(SubmitJob(options, attach))
         except NotFoundError:

@@ -31,11 +31,8 @@ async def refuse_overlapping_files(
 
 async def refuse_overlapping_datasets(connection: Connection, options: JobOptions) -> None:
     """Refuse a new job whose datasets have two versions of a file."""
-    if len(set(options.datasets)) < 2:
+    if len(set(options.datasets)) < 2 or await is_known_job(connection, options.job_id):
         return
-    with suppress(NotFoundError):
-        await connection.send_read(GetJob(options.job_id))
-        return  # The job has the partitions of its submission.
     datasets = {}
     with suppress(NotFoundError):  # The submission reports it.
         for name in options.datasets:
@@ -50,6 +47,14 @@ async def refuse_overlapping_datasets(connection: Connection, options: JobOption
                 f"dataset {other!r}, {overlap}; delete the shorter partition, or import the "
                 "longer file into both datasets"
             )
+
+
+async def is_known_job(connection: Connection, job_id: str) -> bool:
+    """Such a job has the partitions of its submission, so later overlaps do not affect it."""
+    with suppress(NotFoundError):
+        await connection.send_read(GetJob(job_id))
+        return True
+    return False
 
 
 async def _describe_overlap(
