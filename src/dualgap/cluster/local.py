@@ -148,7 +148,7 @@ class LocalCluster:
             try:
                 cluster._launch_nodes([node.node_id for node in layout.nodes], release_guard)
                 cluster.wait_until_ready()
-                cluster._drain_removed_workers()
+                cluster._drain_removed_workers(previous or layout)
             except BaseException:
                 guard.close()
                 if not was_running:
@@ -273,21 +273,26 @@ class LocalCluster:
             if layout.is_temporary:
                 shutil.rmtree(self.directory)
 
-    def _drain_removed_workers(self) -> None:
-        """Let imports omit those workers, and end the drain of each one that has returned."""
+    def _drain_removed_workers(self, previous: Layout) -> None:
+        """Let imports omit those workers, and end the drain of each one that has returned.
+
+        A drain that preceded the worker's removal is the operator's, and remains.
+        """
         layout = read_layout(self.directory)
         if not layout.removed_workers:
             return
         node_ids = {node.node_id for node in layout.nodes}
         addresses = [node.address for node in layout.list_nodes("coordinator")]
-        for node in self.get_status().nodes:
+        nodes = self.get_status().nodes
+        undrained_ids = {node.node_id for node in nodes if not node.is_draining}
+        for node in nodes:
             is_removed = node.node_id not in node_ids
             if node.node_id in layout.removed_workers and node.is_draining != is_removed:
                 change = DrainNode(node.node_id, is_removed)
                 send_change(addresses, _load_node_credential(layout), change)
         with lock_layout(self.directory):
             layout = read_layout(self.directory)
-            layout.removed_workers -= node_ids
+            layout.removed_workers &= (undrained_ids | previous.removed_workers) - node_ids
             write_layout(self.directory, layout)
 
     def _restore_options(self, previous: Layout) -> None:
