@@ -6,7 +6,9 @@ job-id RUN DATASET...    RUN, or RUN+2 and so on once the rows have changed or t
 release JOB_ID MODEL     The retained version of MODEL that the job has trained, if any
 later-job RUN MODEL LOG  A job of a later run that has been released as MODEL, if any
 
-Each attempt appends its RUN to the file LOG. A run is later if its first line or job is.
+Each attempt appends its RUN to the file LOG. A run is later if its first line is.
+later-job records in LOG that RUN has no job yet. Without that record, RUN may be older than LOG,
+so a run with a later job is later too.
 """
 
 import itertools
@@ -68,10 +70,19 @@ def find_later_job(client: Client, run: str, model: str, log_path: str) -> str:
     # A released job that is no longer listed is older than all listed ones.
     job_ids = [job_id for job_id in releases if job_id not in job_ids] + job_ids
     later_ids = job_ids[job_ids.index(run) + 1 :] if run in job_ids else []
-    later_runs = set(runs) - set(runs[: runs.index(run) + 1])
-    later_ids += [key for key in releases if later_runs & {key, re.sub(r"\+\d+$", "", key)}]
+    earlier_runs = set(runs[: runs.index(run) + 1])
+    if (record := f"{run} has no job") in runs:
+        later_ids = [key for key in later_ids if not is_job_of(key, earlier_runs)]
+    elif not any(is_job_of(key, {run}) for key in job_ids):
+        with Path(log_path).open("a") as log:
+            log.write(f"{record}\n")
+    later_ids += [key for key in releases if is_job_of(key, set(runs) - earlier_runs)]
     released_ids = (job_id for job_id in later_ids if job_id in releases)
     return next((job_id for job_id in released_ids if not job_id.startswith(f"{run}+")), "")
+
+
+def is_job_of(job_id: str, runs: set[str]) -> bool:
+    return job_id in runs or re.sub(r"\+\d+$", "", job_id) in runs
 
 
 def list_releases(client: Client, model: str) -> dict[str, int]:

@@ -9,6 +9,7 @@ if `part-1` had been rewritten.
 
 **Fix.** A file with a new modification time counts as restored only up to the next file that has kept its inode. In a refilled window,
 numbers have wrapped if a missing file follows a rewritten file, a new file and an unused number, and no expired file has returned.
+That rule was [too wide](bug-restore-resembles-wrapped-numbers.md).
 
 **Tests.** `test_refilled_window_slides_across_midnight` and `test_removal_after_an_intact_file_deletes_its_partition` in
 `tests/client/test_changed_logs.py`.

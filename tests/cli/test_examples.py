@@ -183,6 +183,27 @@ def test_restored_rows_get_a_new_job_if_other_rows_were_released_since(
     assert train_model(200) == train_model(200) == unique_name + expected_suffix
 
 
+@pytest.mark.parametrize("is_log_complete", [False, True])
+def test_log_overrides_the_job_order_only_if_it_precedes_the_job(
+    environment, shared_client, unique_name, tmp_path, is_log_complete
+):
+    def start_attempt(run):
+        with (tmp_path / "runs.txt").open("a") as log:
+            log.write(f"{run}\n")
+        command = [sys.executable, EXAMPLES / "run_state.py", "later-job", run, model, log.name]
+        return subprocess.check_output(command, env=environment, text=True).strip()
+
+    model, first_run, second_run = (f"{unique_name}-{suffix}" for suffix in ("served", 1, 2))
+    if is_log_complete:
+        assert start_attempt(first_run) == start_attempt(second_run) == ""
+    shared_client.import_matrix(unique_name, *create_problem())
+    for run in (second_run, first_run):
+        shared_client.train_model(unique_name, unique_name, job_id=run)
+    shared_client.promote_version(model, unique_name)
+    assert start_attempt(first_run) == ""
+    assert start_attempt(second_run) == ("" if is_log_complete else first_run)
+
+
 def test_python_page_runs():
     page = (EXAMPLES.parent / "docs" / "python.md").read_text()
     blocks = re.findall(r"```python\n(.*?)```", page, re.DOTALL)

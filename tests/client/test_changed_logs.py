@@ -131,3 +131,76 @@ def test_file_that_is_lost_in_an_ephemeral_import_directory_keeps_its_partition(
     shutil.move(paths[0], disks / "b/logs")
     disks.replace_disk("b")
     assert disks.import_files() == [1, 2]
+
+
+def refill_directory(disks, row_counts):
+    """row_counts maps the number in each file's name to its row count."""
+    remove_contents(disks / "a/logs")
+    for number, row_count in row_counts.items():
+        write_rows(disks / f"a/logs/part-{number:02}", row_count)
+    return disks.import_files()
+
+
+@pytest.mark.parametrize(
+    ("numbers", "new_number"),
+    [
+        ((0, 1, 2, 3, 4, 5), 2),
+        ((0, 1, 2, 5), 2),
+        ((0, 1, 3, 4, 5), 2),
+        ((0, 5, 10, 15), 10),
+        ((0, 5, 10, 15), 8),
+        pytest.param((0, 1, 5), 2, marks=mark_open_bug("restore-resembles-wrapped-numbers")),
+    ],
+)
+def test_restore_followed_by_a_new_file_keeps_the_later_partitions(disks, numbers, new_number):
+    expected = refill_directory(disks, {number: number + 1 for number in numbers})
+    restored = {number: number + 1 for number in numbers[:2]}
+    row_counts = refill_directory(disks, restored | {new_number: 99})
+    assert set(row_counts) >= set(expected) - {new_number + 1}
+
+
+@pytest.mark.parametrize("stride", [1, 5])
+def test_each_wrapped_number_displaces_one_file(disks, stride):
+    for numbers in ((0, 9, 10, 11), (0, 1)):
+        row_counts = refill_directory(disks, {stride * number: number + 1 for number in numbers})
+    assert row_counts == [1, 2, 11, 12]
+
+
+@pytest.mark.parametrize(
+    "row", ["1,site0,us", pytest.param("0,other,us", marks=mark_open_bug("corrected-last-row"))]
+)
+def test_replacement_imports_one_new_unterminated_row(disks, row):
+    for rows in ([f"{index % 2},site{index},us" for index in range(500)], [row]):
+        (disks / "a/logs/log.csv").write_text("\n".join(["label,site,country", *rows]))
+        assert disks.import_files() == [len(rows)]
+
+
+@pytest.mark.parametrize(
+    ("value", "length"),
+    [
+        *((b"0.699999988079071", length) for length in (3, 6, 16)),
+        (b"0.99999999", 1),
+        (b"-0.69999999999999996", 7),
+        (b"6.999999999999999556e-01", 20),
+        pytest.param(b"0.69999999999999996", 3, marks=mark_open_bug("corrected-last-row")),
+    ],
+)
+def test_file_that_is_cut_within_a_value_counts_once(disks, value, length):
+    for ending in (value + b"\n", value[:length]):
+        write_content(disks / "a/logs/log", b"".join(LINES[:300]) + b"1 3:1 7:" + ending)
+        assert disks.import_files(replace=False) == [301]
+
+
+@pytest.mark.parametrize(
+    "corrected",
+    [
+        b"0 1:0.6 2:25",
+        pytest.param(b"0 1:0.7 2:2", marks=mark_open_bug("corrected-last-row")),
+        pytest.param(b"0 1:0.7", marks=mark_open_bug("corrected-last-row")),
+    ],
+)
+def test_replacement_imports_a_shortened_last_row(disks, corrected):
+    for ending in (b"0 1:0.7 2:25\n", corrected):
+        write_content(disks / "a/logs/log", b"".join(LINES) + ending)
+        result = disks.client.import_files(disks.dataset, "logs", on_workers=True, replace=True)
+        assert len(result.added) == len(disks.list_row_counts()) == 1

@@ -5,9 +5,9 @@ under any name (journal/bug-restore-evidence-depends-on-names.md).
 """
 
 import re
-from bisect import bisect, insort
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import pairwise
 from pathlib import PurePosixPath
 
 from dualgap.data.locations import sort_naturally
@@ -40,7 +40,8 @@ def find_unrestored_files(
             missing = _list_unproven(files, remaining, new_files)
             missing += _list_series_gaps(files, remaining, new_files)
             if _is_refilled(remaining) and not has_returned_file:
-                missing = _exclude_cyclic_starts(missing, remaining, new_files)
+                expired = _find_cyclic_starts(files, remaining, new_files)
+                missing = [file for file in missing if file not in expired]
             unrestored |= undecided.intersection(missing)
         elif has_returned_file or _has_expired_file(files, new_files):
             unrestored |= undecided.intersection(files)
@@ -130,29 +131,36 @@ def _exclude_series_starts(
     return [file for file in missing if not has_expired(file)]
 
 
-def _exclude_cyclic_starts(
-    missing: list[FileOrigin], remaining: Successors, new_files: Sequence[FileOrigin]
-) -> list[FileOrigin]:
+def _find_cyclic_starts(
+    files: Sequence[FileOrigin], remaining: Successors, new_files: Sequence[FileOrigin]
+) -> set[FileOrigin]:
     """After its numbers wrap, as hours do at midnight, a window ends below its first files.
 
-    Those follow a rewritten file, then a new one, and then at least one unused number.
+    New numbers then continue a rewritten file without a gap, and at least one unused number
+    follows. Each of them displaces one of the next stored files.
     """
-    current = defaultdict[str, list[tuple[list[int], bool]]](list)
-    for file in (*remaining, *new_files):
-        pattern, numbers = _split_numbers(file)
-        insort(current[pattern], (numbers, file not in remaining))
+    added, expired = _group_by_other_numbers(new_files), set[FileOrigin]()
+    for key, series in _group_by_other_numbers(files).items():
+        numbers = sorted(series)
+        steps = [upper - lower for lower, upper in pairwise(numbers)]
+        stride = min(steps) if len(steps) > 1 else 1
+        for index, (lower, upper) in enumerate(pairwise(numbers), 1):
+            if key in added and series[lower] in remaining:
+                gap = enumerate(range(lower + stride, upper, stride))
+                new_count = next((count for count, number in gap if number not in added[key]), 0)
+                expired.update(series[number] for number in numbers[index : index + new_count])
+    return expired
 
-    def has_expired(file: FileOrigin) -> bool:
-        pattern, numbers = _split_numbers(file)
-        lower = current[pattern][: bisect(current[pattern], (numbers, True))]
-        if not lower:
-            return False
-        last, is_new = lower[-1]
-        indices = [index for index, number in enumerate(numbers) if number != last[index]]
-        has_gap = len(indices) == 1 and numbers[indices[0]] > last[indices[0]] + 1
-        return is_new and has_gap and not all(is_added for _, is_added in lower)
 
-    return [file for file in missing if not has_expired(file)]
+def _group_by_other_numbers(
+    files: Iterable[FileOrigin],
+) -> dict[tuple[str, str], dict[int, FileOrigin]]:
+    """Index the files by each number in their names, under the text before and after it."""
+    groups = defaultdict[tuple[str, str], dict[int, FileOrigin]](dict)
+    for file in files:
+        for match in NUMBER.finditer(file.name):
+            groups[file.name[: match.start()], file.name[match.end() :]][int(match[0])] = file
+    return groups
 
 
 def _is_refilled(remaining: Successors) -> bool:

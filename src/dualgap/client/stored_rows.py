@@ -1,6 +1,7 @@
 """Compares the rows of two partitions by reading their blocks from the servers."""
 
 import enum
+import math
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from functools import partial
@@ -12,7 +13,7 @@ from dualgap.data.blocks import decode_blocks
 from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import MissingBlobError
-from dualgap.ingest.row_prefixes import list_row_fields
+from dualgap.ingest.row_prefixes import list_row_fields, list_row_numbers
 from dualgap.protocol.duplicates import depends_on_cpu
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.storage.blob_client import BlobClient
@@ -87,7 +88,9 @@ class RowComparator:
                 if not remaining_count and may_end_within_line:
                     last, complete = (list_row_fields(item, stop - 1) for item in (rows, expected))
                     stop -= _is_last_row_truncated(last, complete, specification)
-                    if _has_corrected_number(last, complete, specification):
+                    if _has_corrected_number(rows, expected, specification):
+                        if prefix.summary.row_count == 1:  # No row is common to both.
+                            return PrefixMatch.NONE
                         match = PrefixMatch.CORRECTED
                 complete_rows = slice_rows(rows, 0, stop), slice_rows(expected, 0, stop)
                 if not _have_equal_rows(*complete_rows, tolerance):
@@ -141,19 +144,25 @@ def _have_equal_rows(rows: Rows, expected: Rows, value_tolerance: float) -> bool
     )
 
 
-def _has_corrected_number(
-    fields: RowFields, complete: RowFields, specification: FeatureSpecification
-) -> bool:
-    """Hashed values may be transformed. A cut-off number may also have lost its exponent."""
+def _has_corrected_number(rows: Rows, expected: Rows, specification: FeatureSpecification) -> bool:
+    """Compare the last rows, except for hashed values, which may be transformed."""
+    numbers, complete = (list_row_numbers(item, item.row_count - 1) for item in (rows, expected))
+    keys = {"label"} if specification.hashing else numbers.keys() & complete.keys()
+    return not all(_is_numeric_prefix(numbers[key], complete[key]) for key in keys)
 
-    def is_numeric_prefix(number: float, expected: float) -> bool:
-        if not number:
-            return abs(expected) < 1
-        digits, all_digits = (f"{item:.6e}".partition("e")[0] for item in (number, expected))
-        return all_digits.startswith(digits[:-1].rstrip("0"))  # The last digit is rounded.
 
-    keys = {"label"} if specification.hashing else fields.keys() & complete.keys()
-    return not all(is_numeric_prefix(float(fields[key]), float(complete[key])) for key in keys)
+def _is_numeric_prefix(number: float, expected: float) -> bool:
+    """A cut-off number may also have lost its exponent.
+
+    %.17g prints 0.7 as 0.69999999999999996, so 0.699 is a prefix, but 0.6 and 0.69 are corrections.
+    """
+    if not number:
+        return abs(expected) < 1
+    digits, shortest = (
+        np.format_float_scientific(item).partition("e")[0] for item in (number, expected)
+    )
+    all_digits = f"{expected:.18e}" if len(digits) > len(shortest) + 1 else shortest
+    return all_digits.startswith(digits) or math.isclose(number, expected)
 
 
 def _is_last_row_truncated(

@@ -13,11 +13,15 @@ FIRST_ROW_DIGEST_LENGTH = 12
 
 def list_row_fields(rows: Rows, index: int) -> dict[int | str, str]:
     """Return the numbers of a row by feature or name, rounded so that all CPUs agree on them."""
+    return {key: f"{number:.7g}" for key, number in list_row_numbers(rows, index).items()}
+
+
+def list_row_numbers(rows: Rows, index: int) -> dict[int | str, float]:
     row = slice_rows(rows, index, index + 1)
     offset = 0.0 if row.base_margins is None else row.base_margins[0]
     keys = ["label", "weight", "offset", *row.binary_indices.tolist(), *row.valued_indices.tolist()]
     numbers = row.labels, row.weights, [offset], np.ones(len(row.binary_indices)), row.values
-    return dict(zip(keys, map("{:.7g}".format, np.concatenate(numbers).tolist()), strict=True))
+    return dict(zip(keys, np.concatenate(numbers).tolist(), strict=True))
 
 
 def hash_first_row(batches: Iterable[Rows], digests: list[str]) -> Iterator[Rows]:
