@@ -94,13 +94,17 @@ class Scenario:
         event = self.client.read_version(self.model)
         return {"version": 0} if event.status == 404 else require_success(event)
 
+    def get_max_committed_version(self) -> int:
+        """The model that was committed last can still become the next version."""
+        return self.get_head()["version"] + 1
+
     def wait_for_rounds(self, round_count: int = 3) -> None:
-        number = self.get_head()["version"] + round_count
+        number = self.get_max_committed_version() + round_count
         wait_until(lambda: self.get_head()["version"] >= number, f"version {number}")
 
     def wait_for_all_workers(self) -> None:
         """Wait for a new version that includes every worker."""
-        number, count = self.get_head()["version"], len(self.cluster.list_nodes("worker"))
+        number, count = self.get_max_committed_version(), len(self.cluster.list_nodes("worker"))
 
         def is_complete() -> bool:
             head = self.get_head()
@@ -163,7 +167,7 @@ class Scenario:
             ),
             f"the eviction of {absent_nodes}",
         )
-        first_number = self.get_head()["version"] + 1
+        first_number = self.get_max_committed_version() + 1
 
         def has_gap() -> bool:
             number = self.get_head()["version"] - 1
