@@ -4,6 +4,7 @@ import pytest
 
 from dualgap import ReadOptions
 from tests.client.test_forked_processes import run_program
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 PROGRAM = """
 import dualgap
@@ -61,7 +62,7 @@ def test_child_scores_a_row(
 
 
 INTERRUPTED_PROGRAM = """
-import signal
+import signal, subprocess
 from dualgap import fork_locks
 
 def interrupt_waiting_fork():
@@ -80,7 +81,9 @@ has_returned = threading.Event()
 signal.signal(signal.SIGTERM, raise_exit)
 start_blocked_thread(interrupt_waiting_fork)
 try:
-    if not os.fork():
+    if sys.argv[1:]:
+        subprocess.run(sys.argv[1:], preexec_fn=os.getpid)
+    elif not os.fork():
         os._exit(0)
 except SystemExit:
     print("interrupted")
@@ -90,3 +93,9 @@ has_returned.set()
 
 def test_signal_interrupts_a_waiting_fork():
     assert run_program(INTERRUPTED_PROGRAM) == "interrupted"
+
+
+@mark_known_issue("waiting-fork-discards-signal")
+def test_signal_interrupts_a_waiting_subprocess_with_preexec_fn():
+    if run_program(INTERRUPTED_PROGRAM, "true") != "interrupted":
+        raise KnownIssueError("the exception of the signal handler was discarded")
