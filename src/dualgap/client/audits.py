@@ -1,6 +1,7 @@
 """Recomputes a version and its gap from stored rows and duals, and not from any training state."""
 
 import math
+import sys
 from dataclasses import dataclass
 
 from dualgap.client.audit_runners import LocalRunner, Runner, WorkerRunner
@@ -142,6 +143,7 @@ async def _has_starting_weights(blobs: BlobClient, problem: Problem, manifest: M
 def _compare_bounds(version: Version, bounds: Bounds) -> list[str]:
     """Return the claims of version that the recomputed bounds contradict."""
     tolerance = BOUND_RELATIVE_TOLERANCE * (abs(bounds.primal) + abs(bounds.dual))
+    tolerance += sys.float_info.min  # A gap of 0 is rounded up to a subnormal number.
     return [
         f"the version reports {name}={reported!r}, recomputed {recomputed!r}"
         for name, reported, recomputed in (

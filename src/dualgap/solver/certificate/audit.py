@@ -17,7 +17,7 @@ from dualgap.solver.certificate.bounds import (
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import compute_factor, merge_factors
 from dualgap.solver.dense.block import DenseBlock, choose_dense_repair, decode_matrix, decode_vector
-from dualgap.solver.dense.tolerances import compute_tolerances
+from dualgap.solver.dense.tolerances import compute_max_tolerances
 from dualgap.solver.kernels.arrays import Floats, Indices, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
@@ -203,7 +203,7 @@ def _has_valid_tolerances(problem: Problem, state: SolverState, rows: Sequence[R
     if not state.dense.tolerances:
         return True
     factor = merge_factors(decode_matrix(audit.dense_factor) for audit in rows)
-    limits = _MAX_TOLERANCE_RATIO * compute_tolerances(problem, factor, 0)
+    limits = _MAX_TOLERANCE_RATIO * compute_max_tolerances(problem, factor)
     return bool((decode_vector(state.dense.tolerances) <= limits).all())
 
 

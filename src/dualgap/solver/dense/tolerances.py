@@ -43,3 +43,13 @@ def compute_tolerances(problem: Problem, factor: Floats, row_count: int) -> Floa
     cost = problem.tolerance_cost * problem.weight_sum / len(problem.dense_features)
     tolerances: Floats = is_penalized * cost / max_weights
     return tolerances
+
+
+def compute_max_tolerances(problem: Problem, factor: Floats) -> Floats:
+    """Bound the tolerances of any subset of rows, up to sqrt(2). factor is that of all rows.
+
+    Rows with huge values absorb the others in factor, so a ridge adds its backward error.
+    """
+    error = _BACKWARD_ERROR * len(factor) * problem.row_count
+    ridge = np.diag(error * math.sqrt(len(factor)) * np.linalg.norm(factor, axis=0))
+    return compute_tolerances(problem, compute_factor(factor, ridge), 0)
