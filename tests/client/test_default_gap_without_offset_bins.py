@@ -1,16 +1,21 @@
 """The default gap on partitions of release 0.2.0, whose summaries have no offset_bins."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec import structs
 
 from dualgap import create_job_options
+from dualgap.coordinator import offset_sampling
 from dualgap.coordinator.offset_sampling import complete_summaries
+from dualgap.coordinator.term import BlockTableCache
 from dualgap.data.matrices import create_rows
 from dualgap.data.objective import Objective
 from dualgap.data.offset_statistics import create_offset_bins
 from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.ingest import importer
+from dualgap.node.committed_state import read_manifest
 from dualgap.protocol.records import Partition
 from dualgap.solver.constant_model import fit_constant_model
 from tests.protocol.test_default_gap import compute_constant_loss
@@ -55,3 +60,26 @@ def test_classes_and_partitions_outside_the_sample_use_the_offsets_of_the_others
     merged = merge_summaries(complete_summaries(partitions, samples, (0.0, 1.0)).values())
     _, loss = fit_constant_model(Objective("logistic", 0.0, 1.0, True), merged, (0.0, 1.0))
     assert loss == pytest.approx(compute_constant_loss("logistic", labels, offsets, None, True))
+
+
+def test_sample_follows_the_weights_of_a_half_life(monkeypatch, unique_name, shared_client):
+    client, name, (labels, offsets) = shared_client, unique_name, generate_labels_and_offsets()
+    monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+    monkeypatch.setattr(offset_sampling, "MAX_SAMPLE_SIZE", 0)
+    monkeypatch.setattr(offset_sampling, "MIN_SAMPLE_BLOCK_COUNT", 2)
+    for index in range(14):
+        matrix, constants = np.eye(100, 2) * (index + 1), np.full(100, -2.0)
+        client.import_matrix(name, matrix, labels[:100], name=f"day{index:02}", offsets=constants)
+    client.import_matrix(name, np.eye(100, 2), labels[:100], name="day14", offsets=offsets[:100])
+    client.submit_job(create_job_options(name, name, name, half_life=0.25))
+    job, blobs = client.wait_for_job(name), client._connection.blobs
+    _, plan = client._run_coroutine(read_manifest(blobs, job.head))
+    partitions = tuple(
+        structs.replace(item, summary=merge_like_second_release([item.summary]))
+        for item in plan.partitions
+    )
+    plan = structs.replace(plan, partitions=partitions)
+    term = SimpleNamespace(blobs=blobs, read_block_table=BlockTableCache(blobs).read_table)
+    summaries = client._run_coroutine(offset_sampling.estimate_missing_offset_bins(term, plan))
+    (newest,) = (item for item in plan.partitions if item.name == "day14")
+    assert {round(item.offset) for item in summaries[newest.identity].offset_bins} == {-7, 5}

@@ -80,3 +80,15 @@ def test_default_gap_of_a_regression_is_independent_of_large_offsets(start, seed
     offsets = start + np.random.default_rng(seed).integers(0, 86_400, 1000)
     gap = plan_gap(offsets + 10 + SIGNS / 8, offsets, loss="squared")
     assert gap == pytest.approx(1e-3 / 128, rel=1e-6)
+
+
+@pytest.mark.parametrize("loss", ["logistic", "hinge"])
+@pytest.mark.parametrize("scale", [10, 30])
+@pytest.mark.parametrize("shift", [0, 2.5])
+def test_default_gap_is_independent_of_an_offset_outlier(loss, scale, shift):
+    generator = np.random.default_rng(0)
+    offsets = scale * (generator.normal(size=20_000) - shift)
+    labels = 1.0 * (offsets + generator.logistic(size=20_000) > 0)
+    offsets[offsets.argmin()] = -9999
+    expected = min(1e-4, 1e-3 * compute_constant_loss(loss, labels, offsets, None, True))
+    assert 0.85 * expected <= plan_gap(labels, offsets, loss=loss) <= (1 + 1e-9) * expected

@@ -48,7 +48,13 @@ async def estimate_missing_offset_bins(term: Term, plan: Plan) -> dict[str, RowS
         bins = await run_blocking(summarize_block, content)
         samples[int(table.partition_indices[block_id])].extend(bins)
 
-    sampled_ids = np.random.default_rng(0).permutation(block_ids)[:count].tolist()
+    # Weighted sampling without replacement: a half-life gives a few partitions all the weight.
+    summaries = [partition.summary for partition in plan.partitions]
+    row_weights = np.array([item.weight_sum / max(1, item.row_count) for item in summaries])
+    weights = (table.row_counts * table.weight_scales)[block_ids]
+    weights *= row_weights[table.partition_indices[block_ids]]
+    priorities = weights / np.random.default_rng(0).exponential(size=len(block_ids))
+    sampled_ids = block_ids[np.argsort(-priorities)[:count]].tolist()
     await map_concurrently(sample_block, sampled_ids, _CONCURRENT_READ_COUNT)
     partitions = {index: plan.partitions[index] for index in indices}
     return await run_blocking(complete_summaries, partitions, samples, class_labels)

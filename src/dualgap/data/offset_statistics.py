@@ -8,7 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
-_INTERVAL_COUNT = 32
+# Equal steps of a class's weight, and geometric ones in both tails. They give 64 intervals.
+_TAIL_FRACTIONS = np.geomspace(1 / 24, 2**-20, 24)
+_QUANTILE_FRACTIONS = np.r_[_TAIL_FRACTIONS, np.arange(1, 16) / 16, 1 - _TAIL_FRACTIONS]
 
 
 class Residuals(NamedTuple):
@@ -44,15 +46,18 @@ def merge_residuals(parts: Sequence[Residuals], weights: Sequence[float]) -> Res
 
 
 def create_offset_bins(offsets: Floats, labels: Floats, weights: Floats) -> tuple[OffsetBin, ...]:
-    """Cut at equal distances and at equal weights, which resolves both the tails and the bulk.
+    """Cut each class at its own quantiles. With accurate offsets, its tail has most of the loss.
 
     Two classes never share a bin. Losses are convex, so that of the means is then a lower bound.
     """
     order = np.argsort(offsets, kind="stable")
-    fractions, sums = np.arange(1, _INTERVAL_COUNT) / _INTERVAL_COUNT, np.cumsum(weights[order])
-    quantiles = offsets[order[np.searchsorted(sums, fractions * sums[-1])]]
-    edges = np.union1d(quantiles, offsets.min() + fractions * np.ptp(offsets))
-    indices = 2 * np.searchsorted(edges, offsets) + (2 * labels > labels.min() + labels.max())
+    is_positive = 2 * labels[order] > labels.min() + labels.max()
+    indices = np.zeros(len(offsets), np.int64)
+    for class_index, rows in enumerate((order[~is_positive], order[is_positive])):
+        if len(rows):
+            sums = np.cumsum(weights[rows])
+            edges = np.unique(offsets[rows[np.searchsorted(sums, _QUANTILE_FRACTIONS * sums[-1])]])
+            indices[rows] = 2 * np.searchsorted(edges, offsets[rows]) + class_index
     totals = np.bincount(indices, weights)
     is_used = totals > 0
     means = (
