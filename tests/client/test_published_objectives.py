@@ -2,10 +2,14 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
+from sklearn.exceptions import ConvergenceWarning
 
-from dualgap import Client, LocalCluster, create_job_options
+from dualgap import Client, ElasticNet, LocalCluster, create_job_options
+from dualgap.solver.certificate.bounds import Bounds
 from tests.client.problems import compute_objective
 from tests.client.test_uncertified_versions import run_job
+from tests.protocol.test_evaluation import create_evaluation
 
 
 @pytest.fixture(scope="module")
@@ -64,3 +68,25 @@ def test_warm_start_withholds_starting_weights_with_a_large_penalty(client, uniq
     job = client.wait_for_job(f"{name}-warm")
     assert (job.state, job.round_count, job.evaluated_version) == ("failed", 1, None)
     assert client.get_version(name, "latest") == source
+
+
+@pytest.mark.parametrize(("primal", "expected"), [(0.5, True), (0.7, False)])
+def test_dual_bound_corrects_an_underestimated_constant_objective(monkeypatch, primal, expected):
+    evaluation = create_evaluation()
+    evaluation._problem = replace(evaluation._problem, constant_loss_with_offsets=0.01)
+    monkeypatch.setattr(evaluation, "compute_bounds", lambda: Bounds(primal, 0.3))
+    assert evaluation.is_publishable() == expected
+
+
+def test_estimator_warns_if_only_withheld_models_have_a_gap(monkeypatch, shared_cluster):
+    wait_for_job = Client.wait_for_job
+
+    def remove_evaluated_version(client, job_id):
+        """A slow worker in the second round has this effect."""
+        return replace(wait_for_job(client, job_id), evaluated_version=None)
+
+    monkeypatch.setattr(Client, "wait_for_job", remove_evaluated_version)
+    estimator = ElasticNet(alpha=1e-5, max_iter=2, cluster=shared_cluster.url)
+    with pytest.warns(ConvergenceWarning, match="max_rounds=2"):
+        estimator.fit(*create_correlated_rows())
+    assert estimator.n_iter_ == 2

@@ -25,9 +25,17 @@ def train_on_rows(
         finally:
             client.delete_dataset(name)  # A job fixes its rows at submission.
         job = client.wait_for_job(name)
-        if job.evaluated_version is None or job.state == "cancelled":
+        if job.state == "cancelled" or not _has_evaluated_model(client, job):
             get_certified_version(job)  # Raises the reason.
         return job, client.download_model(name, "latest")
+
+
+def _has_evaluated_model(client: Client, job: Job) -> bool:
+    """The first version can lack a gap, while all later models were evaluated and withheld."""
+    return job.evaluated_version is not None or any(
+        record.version is not None and record.version.gap is not None
+        for record in client.get_job(job.options.job_id).rounds
+    )
 
 
 def _remove_model(client: Client, name: str) -> None:

@@ -37,7 +37,7 @@ def get_certified_version(job: Job) -> Version:
     version = job.evaluated_version
     if job.state == "certified" and version is not None:
         return version
-    last_gap = "no gap was computed"
+    last_gap = "no version has a gap"
     if version is not None:
         last_gap = f"last gap={version.gap:.6g}"
         last_gap += f" at version {version.version}" if version.version else " of a candidate"

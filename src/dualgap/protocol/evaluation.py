@@ -76,10 +76,13 @@ class Evaluation:
     def is_publishable(self) -> bool:
         """This requires all rows, because a single row can dominate the objective."""
         problem, bounds = self._problem, self.compute_bounds()
+        if bounds is None:
+            return False
         if (constant_loss := problem.constant_loss_with_offsets) is None:
             constant_loss = problem.constant_loss + problem.max_base_margin
-        max_objective = _MAX_OBJECTIVE_RATIO * constant_loss + problem.target_gap
-        return bounds is not None and bounds.primal <= max_objective
+        # Both are lower bounds of the constant model's objective. That of offset bins can be loose.
+        max_objective = _MAX_OBJECTIVE_RATIO * max(constant_loss, bounds.dual) + problem.target_gap
+        return bounds.primal <= max_objective
 
     def is_probably_certified(self) -> bool:
         """Tell whether evaluating the missing blocks is likely to end the job."""
