@@ -63,6 +63,13 @@ def test_file_that_expired_before_the_last_import_is_deleted_after_a_disk_loss(d
     assert disks.import_files() == [2]
 
 
+def test_file_that_was_overwritten_in_place_is_deleted_after_a_disk_loss(disks):
+    for row_count in (1, 2):
+        write_rows(disks / "a/logs/log", row_count)
+        disks.replace_disk("b")
+        assert disks.import_files() == [row_count]
+
+
 @pytest.mark.parametrize("step", [1, 2])
 def test_refilled_window_slides_across_midnight(disks, step):
     for first_hour in range(18, 27, step):

@@ -31,6 +31,7 @@ class FileModel:
         self.unmodified_paths = set()
         self.snapshots = {}
         self.listed_files = {}
+        self.listed_inodes = {}  # The listed content of each surviving inode, by its current path.
         self.rewritten_paths = set()
         # By worker: contents that an import has seen there, and that the owner has not removed.
         self.seen = defaultdict(set)
@@ -90,6 +91,7 @@ class FileModel:
 
     def remove_file(self, _, path):
         path.unlink()
+        self.listed_inodes.pop(path, None)
         del self.files[path]
 
     def copy_file(self, _, path):
@@ -105,6 +107,7 @@ class FileModel:
 
     def rotate_file(self, node_id, path):
         target = path.rename(f"{path}.{next(self.counter)}")
+        self.listed_inodes[target] = self.listed_inodes.pop(path, None)
         self.set_content(target, self.files[path])
         self.overwrite_file(node_id, path)
 
@@ -191,9 +194,11 @@ class FileModel:
         self.listed_files, self.rewritten_paths = dict(self.files), set()
 
     def record_possible_moves(self):
-        """A content that vanished since the last import may have moved to a disk with a fault."""
+        """A file that was unlinked since the last import may have moved to a faulty disk."""
         if self.has_unlisted_fault:
-            self.possibly_moved.update(self.listed_files.values())
+            unlinked = Counter(self.listed_files.values()) - Counter(self.listed_inodes.values())
+            self.possibly_moved.update(unlinked)
+        self.listed_inodes = dict(self.files)
         self.possibly_moved.difference_update(self.files.values())
         self.has_unlisted_fault = False
 
