@@ -129,3 +129,29 @@ def test_job_waits_without_limit_for_the_unregistered_servers_of_its_rows(seed):
 
     simulation.run_scenario(inject_faults)
     assert simulation.count_events()["jobs_certified"] == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_servers_that_wait_for_a_restored_store_register_again(seed):
+    """The second rollback erases the registrations of servers that have not joined yet."""
+    simulation = Simulation(Scenario(seed, target_gap=0.01))
+    cluster = simulation.cluster
+
+    async def inject_faults():
+        await wait_until(lambda: simulation.history.rounds.models)
+        servers, coordinators = map(cluster.list_machines, ("server", "coordinator"))
+        for machine in servers + coordinators:
+            machine.begin_outage(loses_power=False)
+        cluster.metadata.discard_revisions(1000)
+        for machine in servers:
+            machine.end_outage()
+        prefix = get_registration_key("server", "")
+        await wait_until(lambda: len(cluster.metadata.list_values(prefix)) == len(servers))
+        await asyncio.sleep(1.0)
+        assert not any(machine.node._link.joined.is_set() for machine in servers)
+        cluster.metadata.discard_revisions(1000)
+        for machine in coordinators:
+            machine.end_outage()
+
+    simulation.run_scenario(inject_faults)
+    assert simulation.count_events()["jobs_certified"] == 1

@@ -146,14 +146,17 @@ class LeaderLink:
         self, verify_disks: JoinStep | None = None, verify_history: JoinStep | None = None
     ) -> None:
         """verify_disks precedes the first admitted request, and verify_history any heartbeat."""
+
+        async def join_cluster() -> None:
+            # verify_history may wait for a leader that needs this server's mark. Each attempt
+            # registers again, because a rollback can erase the registration during that wait.
+            await self._find_coordinator()
+            if verify_history:
+                await verify_history()
+
         start_time = get_loop_time()
-        steps = (
-            lambda: self.binding.bind_store(verify_disks),
-            self._find_coordinator,
-            verify_history,
-        )
-        for step in filter(None, steps):
-            await self._retry_join_step(step, start_time)
+        await self._retry_join_step(lambda: self.binding.bind_store(verify_disks), start_time)
+        await self._retry_join_step(join_cluster, start_time)
         self.joined.set()
         await gather_results([self._renew_registration(), self._follow_leaders()])
 
