@@ -28,6 +28,10 @@ class History:
         self._scheduler = cluster.scheduler
         self._has_rollbacks = cluster.scenario.has_fault("rollback")
         self._versions = {}
+        self._cluster = cluster
+        # The servers that any leader knew when it began a commit, or has reported a scan of.
+        self._known_addresses = set()
+        self._has_commit_started = False
         cluster.metadata.root_observers.append(self._record_swap)
         cluster.bus.reply_observers.append(self.rounds.record_reply)
         cluster.bus.send_observers.append(self._record_message)
@@ -55,10 +59,23 @@ class History:
         return bool(matches)
 
     def _record_message(self, source, target, name):
+        machine = self._cluster.machines.get(source)
+        is_record_write = name == "PutBlob" and machine and machine.role == "coordinator"
+        if is_record_write and machine.node and not self._has_commit_started:
+            self._has_commit_started = True
+            self._add_known_servers(machine)
         if name == "DeleteBlobsReply":
             self._scheduler.schedule_event(self._scheduler.control_loop, 0.0, self.check_durability)
 
+    def _add_known_servers(self, coordinator):
+        servers = coordinator.node._link.blobs.server_set.servers
+        self._known_addresses.update(server.address for server in servers)
+
     def _record_swap(self, value):
+        self._has_commit_started = False
+        for machine in self._cluster.list_leaders():
+            if machine.node._leader._collector.report is not None:
+                self._add_known_servers(machine)
         record = decode_record(value, RootRecord)
         pointer, parent = record.pointer, record.previous_pointer
         if parent.digest in self.candidates:
@@ -78,7 +95,9 @@ class History:
                 self.replicas.check_durability(state.references)
                 known = self.states[-1].references
                 added = {key: name for key, name in state.references.items() if key not in known}
-                self.replicas.check_new_references(added, state.root.drained_nodes)
+                self.replicas.check_new_references(
+                    added, state.root.drained_nodes, self._known_addresses
+                )
                 self._check_requested_changes(self.states[-1], state)
         self.candidates[pointer.digest] = state
         if not self._has_rollbacks:

@@ -49,10 +49,14 @@ class ReplicaIndex:
                     "durability", f"{references[digest]} {digest} is durable on {count} servers"
                 )
 
-    def check_new_references(self, references, drained_nodes):
-        """Require a majority of copies on the servers that remain after the drains."""
+    def check_new_references(self, references, drained_nodes, known_addresses):
+        """Require a majority of copies on the servers that remain after the drains.
+
+        Draining servers stay in use while too few others are among the leaders' known_addresses.
+        """
         remaining = [server for server in self._servers if server.node_id not in drained_nodes]
-        if not self._replica_count <= len(remaining) < len(self._servers):
+        known_count = sum(server.address in known_addresses for server in remaining)
+        if known_count < self._replica_count or len(remaining) == len(self._servers):
             return
         stored = list(map(self._list_durable_blobs, remaining))
         for digest, description in references.items():

@@ -108,6 +108,7 @@ class GarbageCollector:
         self._recent_stamps.append((now, writer.last_stamp))
         while self._recent_stamps[0][0] < now - GRACE_SECONDS:
             self._horizon_limit = self._recent_stamps.popleft()[1] + 1
+        initial_states = self._get_server_states()
         await writer.advance_horizon(self._horizon_limit)
         root_digest, root = writer.pointer.digest, writer.root
         assert root_digest is not None
@@ -123,6 +124,9 @@ class GarbageCollector:
             scan_id=self._term.create_id(),
             confirm_references=self._confirm_references,
         )
+        if states != initial_states:  # A commit after root may still use the earlier server set.
+            self._report = None
+            return
         if is_complete and report.under_replicated_count == 0:
             if not report.has_all_listings:  # That server may have the only copy of a staged blob.
                 self._report = None
