@@ -15,3 +15,6 @@ so only those that had already begun can precede it. The conflict check is uncha
 
 **Cost.** An import can wait up to 120 s before it starts, and 10 s after the other client was killed. A plan that takes longer than
 120 s can still lose, and clients of 0.2.0 and deletions do not wait. `OpenImport` and its reply have three more fields.
+
+**Open.** Such changes can still starve an import, which fails after 200 conflicts and commits nothing. The same file has expected-failure
+tests with a limit of 4 conflicts: one with deletions, and one with imports whose wait is 0 s. No fix was attempted.

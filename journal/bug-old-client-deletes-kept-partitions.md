@@ -16,3 +16,6 @@ whose removal is unproven. The leader refuses an old client's replacement that w
 
 **Cost.** `ListingHistory` has one identity for each such partition. A refused old client imports nothing until it is upgraded or the
 partition is deleted. After a loss that no new client has listed, it still decides by the rule of 0.2.0.
+
+**Open.** In that case it deletes the lost files' partitions if another file of their disk remains. It reads no volume marker, so its
+request equals that of an ordinary removal. The same file has an expected-failure test. No fix was attempted.

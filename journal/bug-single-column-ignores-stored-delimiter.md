@@ -12,3 +12,6 @@ sampled row, or separates a number in most, because it may have a further column
 **Test.** `test_single_column_has_the_stored_delimiter`.
 
 **Cost.** None.
+
+**Open.** That refusal is intended, but its message reports a column count and advises `--no-label`, which is already set, instead of
+`--delimiter`. `tests/data/test_stored_delimiters.py` has an expected-failure test. No fix was attempted.

@@ -4,13 +4,17 @@ import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from dualgap import Client
 from dualgap.client import imports
 from dualgap.client.connection import Connection
 from dualgap.coordinator import retrying_imports
+from dualgap.errors import UnavailableError
 from dualgap.node import changes
 from dualgap.protocol.api import AddPartitions, OpenImport
 from tests.client.problems import create_problem
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 def test_new_imports_wait_for_a_retrying_import(
@@ -66,3 +70,42 @@ def test_priority_ends_with_the_renewals(monkeypatch):
     monkeypatch.setattr(retrying_imports, "get_loop_time", lambda: retrying_imports.EXPIRY_SECONDS)
     registry.record_renewal(OpenImport("second", None, "logs"))
     assert not registry.has_import("logs")
+
+
+@mark_known_issue("large-import-starves")
+@pytest.mark.parametrize("competitor", ["import", "deletion"])
+def test_retrying_import_precedes_changes_that_do_not_wait(
+    shared_cluster, shared_client, unique_name, monkeypatch, competitor
+):
+    """An import waits neither after ADMISSION_TIMEOUT nor in release 0.2.0."""
+    call_coordinators, (matrix, labels) = Connection._call_coordinators, create_problem()
+    identities = {
+        factor: shared_client.import_matrix(unique_name, matrix * factor, labels).added[0].identity
+        for factor in range(2, 7)
+    }
+
+    def commit_competing_change():
+        factor, identity = identities.popitem()
+        if competitor == "import":
+            other_client.import_matrix(unique_name, matrix * -factor, labels)
+        else:
+            other_client.delete_dataset(unique_name, [identity])
+
+    async def intercept_call(connection, request, *arguments):
+        if connection is shared_client._connection and isinstance(request, AddPartitions):
+            future = asyncio.wrap_future(executor.submit(commit_competing_change))
+            await asyncio.wait([future], timeout=30)
+        return await call_coordinators(connection, request, *arguments)
+
+    if competitor == "import":
+        monkeypatch.setattr(imports, "ADMISSION_TIMEOUT", 0.0)
+    monkeypatch.setattr(imports, "RENEWAL_SECONDS", 0.02)
+    monkeypatch.setattr(changes, "MAX_CONFLICT_COUNT", len(identities) - 1)
+    monkeypatch.setattr(changes, "MAX_BACKOFF_SECONDS", 0.1)
+    monkeypatch.setattr(Connection, "_call_coordinators", intercept_call)
+    with Client(shared_cluster.urls) as other_client, ThreadPoolExecutor(1) as executor:
+        try:
+            assert shared_client.import_matrix(unique_name, matrix, labels).added
+        except UnavailableError as error:
+            assert "concurrent changes" in str(error)
+            raise KnownIssueError("every attempt of the import had a conflict") from error

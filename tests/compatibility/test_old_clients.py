@@ -1,5 +1,7 @@
 """Clients and coordinators of release 0.2.0 that remain after the other nodes' upgrade."""
 
+from contextlib import suppress
+
 import pytest
 
 from dualgap import Client, LocalCluster
@@ -10,6 +12,7 @@ from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
 from tests.compatibility.mixed_cluster import MixedCluster, wait_until_ready
 from tests.compatibility.releases import extract_release
 from tests.compatibility.test_rolling_upgrade import write_rows
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 @pytest.fixture
@@ -84,6 +87,20 @@ def test_old_client_cannot_delete_a_partition_that_a_new_client_kept(tmp_path, r
     with pytest.raises(InvalidInputError, match="upgrade this client"):
         replace_window(is_old=True)
     assert replace_window(is_old=False) == [0, 1]
+
+
+@mark_known_issue("old-client-deletes-kept-partitions")
+def test_old_client_keeps_partitions_whose_loss_no_new_client_has_listed(tmp_path, replace_window):
+    files = tmp_path / "files"
+    paths = [write_rows(files, hour) for hour in (0, 1)]
+    assert replace_window(is_old=False) == [0, 1]
+    for path in (paths[1], files / MARKER_NAME):
+        path.unlink()
+    with suppress(InvalidInputError):
+        replace_window(is_old=True)
+    if (hours := replace_window(is_old=False)) == [0]:
+        raise KnownIssueError("the old client deleted the partition of hour 1")
+    assert hours == [0, 1]
 
 
 @pytest.fixture
