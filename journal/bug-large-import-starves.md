@@ -18,3 +18,7 @@ so only those that had already begun can precede it. The conflict check is uncha
 
 **Open.** Such changes can still starve an import, which fails after 200 conflicts and commits nothing. The same file has expected-failure
 tests with a limit of 4 conflicts: one with deletions, and one with imports whose wait is 0 s. No fix was attempted.
+
+**Later find.** An independent model tester of imports showed that a starved import keeps its priority. With a 0.2.0 client that added a partition
+every 0.1 s, another import of 20 rows had not ended after 30 s. With pauses of 1 s, all ended. Left to try: let unrelated additions commute,
+as at f43e12c, which would make the priority unnecessary.

@@ -14,5 +14,20 @@
 
 The median CPU time of both runs together rose from 60.7 to 67.1 s. The fixes were measured together, not one by one, and not at full size.
 
+The same method after the fixes of what testers found in those fixes:
+
+| Store | Step | f43e12c | 9201cd6 |
+|---|---|---|---|
+| SQLite | Import | 2.54, 2.14, 2.31 | 2.53, 2.60, 2.72 |
+| | First job | 1.18, 1.12, 1.19 | 1.25, 1.20, 1.22 |
+| | Repeated job | 1.04, 0.89, 0.99 | 1.01, 1.05, 1.05 |
+| etcd, 3 servers | Import | 2.53, 2.48, 2.74 | 2.87, 2.83, 2.94 |
+| | First job | 1.14, 1.10, 1.34 | 1.10, 1.35, 1.31 |
+| | Repeated job | 1.06, 1.06, 1.04 | 1.02, 1.13, 1.20 |
+
+The median CPU time rose from 66.8 to 69.9 s. This includes the later publication of versions, the copy of the SQLite root and the comparison of
+stored rows. The job has no stragglers, uses neither `--on-workers` nor `--replace`, and reads no CSV file or object store.
+Between aba9e37 and b8ce960, the median time of both runs together was unchanged (14.4 and 14.3 s).
+
 An earlier measurement, at 2b61750, included 2,000,000 quoted CSV rows of 15 columns. Their import took 2.25, 2.23 and 1.95 s, against 1.66, 1.79
 and 1.96 s at f43e12c.

@@ -14,6 +14,7 @@ from dualgap import ReadOptions, create_job_options
 from dualgap.cli.main import main
 from dualgap.client import imports, memory_sources
 from dualgap.client.connection import Connection
+from dualgap.client.local_sources import LocalFiles
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import ConflictError, DiskFullError, InvalidInputError, StaleRequestError
 from dualgap.protocol import api
@@ -143,6 +144,43 @@ def test_replacement_keeps_a_returned_file_that_a_concurrent_import_skipped(
     with run_before(api.AddPartitions, import_returned_file):
         shared_client.import_files(unique_name, tmp_path, replace=True)
     assert sorted(list_names(shared_client, unique_name)) == ["part-0", "part-1", "part-2"]
+
+
+def test_replacement_keeps_a_grown_file_that_is_rotated_to_a_listed_name(
+    shared_client, paths, tmp_path, unique_name
+):
+    shared_client.import_files(unique_name, tmp_path)
+    row_counts = [
+        part.summary.row_count for part in shared_client.get_dataset(unique_name).partitions
+    ]
+    hidden = Path(paths[2]).rename(tmp_path / ".hidden")
+    hidden.write_text(hidden.read_text() + "1 1:1\n")
+    with run_before(api.OpenImport, lambda: hidden.rename(paths[1])):
+        shared_client.import_files(unique_name, tmp_path, replace=True)
+    partitions = shared_client.get_dataset(unique_name).partitions
+    assert [part.summary.row_count for part in partitions] == [row_counts[0], row_counts[2] + 1]
+
+
+def test_replacement_ends_while_files_with_one_first_row_arrive(
+    shared_client, tmp_path, unique_name, monkeypatch
+):
+    describe_changed_files, paths = LocalFiles.describe_changed_files, []
+
+    def add_file():
+        paths.append(tmp_path / f"part-{len(paths)}.libsvm")
+        paths[-1].write_text(f"0 1:1\n1 {len(paths) + 1}:1\n")
+
+    async def describe_after_arrival(*arguments, **keywords):
+        add_file()
+        return await describe_changed_files(*arguments, **keywords)
+
+    add_file()
+    shared_client.import_files(unique_name, tmp_path)
+    add_file()
+    paths[0].unlink()
+    monkeypatch.setattr(LocalFiles, "describe_changed_files", describe_after_arrival)
+    shared_client.import_files(unique_name, tmp_path, replace=True)
+    assert list_names(shared_client, unique_name) == ["part-1"]
 
 
 @pytest.mark.parametrize("change", ["remove_file", "empty_directory", "add_incomplete_file"])

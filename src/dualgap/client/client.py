@@ -41,7 +41,7 @@ from dualgap.data.specification import (
 from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.protocol import api
 from dualgap.protocol.duplicates import strip_compression
-from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, Version
+from dualgap.protocol.records import Dataset, Job, JobOptions, Version
 from dualgap.storage.placement import GetServerSet
 from dualgap.transport.calls import Reply, Request
 
@@ -122,11 +122,9 @@ class Client:
         paths = list_locations(files)
         listed_identities = set[str]()  # The partitions that are older than the last listing.
 
-        async def require_current_listing(
-            listing: LocalFiles, deleted: Sequence[Partition]
-        ) -> None:
+        async def require_current_listing(listing: LocalFiles, result: ImportResult) -> None:
             """A concurrent import may have added a deleted partition, or skipped its file."""
-            if not deleted:
+            if not (deleted := result.deleted):
                 return
             missing_names = {strip_compression(part.name) for part in deleted}
             missing_names -= {strip_compression(item.name) for item in listing.descriptions}
@@ -138,16 +136,14 @@ class Client:
                 )
             except InvalidInputError as error:  # A file is being written or removed.
                 raise StaleListingError from error
-            listed_names = {item.name for item in listing.descriptions}
+            # A file that keeps growing has the first row of its superseded partition.
+            first_rows = {part.first_row_digest for part in result.list_partitions()}
+            removed = [part for part in deleted if part.first_row_digest not in first_rows]
             for file, item in changed:
-                # A listed file that keeps growing has the first row of its superseded partition.
                 has_returned = (
                     item.content_digest in digests
                     or strip_compression(item.name) in missing_names
-                    or (
-                        item.name not in listed_names
-                        and await listing.shares_first_row(file, deleted)
-                    )
+                    or (bool(removed) and await listing.shares_first_row(file, removed))
                 )
                 if has_new_partition or has_returned:
                     raise StaleListingError

@@ -89,14 +89,14 @@ async def import_sources(
     max_invalid_rows: int = 0,
     validate_specification: Callable[[FeatureSpecification | None], None] = lambda _: None,
     volumes: WorkerVolumes | None = None,
-    validate_deletions: Callable[[Sequence[Partition]], Awaitable[None]] | None = None,
+    validate_deletions: Callable[[ImportResult], Awaitable[None]] | None = None,
     validate_additions: Callable[[Sequence[Partition]], Awaitable[None]] | None = None,
 ) -> ImportResult:
     """With replaces_others, the commit also deletes the partitions that are not among sources.
 
     volumes exempts those whose files may have been lost.
     validate_specification receives the specification of the dataset that the commit would change,
-    validate_deletions the partitions that it would delete, and validate_additions the new ones.
+    validate_deletions its planned result, and validate_additions the new partitions.
     """
     validate_name("dataset", dataset)
     validate_count("expected_partitions", expected_partitions)
@@ -207,7 +207,7 @@ async def import_sources(
         )
         specification = await confirm_columns(stored.specification, descriptions, new, result)
         if validate_deletions:
-            await validate_deletions(result.deleted)
+            await validate_deletions(result)
         if validate_additions:
             await validate_additions(result.added)
         if replaces_others and result.list_kept_partitions():
