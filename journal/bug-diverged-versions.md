@@ -25,3 +25,6 @@ The leader does so only after four consecutive unevaluated models.
 and waits for that worker's evaluation. A cancellation or a timeout discards the models since the last version.
 A warm start that ends uncertified can have no version. `round_history` lists a withheld model with the version 0, and with its bounds if it has any.
 Plans have the new field `constant_loss_with_offsets`.
+
+A job can end without an evaluated version if an interruption leaves its first model unevaluated and all later ones diverge.
+`tests/faults/workload.py` assumes one for its `cocoa+` job of 40 rounds; that was not seen to fail.
