@@ -1,3 +1,4 @@
+import itertools
 import math
 
 import numpy as np
@@ -5,16 +6,19 @@ import pytest
 import scipy.optimize
 
 from dualgap.data.matrices import create_rows
+from dualgap.data.rows import slice_rows
 from dualgap.data.specification import FeatureSpecification
-from dualgap.data.summary import summarize_rows
+from dualgap.data.summary import merge_summaries, summarize_rows
 from dualgap.protocol.planning import create_plan
 from dualgap.protocol.records import Dataset, JobOptions, Partition
 
 SIGNS = np.resize([1.0, -1.0], 1000)
 
 
-def plan_gap(labels, offsets=None, sampling_rate=1.0, **options):
-    summary = summarize_rows(create_rows(np.eye(len(labels), 2), labels, None, offsets=offsets))
+def plan_gap(labels, offsets=None, sampling_rate=1.0, split_indices=(), **options):
+    rows = create_rows(np.eye(len(labels), 2), labels, None, offsets=offsets)
+    ranges = itertools.pairwise([0, *split_indices, len(labels)])
+    summary = merge_summaries([summarize_rows(slice_rows(rows, *bounds)) for bounds in ranges])
     partition = Partition("id", "name", "", summary, 2, negative_sampling_rate=sampling_rate)
     dataset = Dataset(FeatureSpecification(), (partition,))
     options = JobOptions("job", "model", ("rows",), **options)
@@ -92,3 +96,13 @@ def test_default_gap_is_independent_of_an_offset_outlier(loss, scale, shift):
     offsets[offsets.argmin()] = -9999
     expected = min(1e-4, 1e-3 * compute_constant_loss(loss, labels, offsets, None, True))
     assert 0.85 * expected <= plan_gap(labels, offsets, loss=loss) <= (1 + 1e-9) * expected
+
+
+@pytest.mark.parametrize("loss", ["logistic", "hinge"])
+def test_partition_without_offsets_does_not_raise_the_default_gap(loss):
+    labels = np.r_[np.resize([0.0, 1.0], 20_000), np.resize([1.0, 0, 1, 0, 1], 30)]
+    offsets = 100 * (2 * labels - 1)
+    offsets[:210], offsets[20_000:] = -np.random.default_rng(0).random(210), 0
+    expected = 1e-3 * compute_constant_loss(loss, labels, offsets, None, True)
+    gap = plan_gap(labels, offsets, split_indices=[20_000], loss=loss)
+    assert 0.5 * expected <= gap <= (1 + 1e-6) * expected

@@ -101,6 +101,8 @@ def get_residuals(summary: RowSummary) -> Residuals:
 
 
 def get_offset_bins(summary: RowSummary) -> tuple[OffsetBin, ...]:
+    if not summary.max_base_margin and len(summary.label_weights) == 2:
+        return tuple(OffsetBin(0.0, *item) for item in summary.label_weights)
     weight = summary.weight_sum
     total = OffsetBin(summary.base_margin_sum / weight, summary.label_sum / weight, weight)
     return summary.offset_bins or (total,)
