@@ -60,6 +60,27 @@ def test_version_with_lost_weights_is_not_promoted(is_index_lost):
     run_steps(simulation, promote_version)
 
 
+def test_weights_on_a_server_that_does_not_answer_are_not_reported_as_lost():
+    simulation, client, servers = create_simulation(coordinator_count=1)
+
+    def delay_query(source, target, name):
+        return 60.0 * ((target, name) == ("server-0", "FindBlobs"))
+
+    async def promote_version():
+        weights = (await train_model(simulation)).models["model"].versions[-1].weights
+        await asyncio.sleep(5.0)  # The third replica is written after the commit.
+        remove_blob(servers[1:], weights)
+        simulation.cluster.bus.rules.append(delay_query)
+        request = api.PromoteVersion("served", "model", "certified")
+        with pytest.raises(UnavailableError, match="start server-0"):
+            await client.network.call("coordinator-0", request, 30.0)
+        simulation.cluster.bus.rules.remove(delay_query)
+        await client.send_change(request)
+        assert "served" in simulation.history.states[-1].root.models
+
+    run_steps(simulation, promote_version)
+
+
 @pytest.mark.parametrize(
     "change", [api.DeleteModel("model"), api.DrainNode("server-0")], ids=["delete", "drain"]
 )

@@ -212,6 +212,6 @@ class RootWriter:
         check = DurabilityCheck(self._blobs.network, server_set, ProtectedStamps(0), digests)
         if digests and (lost := await check.find_lost_blobs()):
             cause = f"no live server has blob {lost[0]} of the weights to publish"
-            if absent_ids := [item.node_id for item in server_set.servers if not item.is_live]:
+            if absent_ids := check.list_silent_ids(server_set.servers):
                 raise UnavailableError(f"{cause}: start {', '.join(absent_ids)}")
             raise LostRecordError(f"{cause}: train or load that model again")

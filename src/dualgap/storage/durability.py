@@ -51,10 +51,12 @@ class DurabilityCheck:
         """Return the blobs that no live server has, or none if too many of those do not answer."""
         servers = [server for server in self._server_set.servers if server.is_live]
         await self._find_holders(self._holders, servers, 1, self._protected_stamps)
-        silent_count = sum(server.address not in self._responsive for server in servers)
-        if silent_count >= self._server_set.majority_count:
+        if len(self.list_silent_ids(servers)) >= self._server_set.majority_count:
             return []
         return [digest for digest, holders in self._holders.items() if not holders]
+
+    def list_silent_ids(self, servers: Sequence[ServerInfo]) -> list[str]:
+        return [server.node_id for server in servers if server.address not in self._responsive]
 
     async def add_replicas(self, stamp: int) -> None:
         """Copy the blobs that query_servers did not find durable from any server that has them.
@@ -125,7 +127,7 @@ class DurabilityCheck:
 
     def _create_error(self, digest: Digest, is_found: bool) -> UnavailableError:
         majority_count = self._server_set.majority_count
-        silent = [item.node_id for item in self._servers if item.address not in self._responsive]
+        silent = self.list_silent_ids(self._servers)
         if not is_found and len(silent) < majority_count:
             return ExpiredStampError(f"blob {digest} was lost before its commit; retry")
         return UnavailableError(
