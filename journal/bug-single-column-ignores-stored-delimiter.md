@@ -13,5 +13,6 @@ sampled row, or separates a number in most, because it may have a further column
 
 **Cost.** None.
 
-**Open.** That refusal is intended, but its message reports a column count and advises `--no-label`, which is already set, instead of
-`--delimiter`. `tests/data/test_stored_delimiters.py` has an expected-failure test. No fix was attempted.
+**The refusal's message** advised `--no-label`, which was already set. For too many columns, it now advises `--delimiter`, or omitting
+`--no-label`. `test_error_of_an_ambiguous_single_column_names_both_remedies`. The refusal stays: `Austin, TX` can be one cell, or a
+cell and a further column, and the wrong choice would give the intercept's prediction with status 0.

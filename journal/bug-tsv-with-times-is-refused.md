@@ -7,8 +7,7 @@
 **Cause.** The [check for ambiguous times](bug-times-resemble-libsvm.md) excluded LIBSVM only if a cell of the first line
 started with an ASCII letter.
 
-**Fix.** Any sampled line that is not LIBSVM selects TSV. The last of several lines does not count, because a truncated LIBSVM file
-would then be read as a table.
+**Fix.** A header or a column that is not LIBSVM selects TSV. At first any such line did, which was [a bug](bug-malformed-libsvm-is-read-as-tsv.md).
 
 **Tests.** `test_content_or_options_decide_the_format_of_times`; `test_truncated_libsvm_line_does_not_select_tsv` is the control.
 

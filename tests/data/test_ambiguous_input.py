@@ -195,6 +195,20 @@ def test_tab_separated_times_need_a_format(path, content):
     assert describe_source(path, ReadOptions(file_format="csv")).specification.hashing
 
 
+@pytest.mark.parametrize(
+    "line", ["1\t12\t13:45", "1\t12:30\t13;45", "x\t12:30\t13:45", "1\t12\t13"]
+)
+@pytest.mark.parametrize(
+    ("line_count", "indices"), [(2, [0]), (3, [1]), (40, [0]), (40, [25]), (40, [3, 4, 30])]
+)
+def test_malformed_libsvm_lines_do_not_select_tsv(path, line, line_count, indices):
+    lines = [line if index in indices else "0\t12:30\t13:45" for index in range(line_count)]
+    with pytest.raises(InvalidInputError, match="--format csv or --format libsvm"):
+        read_file(write_file(path, "\n".join(lines) + "\n"))
+    with pytest.raises(InvalidInputError, match=f"line {indices[0] + 1}:"):
+        read_file(path, file_format="libsvm")
+
+
 def test_truncated_libsvm_line_does_not_select_tsv(path):
     with pytest.raises(InvalidInputError, match="--format csv or --format libsvm"):
         read_file(write_file(path, "\N{BYTE ORDER MARK}+1\t12:30\n-1e0\t12:30\n1\t12"))
@@ -209,6 +223,8 @@ def test_truncated_libsvm_line_does_not_select_tsv(path):
         ("1\t/p/5\t12:30\n", {}, True),
         ("1\t12:30\t東京\n", {}, True),
         ("true\t12:30\n", {}, True),
+        ("label\ttime\n" + "1\t12:30\n" * 40, {}, True),
+        ("1\t12:30\t\n" * 40 + "0\t12:30\tus\n" * 2, {}, True),
         ("1\t\t12:30\n0\t5\t12:30\n" * 2, {}, True),
         ("1\t12:30\n", {"header": False}, True),
         ("1\t12:30\n", {"label_column": "0"}, True),

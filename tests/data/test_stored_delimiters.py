@@ -9,7 +9,6 @@ from dualgap.data.specification import ReadOptions, merge_specifications
 from dualgap.errors import InvalidInputError
 from tests.data.comparison import create_model, hash_key, write_file
 from tests.data.test_row_accounting import create_table_model, predict_content
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 @pytest.fixture
@@ -76,13 +75,10 @@ def test_single_column_has_the_stored_delimiter(path, delimiter, cell):
     assert predict_content(path, content, model, is_label_absent=True) == expected
 
 
-@mark_known_issue("single-column-ignores-stored-delimiter")
-def test_ambiguous_single_column_is_scored_or_its_error_names_the_option(path):
+def test_error_of_an_ambiguous_single_column_names_both_remedies(path):
     model = create_table_model(path, "1\tWashington, DC\n0\tRome\n", delimiter="\t")
     content = "Washington, DC\nAustin, TX\n"
-    expected = predict_content(path, content, model, is_label_absent=True, delimiter="\t")
-    try:
-        assert predict_content(path, content, model, is_label_absent=True) == expected
-    except InvalidInputError as error:
-        if "--delimiter" not in str(error):
-            raise KnownIssueError("the error does not name --delimiter") from error
+    with pytest.raises(InvalidInputError, match=r"--delimiter.*omit --no-label"):
+        predict_content(path, content, model, is_label_absent=True)
+    expected = predict_content(path, "1\tWashington, DC\n0\tAustin, TX\n", model)
+    assert predict_content(path, content, model, is_label_absent=True, delimiter="\t") == expected

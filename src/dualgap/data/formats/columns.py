@@ -107,7 +107,7 @@ def resolve_specification(schema: TableSchema, request: ReadRequest) -> FeatureS
             "expected feature indices"
         )
     if model_hashing:
-        _require_same_layout(schema, model_hashing)
+        _require_same_layout(schema, model_hashing, request.options)
         if model_hashing.weight_column not in schema.names:
             model_hashing = msgspec.structs.replace(model_hashing, weight_column=None)
     defaults = model_hashing or _infer_hashing(schema, request)
@@ -207,12 +207,18 @@ def _find_stated_roles(
     return StatedRoles(tuple(ignored), categorical, tuple(dates))
 
 
-def _require_same_layout(schema: TableSchema, model_hashing: ColumnHashing) -> None:
+def _require_same_layout(
+    schema: TableSchema, model_hashing: ColumnHashing, options: ReadOptions
+) -> None:
     """Positions identify the same columns only in files with the same number of columns."""
     count, expected_count = schema.positional_column_count, model_hashing.positional_column_count
     if count and expected_count and count != expected_count:
         remedy = "For a file without its label column, use predict --no-label"
-        if model_hashing.weight_column:
+        if count > expected_count:
+            remedy = "If a cell was split at a character that it contains, state --delimiter"
+            if options.is_label_absent:
+                remedy += ". If the file has its label column, omit --no-label"
+        elif model_hashing.weight_column:
             remedy = (
                 "Without a header, an absent column cannot be identified, so keep the weight "
                 "column, with any weights. An absent label column must be declared; see --help"

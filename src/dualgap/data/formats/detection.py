@@ -1,6 +1,7 @@
 """Chooses the Source class for a file."""
 
 import re
+from collections import Counter
 from collections.abc import Callable
 from pathlib import PurePath
 
@@ -36,7 +37,7 @@ UNREAD_CODECS = {".snappy", ".lz4", ".lzo", ".lzo_deflate", ".deflate", ".br"}
 SAMPLE_BYTE_COUNT = 2**16
 SAMPLE_LINE_COUNT = 20
 TIME_CELL = re.compile(rb"(?<![^\t])\d?\d:[0-5]\d(?![^\t])")
-INTEGER_LIBSVM_LINE = re.compile(rb"\s*+([-+.,\deE]++(?!\S))?(\s*+\d++:\d++)*+\s*")
+LIBSVM_LABEL = re.compile(rb"[-+.,\deE]+")
 LIBSVM_LINE_START = re.compile(
     rb"((,?[-+]?[.\d]++([eE][-+]?\d++)?(?=[,\s]))+\s+)?(qid:\S+\s+)?\d+:[-+.\deE]+(\s+\d+:|$)"
 )
@@ -122,10 +123,31 @@ def _is_table_of_times(sample: bytes, request: ReadRequest) -> bool:
     if not (time := TIME_CELL.search(cells)) or re.search(rb"[:#]", TIME_CELL.sub(b"", cells)):
         return False
     has_table_option = any(getattr(options, name) not in (None, ()) for name in TABLE_OPTIONS)
-    complete_lines = lines[:-1] or lines  # The last line of a LIBSVM file may be truncated.
-    if has_table_option or not all(map(INTEGER_LIBSVM_LINE.fullmatch, complete_lines)):
+    if has_table_option or _has_table_header(lines[0]) or _has_table_column(lines):
         return True
     raise InvalidInputError(
         f"{quote_text(time[0].decode())} can be a time in a TSV table, or an index and a value in "
         "LIBSVM; pass --format csv or --format libsvm"
+    )
+
+
+def _has_table_header(first_line: bytes) -> bool:
+    return not (TIME_CELL.search(first_line) or LIBSVM_LABEL.fullmatch(first_line.split()[0]))
+
+
+def _has_table_column(lines: list[bytes]) -> bool:
+    """Return whether most nonempty cells of a column are invalid in LIBSVM.
+
+    One such cell among several lines is no evidence, because a LIBSVM line may be malformed.
+    """
+    invalid_counts, cell_counts = Counter[int](), Counter[int]()
+    for line in lines:
+        cells = [item for item in enumerate(map(bytes.strip, line.split(b"\t"))) if item[1]]
+        for index, cell in cells:
+            is_label = index == cells[0][0] and LIBSVM_LABEL.fullmatch(cell)
+            invalid_counts[index] += not (is_label or TIME_CELL.fullmatch(cell))
+            cell_counts[index] += 1
+    return any(
+        count >= min(2, len(lines)) and 2 * count > cell_counts[index]
+        for index, count in invalid_counts.items()
     )
