@@ -12,5 +12,4 @@
 
 **Cost.** A Python call for each audit event of the process. The handler itself still waits if a first call starts between
 the hook and the handler, or for `subprocess` with `preexec_fn`, and a signal's exception is discarded in that wait.
-`test_signal_interrupts_a_waiting_subprocess_with_preexec_fn` is expected to fail. By reading, a fork also waits for the first batch
-of a process's first `predict_files`, however slow its storage is.
+`test_signal_interrupts_a_waiting_subprocess_with_preexec_fn` is expected to fail.

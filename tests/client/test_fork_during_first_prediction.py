@@ -1,9 +1,18 @@
 """A child scores rows although another thread was loading the scoring code at the fork."""
 
+import gzip
+import pickle
+
+import numpy as np
+import pyarrow.csv
+import pyarrow.parquet
 import pytest
+import scipy.sparse
 
 from dualgap import ReadOptions
 from tests.client.test_forked_processes import run_program
+from tests.data.comparison import create_model
+from tests.data.test_row_accounting import create_table_model
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 PROGRAM = """
@@ -59,6 +68,49 @@ def test_child_scores_a_row(
     shared_client.train_model(unique_name, unique_name)
     arguments = shared_cluster.urls[0], unique_name, str(path), blocked_module, expression
     assert run_program(PROGRAM, *arguments) == "True"
+
+
+FILE_PROLOGUE = """
+import pickle
+from dualgap import fork_locks, predict_files
+
+path, model = sys.argv[1], pickle.loads(bytes.fromhex(sys.argv[2]))
+"""
+STALLED_READ_PROGRAM = """
+sys.addaudithook(lambda event, items: event == "open" and str(items[0]) == path and block_thread())
+start_blocked_thread(lambda: list(predict_files(path, model)))
+signal.alarm(30)
+continue_in_child(os.fork)
+print("forked")
+"""
+IMPORT_TRACE_PROGRAM = """
+class TracingFinder:
+    def find_spec(self, name, *_):
+        lock = getattr(sys.modules.get("numba.core.compiler_lock"), "global_compiler_lock", None)
+        if not (fork_locks._DELAYING_THREAD_IDS or (lock and lock.is_locked())):
+            print(name)
+
+sys.meta_path.insert(0, TracingFinder())
+assert list(predict_files(path, model))
+"""
+
+
+def test_stalled_file_does_not_block_a_fork(tmp_path):
+    model = create_table_model(path := tmp_path / "rows.csv", "0,a\n1,b\n")
+    program = FILE_PROLOGUE + STALLED_READ_PROGRAM
+    assert run_program(program, path, pickle.dumps(model).hex()) == "forked"
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet", "svm.gz", "npz"])
+def test_file_scoring_imports_modules_only_while_forks_wait(tmp_path, suffix):
+    model = create_table_model(path := tmp_path / "rows.csv", "label,site,x\n0,a,0.5\n1,é,1.5\n")
+    pyarrow.parquet.write_table(pyarrow.csv.read_csv(path), tmp_path / "rows.parquet")
+    (tmp_path / "rows.svm.gz").write_bytes(gzip.compress(b"1 1:0.12345678901234567890123\n"))
+    scipy.sparse.save_npz(tmp_path / "rows.npz", scipy.sparse.csr_matrix(np.eye(3)))
+    if suffix in ("svm.gz", "npz"):
+        model = create_model(np.ones(3))
+    arguments = tmp_path / f"rows.{suffix}", pickle.dumps(model).hex()
+    assert run_program(FILE_PROLOGUE + IMPORT_TRACE_PROGRAM, *arguments) == ""
 
 
 INTERRUPTED_PROGRAM = """

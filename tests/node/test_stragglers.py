@@ -265,16 +265,10 @@ def test_worker_that_misses_an_attempt_loses_its_share_until_a_trial(
     assert not experiment.evicted_ids
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownDelayError,
-    reason="the only idle worker waits for IDLE_ROUNDS rounds per active worker",
-)
 def test_worker_that_misses_an_attempt_gets_a_trial_within_the_job(experiment):
     counts = count_workers_after_missed_attempt(experiment, 5.0, job_count=1)
     assert counts[5:9] == [WORKER_COUNT - 1] * 4
-    if WORKER_COUNT not in counts[9:]:
-        raise KnownDelayError(f"worker-0 stayed idle: included_workers={counts}")
+    assert WORKER_COUNT in counts[9:]
 
 
 def test_new_leader_knows_the_slow_worker(experiment):

@@ -228,7 +228,7 @@ class AttemptRunner:
             pool.record_error(worker_id, failure.create_error(), is_own_fault)
         for worker_id in list(attempt.pending_workers):
             attempt.exclude_worker(worker_id)
-            self._term.worker_history.throughput.reset_speed(worker_id, MIN_SPEED)
+            self._term.worker_history.throughput.record_missed_attempt(worker_id)
             pool.record_error(worker_id, CallTimeoutError("the attempt closed without its report"))
 
     def _record_times(self, attempt: Attempt, costs: Mapping[str, float]) -> None:

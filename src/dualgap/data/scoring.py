@@ -2,9 +2,10 @@
 
 from collections.abc import Iterator, Sequence
 from functools import partial
-from itertools import islice
+from importlib import import_module
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from dualgap.data.legacy_keys import validate_column_spellings
@@ -21,19 +22,8 @@ def predict_files(
     paths: AnyLocation | Sequence[AnyLocation], model: Model, options: ReadOptions | None = None
 ) -> Iterator[NDArray[np.float64]]:
     """Yield one prediction per row, in order. Labels and row weights are optional and unused."""
-    batches = _predict_batches(paths, model, options or ReadOptions())
-    yield from _read_first_batch(batches)
-    yield from batches
-
-
-@delay_forks_during_first_call
-def _read_first_batch(batches: Iterator[NDArray[np.float64]]) -> list[NDArray[np.float64]]:
-    return list(islice(batches, 1))
-
-
-def _predict_batches(
-    paths: AnyLocation | Sequence[AnyLocation], model: Model, options: ReadOptions
-) -> Iterator[NDArray[np.float64]]:
+    _import_lazy_modules()
+    options = options or ReadOptions()
     specification = model.metadata.specification
     # Opening every file first refuses a mismatch before there is any output.
     sources = [
@@ -52,3 +42,11 @@ def _predict_batches(
         )
         for rows in read_source(source, count_cores()):
             yield model.predict(rows)
+
+
+@delay_forks_during_first_call
+def _import_lazy_modules() -> None:
+    """Import what the readers' libraries would import on first use, without any wait for input."""
+    for name in "encodings.cp437", "encodings.utf_16", "numpy.ma", "pyarrow.fs":
+        import_module(name)
+    pa.array([""]).to_numpy(zero_copy_only=False)  # Imports pandas if it is installed.

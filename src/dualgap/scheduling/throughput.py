@@ -21,6 +21,9 @@ MIN_SHARE, MAX_SHARE = 0.25, 1.3
 SLOW_SHARE = 0.5
 # Workers without a share get TRIAL_SHARE once their idle time amounts to IDLE_ROUNDS of all others.
 IDLE_ROUNDS, TRIAL_SHARE, MIN_SPEED = 4, 0.3, 1e-3
+# One missed attempt does not measure a speed. MISSED_SPEED marks such a worker, also for later
+# leaders, and its trial comes after at most MISSED_IDLE_ROUNDS.
+MISSED_IDLE_ROUNDS, MISSED_SPEED = 6, 2e-3
 # Loads compete with an import and with each other, so only a large difference is the worker's own.
 LOAD_NOISE_FACTOR = 3.0
 
@@ -96,8 +99,16 @@ class Throughput:
         idle_ids = [key for key in self._speeds.keys() - seconds if self._speeds[key] < TRIAL_SHARE]
         for worker_id in idle_ids:
             self._idle_counts[worker_id] += len(idle_ids)
-            if self._idle_counts[worker_id] >= IDLE_ROUNDS * len(seconds):
+            limit = IDLE_ROUNDS * len(seconds)
+            if self._speeds[worker_id] == MISSED_SPEED:
+                limit = min(limit, MISSED_IDLE_ROUNDS * len(idle_ids))
+            if self._idle_counts[worker_id] >= limit:
                 self.reset_speed(worker_id, TRIAL_SHARE)
+
+    def record_missed_attempt(self, worker_id: str) -> None:
+        """A worker that was already slow or in a trial gets no early trial."""
+        was_slow = self._speeds.get(worker_id, 1.0) <= TRIAL_SHARE
+        self.reset_speed(worker_id, MIN_SPEED if was_slow else MISSED_SPEED)
 
     def reset_speed(self, worker_id: str, speed: float) -> None:
         self._speeds[worker_id], self._idle_counts[worker_id] = speed, 0
