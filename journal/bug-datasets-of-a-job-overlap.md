@@ -1,4 +1,4 @@
-# Partly open: two datasets with versions of one log counted its first rows twice
+# Two datasets with versions of one log counted its first rows twice
 
 **Found by** the author of the fix for [a file and a dataset](bug-training-file-overlaps-its-dataset.md), by reading, and reproduced on a cluster.
 
@@ -6,11 +6,13 @@
 
 **Cause.** A job removes only equal partitions across its datasets.
 
-**Fix.** Before it submits a new job, the client compares the datasets as it does a file with a dataset, and refuses a common prefix.
+**Fix.** The leader compares the datasets of a new job, and refuses a common prefix (`ingest/overlaps.py`). It reads the rows before it takes
+the lock for changes, and repeats the search under the lock from its cache. A partition of an earlier release has no digest of its first row,
+so the leader reads its first block if the other dataset has a related path. The reads grow with the number of partitions, not of pairs.
 
-**Open.** Coordinators decode no rows, so a job that is submitted over HTTP is not checked. Nor is a partition that is imported after the check,
-or one of an earlier release: without a digest of the first row, equal paths on 400 workers would need 160,000 comparisons.
+**Incomplete attempt.** A check in the client missed jobs from HTTP and from old clients, partitions of earlier releases, and imports after the check.
 
-**Tests.** The last two of `tests/client/test_overlapping_files.py`. That for HTTP is expected to fail.
+**Tests.** The last three of `tests/client/test_overlapping_files.py`, and `test_job_on_two_versions_of_a_log_from_an_old_client_is_refused`.
 
-**Cost.** A job on several datasets reads each one's record first, and downloads the rows of related files whose first rows match.
+**Cost.** The leader decodes the rows of files with related paths whose first rows match. It stops after 2^22 equal labels and nonzeros,
+so it also refuses two such files that differ only later. Their common rows would count twice as well.

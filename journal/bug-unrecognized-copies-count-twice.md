@@ -11,7 +11,7 @@ The seeded model of this fix found the last case.
 | A rotation by copy and truncation, with an import between the two. A mirror's partly grown `log` next to the complete `log.1` | Two files on one disk were always distinct |
 | A log that outgrew its rotated copy, which was then removed | Names were related in one direction |
 
-**Fix.** Where no digest can decide, the client reads the blocks of both partitions and compares their rows (`client/stored_rows.py`).
+**Fix.** Where no digest can decide, the client reads the blocks of both partitions and compares their rows (`ingest/stored_rows.py`).
 It allows 16 units in the last place for logarithms of hashing version 1. The last row of a file that may end within a line may lack
 cells, and differ in one. A digest of each partition's first row excludes unrelated files without a download. Two existing files are
 still compared by their parser, so that a lagging mirror sends no rows to the client.

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from dualgap import ReadOptions
 from dualgap.client import imports
 from dualgap.client.connection import Connection
-from dualgap.client.rotated_names import RotationIndex
 from dualgap.client.stored_copies import StoredCopies
+from dualgap.ingest.rotated_names import RotationIndex
 from dualgap.protocol import duplicates
 from dualgap.protocol.api import OpenImport
 from dualgap.protocol.duplicates import number_copies

@@ -7,8 +7,7 @@ import pytest
 from dualgap import create_job_options
 from dualgap.client import imports
 from dualgap.errors import InvalidInputError
-from tests.client.test_grown_files import write_lines
-from tests.client.test_known_limits import mark_open_bug
+from tests.client.test_grown_files import LINES, write_lines
 from tests.client.worker_disks import write_rows
 from tests.coordinator.helpers import send_request
 
@@ -67,7 +66,6 @@ def test_datasets_with_two_versions_of_a_log_are_refused(shared_client, tmp_path
     assert shared_client.train_model(unique_name, datasets, job_id=unique_name) == expected
 
 
-@mark_open_bug("datasets-of-a-job-overlap")
 def test_http_job_does_not_count_two_versions_of_a_log(
     shared_cluster, shared_client, tmp_path, unique_name
 ):
@@ -75,6 +73,17 @@ def test_http_job_does_not_count_two_versions_of_a_log(
     for name, row_count in row_counts.items():
         shared_client.import_files(name, write_lines(tmp_path / "log", row_count))
     body = {"id": unique_name, "model": unique_name, "dataset": list(row_counts), "l2": 1.0}
-    if send_request("POST", f"{shared_cluster.url}/v1/jobs", body).status < 400:
-        shared_client.wait_for_job(unique_name)
-        assert shared_client.download_model(unique_name).metadata.row_count == 900
+    response = send_request("POST", f"{shared_cluster.url}/v1/jobs", body)
+    assert response.status == 400
+    assert b"would count twice; delete the shorter" in response.body
+
+
+def test_datasets_with_logs_that_differ_after_their_first_rows_are_accepted(
+    shared_client, tmp_path, unique_name
+):
+    datasets, path = [unique_name, f"{unique_name}-other"], tmp_path / "log"
+    for name, lines in zip(datasets, (LINES[:400], LINES[:100] + LINES[400:900]), strict=True):
+        path.write_bytes(b"".join(lines))
+        shared_client.import_files(name, path)
+    shared_client.train_model(unique_name, datasets, l2=1.0)
+    assert shared_client.download_model(unique_name).metadata.row_count == 1000

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from dualgap import ReadOptions
 from dualgap.client.local_sources import LocalFiles
-from dualgap.client.stored_rows import RowComparator
+from dualgap.ingest.stored_rows import RowComparator
 from tests.client.problems import create_problem
 from tests.client.test_duplicate_rows import use_other_logarithms
 from tests.client.test_grown_files import LINES, write_lines

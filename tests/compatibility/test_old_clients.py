@@ -8,6 +8,7 @@ from dualgap import Client, LocalCluster
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.protocol.api import GetClusterTag
 from dualgap.worker.volume_markers import MARKER_NAME
+from tests.client.test_grown_files import write_lines
 from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
 from tests.compatibility.mixed_cluster import MixedCluster, wait_until_ready
 from tests.compatibility.releases import extract_release
@@ -101,6 +102,20 @@ def test_old_client_keeps_partitions_whose_loss_no_new_client_has_listed(tmp_pat
     if (hours := replace_window(is_old=False)) == [0]:
         raise KnownIssueError("the old client deleted the partition of hour 1")
     assert hours == [0, 1]
+
+
+def test_job_on_two_versions_of_a_log_from_an_old_client_is_refused(tmp_path, python_command):
+    with (
+        LocalCluster.start(tmp_path / "cluster", 1) as cluster,
+        ClientProcess(python_command, cluster.urls) as old_client,
+    ):
+        old_client.call_method("import_files", "short", write_lines(tmp_path / "log", 600))
+        old_client.call_method("import_files", "long", write_lines(tmp_path / "log", 900))
+        unrelated_path = write_rows(tmp_path, 0).rename(tmp_path / "log")
+        old_client.call_method("import_files", "unrelated", unrelated_path)
+        with pytest.raises(InvalidInputError, match="would count twice; delete the shorter"):
+            old_client.call_method("queue_job", "model", ["short", "long"])
+        old_client.call_method("queue_job", "model", ["short", "unrelated"])
 
 
 @pytest.fixture

@@ -29,7 +29,6 @@ from dualgap.client.imports import (
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
-from dualgap.client.overlapping_files import refuse_overlapping_datasets
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.specification import (
@@ -260,7 +259,6 @@ class Client:
 
         With attach, that may also be an active job that has the same rows and another id.
         """
-        self._run_coroutine(refuse_overlapping_datasets(self._connection, options))
         if not files:
             return self._send_write(api.SubmitJob(options, attach))
         read_options = self._add_job_specification(read_options, options)

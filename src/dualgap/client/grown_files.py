@@ -7,8 +7,8 @@ from pathlib import PurePosixPath
 from msgspec.structs import replace
 
 from dualgap.client.import_changes import Source
-from dualgap.client.rotated_names import RotationIndex, strip_rotation
 from dualgap.client.worker_volumes import WorkerVolumes
+from dualgap.ingest.rotated_names import RotationIndex, strip_rotation
 from dualgap.protocol.duplicates import is_distinctive, may_be_shorter, strip_compression
 from dualgap.protocol.file_origins import list_origin_workers
 from dualgap.protocol.import_planning import PartitionPlan, RowPrefix

@@ -7,8 +7,8 @@ from posixpath import dirname
 
 from msgspec.structs import replace
 
-from dualgap.client.rotated_names import RotationIndex, is_rotation_of
 from dualgap.client.worker_volumes import WorkerVolumes
+from dualgap.ingest.rotated_names import RotationIndex, is_rotation_of
 from dualgap.protocol.duplicates import (
     get_rows_digest,
     list_identities,

@@ -25,7 +25,6 @@ from dualgap.client.partition_repair import (
     rewrite_partition,
 )
 from dualgap.client.stored_copies import StoredCopies
-from dualgap.client.stored_rows import RowComparator
 from dualgap.client.unrecorded_columns import confirm_columns
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.concurrency import gather_results, get_loop_time, run_blocking
@@ -36,6 +35,7 @@ from dualgap.data.specification import (
     require_same_targets,
 )
 from dualgap.errors import ExpiredStampError, InvalidInputError, NotFoundError, UnavailableError
+from dualgap.ingest.stored_rows import RowComparator
 from dualgap.protocol.api import (
     IMPORT_LEASE_SECONDS,
     AddPartitions,

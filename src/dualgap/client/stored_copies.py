@@ -9,9 +9,9 @@ from posixpath import basename
 from msgspec.structs import replace
 
 from dualgap.client.import_changes import Source
-from dualgap.client.rotated_names import RotationIndex, is_rotation_of
-from dualgap.client.stored_rows import PrefixMatch, RowComparator
 from dualgap.client.worker_volumes import WorkerVolumes, list_file_keys
+from dualgap.ingest.rotated_names import RotationIndex, is_rotation_of
+from dualgap.ingest.stored_rows import PrefixMatch, RowComparator
 from dualgap.protocol.duplicates import (
     depends_on_cpu,
     get_rows_digest,

@@ -125,6 +125,8 @@ class Leader:
                 self._removal_deadline = get_loop_time() + LOST_RECORD_REMOVAL_SECONDS
             case api.AddPartitions():
                 await self._file_workers.commit_workers()
+            case api.SubmitJob():
+                await self._operations.prepare_submission(request)
         assert isinstance(request, api.Change)
         operations = self._operations
         handler = functools.partial(_CHANGE_HANDLERS[type(request)], operations)

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import logging
 from collections.abc import Awaitable, Callable, Sequence
+from itertools import combinations
 from typing import Any, TypeVar
 
 import msgspec
@@ -23,6 +24,7 @@ from dualgap.errors import (
     NotFoundError,
     UnavailableError,
 )
+from dualgap.ingest.overlaps import OverlapFinder
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.dataset_evaluation import validate_dataset
 from dualgap.protocol import api, transitions
@@ -83,6 +85,7 @@ class Operations:
         self._reader = term.reader
         self._writer = term.writer
         self._lock = asyncio.Lock()
+        self._overlaps = OverlapFinder(term.blobs)
 
     async def run_exclusively(self, operation: Callable[[], Awaitable[Result]]) -> Result:
         """Run operation to its end, even if the caller is cancelled."""
@@ -178,6 +181,13 @@ class Operations:
         with self._writer.hold_stamp() as stamp:
             await self._store_dataset(request, dataset.replace_origins(dataset.origins), stamp)
 
+    async def prepare_submission(self, request: api.SubmitJob) -> None:
+        """Cache the row comparisons of submit_job. Call this outside run_exclusively."""
+        options, root = request.options, self._writer.root
+        with contextlib.suppress(InvalidInputError):  # submit_job commits the refusal.
+            if len(options.datasets) > 1 and not await self._reader.find_job(root, options.job_id):
+                await self._refuse_overlaps(root, options)
+
     async def submit_job(self, request: api.SubmitJob) -> Job:
         options, root = request.options, self._writer.root
         start_time = self._term.context.get_monotonic_time()
@@ -200,6 +210,7 @@ class Operations:
         source = transitions.find_certified_version(root, options.model)
         source = source if options.warm_start else None
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
+        await self._refuse_overlaps(root, options)
         first_options = options
         candidates: tuple[Candidate, ...] = ()
         held_datasets = {}
@@ -312,6 +323,16 @@ class Operations:
             await self._writer.commit_change(remove_jobs, stamp)
         for job in finished:
             self._term.submission_times.pop(job.options.job_id, None)
+
+    async def _refuse_overlaps(self, root: Root, options: JobOptions) -> None:
+        datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
+        for name, other in combinations(datasets, 2):
+            files = datasets[other].partitions
+            if overlap := await self._overlaps.describe_overlap(name, datasets[name], files):
+                raise InvalidInputError(
+                    f"dataset {other!r}, {overlap}; delete the shorter partition, or import the "
+                    "longer file into both datasets"
+                )
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:
         """Omit datasets that do not exist, such as the temporary one of an earlier submission."""

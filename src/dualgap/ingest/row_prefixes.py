@@ -24,12 +24,15 @@ def list_row_numbers(rows: Rows, index: int) -> dict[int | str, float]:
     return dict(zip(keys, np.concatenate(numbers).tolist(), strict=True))
 
 
+def hash_row(rows: Rows, index: int) -> str:
+    return compute_digest(repr(list_row_fields(rows, index)).encode())[:FIRST_ROW_DIGEST_LENGTH]
+
+
 def hash_first_row(batches: Iterable[Rows], digests: list[str]) -> Iterator[Rows]:
     """Yield batches unchanged, and append Partition.first_row_digest to digests."""
     for rows in batches:
         if rows.row_count and not digests:
-            digest = compute_digest(repr(list_row_fields(rows, 0)).encode())
-            digests.append(digest[:FIRST_ROW_DIGEST_LENGTH])
+            digests.append(hash_row(rows, 0))
         yield rows
 
 

@@ -13,13 +13,14 @@ from dualgap.data.blocks import decode_blocks
 from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import MissingBlobError
-from dualgap.ingest.row_prefixes import list_row_fields, list_row_numbers
+from dualgap.ingest.row_prefixes import hash_row, list_row_fields, list_row_numbers
 from dualgap.protocol.duplicates import depends_on_cpu
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.storage.blob_client import BlobClient
 
 READ_TIMEOUT = 120.0
 BATCH_BYTE_COUNT = 2**21
+MAX_HASHED_ROW_COUNT = 8
 # Logarithms are accurate to a few units in the last place.
 LOGARITHM_TOLERANCE = 16 * float(np.finfo(float).eps)
 RowFields = dict[int | str, str]
@@ -42,11 +43,31 @@ def _may_end_within_first_row(partition: Partition) -> bool:
 
 
 class RowComparator:
-    """Caches its results, because an import plans again after each conflict."""
+    """Caches its results, because an import plans again after each conflict.
 
-    def __init__(self, blobs: BlobClient) -> None:
-        self._blobs = blobs
+    A comparison ends with the batch in which its labels and nonzeros reach max_value_count.
+    """
+
+    def __init__(self, blobs: BlobClient, max_value_count: float = math.inf) -> None:
+        self._blobs, self._max_value_count = blobs, max_value_count
         self._matches: dict[tuple[str, str, bool], PrefixMatch] = {}
+        self._row_digests: dict[str, list[str]] = {}
+
+    async def hash_first_rows(self, partition: Partition) -> list[str]:
+        """Omit the partition's last row, which may be truncated. Lost rows have no digests."""
+
+        def hash_rows(rows: Rows) -> list[str]:
+            count = min(MAX_HASHED_ROW_COUNT, rows.row_count, partition.summary.row_count - 1)
+            return [hash_row(rows, index) for index in range(count)]
+
+        if partition.block_list not in self._row_digests:
+            try:
+                async with aclosing(self._read_rows(partition)) as batches:
+                    rows = await anext(batches)
+            except MissingBlobError:
+                return []
+            self._row_digests[partition.block_list] = await run_blocking(hash_rows, rows)
+        return self._row_digests[partition.block_list]
 
     async def match_prefix(
         self,
@@ -56,7 +77,7 @@ class RowComparator:
         may_end_within_line: bool,
     ) -> PrefixMatch:
         """Return whether partition starts with the rows of prefix. Lost rows match nothing."""
-        key = prefix.identity, partition.identity, may_end_within_line
+        key = prefix.block_list, partition.block_list, may_end_within_line
         if key not in self._matches:
             try:
                 self._matches[key] = await self._compare_rows(
@@ -78,9 +99,12 @@ class RowComparator:
         has_other_first_row = len(first_rows) > 1 and not _may_end_within_first_row(prefix)
         if has_other_first_row or remaining_count > partition.summary.row_count:
             return PrefixMatch.NONE
-        tolerance = LOGARITHM_TOLERANCE * depends_on_cpu(specification)
+        tolerance, value_count = LOGARITHM_TOLERANCE * depends_on_cpu(specification), 0
         async with aclosing(self._read_aligned_rows(prefix, partition)) as batches:
             async for rows, expected in batches:
+                if value_count >= self._max_value_count:
+                    break
+                value_count += rows.row_count + len(rows.binary_indices) + len(rows.values)
                 remaining_count -= rows.row_count
                 if _have_equal_rows(rows, expected, 0.0):
                     continue
