@@ -163,7 +163,7 @@ class RoundChecker:
         """The first version derives from the starting weights, which `audit` cannot read."""
         if base.solver.is_model:
             return self._read_shard(plan.problem, base, index)
-        while base.round:
+        while base.base:
             base = self._replicas.get_record(base.base, Manifest)
         if base.shards[index]:
             return continue_shard_state(plan.problem, self._read_shard(plan.problem, base, index))

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from dualgap.concurrency import Result, run_blocking
 from dualgap.coordinator.attempt_runner import AttemptRunner
+from dualgap.coordinator.cold_restart import can_restart_cold, is_too_slow, restart_job_cold
 from dualgap.coordinator.job_planning import recompute_job_sums, restart_job
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
@@ -96,6 +97,7 @@ class JobRunner:
         self._start_from(manifest)
 
     async def run_job(self) -> None:
+        """Return when the job has ended, or has a new plan that needs another runner."""
         retry_seconds = 0.0
         try:
             while self.job.is_active:
@@ -104,6 +106,9 @@ class JobRunner:
                     with self._term.writer.hold_stamp() as stamp:
                         await self._run_round(stamp, timer)
                     retry_seconds = 0.0
+                except StalledJobError:
+                    round_number = self.workers.manifest.round
+                    return await restart_job_cold(self._term, self.job, self._plan, round_number)
                 except NotCertifiedError:
                     raise
                 except DualgapError as error:
@@ -155,9 +160,13 @@ class JobRunner:
         if reason := self._evaluation.find_failure_reason():
             return await self._finish_job(bounds, reason)
         if attempt is not None and not self._is_certified(bounds):
+            if is_too_slow(self.job, self._problem, base.round):
+                raise StalledJobError(f"the warm start is far from its gap at round {base.round}")
             try:
                 manifest = await self._aggregate_updates(attempt, stamp, timer)
             except StalledJobError as error:
+                if can_restart_cold(self.job, self._problem, base.round):
+                    raise
                 bounds = await self._evaluate_head(stamp, parameters)
                 return await self._finish_job(bounds, str(error))
             await self._commit_round(attempt, manifest, bounds, stamp, timer)
