@@ -15,8 +15,8 @@ from dualgap.protocol.records import Dataset, JobOptions, Partition
 SIGNS = np.resize([1.0, -1.0], 1000)
 
 
-def plan_gap(labels, offsets=None, sampling_rate=1.0, split_indices=(), **options):
-    rows = create_rows(np.eye(len(labels), 2), labels, None, offsets=offsets)
+def plan_gap(labels, offsets=None, sampling_rate=1.0, split_indices=(), weights=None, **options):
+    rows = create_rows(np.eye(len(labels), 2), labels, weights, offsets=offsets)
     ranges = itertools.pairwise([0, *split_indices, len(labels)])
     summary = merge_summaries([summarize_rows(slice_rows(rows, *bounds)) for bounds in ranges])
     partition = Partition("id", "name", "", summary, 2, negative_sampling_rate=sampling_rate)
@@ -106,3 +106,14 @@ def test_partition_without_offsets_does_not_raise_the_default_gap(loss):
     expected = 1e-3 * compute_constant_loss(loss, labels, offsets, None, True)
     gap = plan_gap(labels, offsets, split_indices=[20_000], loss=loss)
     assert 0.5 * expected <= gap <= (1 + 1e-6) * expected
+
+
+@pytest.mark.parametrize("label", [0, 1])
+@pytest.mark.parametrize("weight", [1e-4, 1e-7, 1e-20])
+def test_default_gap_of_the_hinge_loss_includes_rare_misclassified_rows(label, weight):
+    labels, weights = np.resize([0.0, 1.0], 2000), np.ones(2000)
+    offsets = 50 * (2 * labels - 1)
+    offsets[label], weights[label] = -offsets[label], weight
+    gap = plan_gap(labels, offsets, split_indices=[500], weights=weights, loss="hinge")
+    # The best intercept leaves that row a loss of 2. The rounding error limits the gap near 2e-12.
+    assert gap == pytest.approx(1e-3 * 2 * weight / weights.sum(), rel=1e-3, abs=3e-12)

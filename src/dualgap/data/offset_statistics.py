@@ -8,8 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
-# Equal steps of a class's weight, and geometric ones in both tails. They give 64 intervals.
-_TAIL_FRACTIONS = np.geomspace(1 / 24, 2**-20, 24)
+# Equal steps of a class's weight, and geometric ones in both tails. Rows beyond the last step
+# lower the default gap to about the limit that the objective's rounding error sets.
+_TAIL_FRACTIONS = np.r_[np.geomspace(1 / 24, 2**-20, 24), np.geomspace(2**-21, 2**-35, 15)]
 _QUANTILE_FRACTIONS = np.r_[_TAIL_FRACTIONS, np.arange(1, 16) / 16, 1 - _TAIL_FRACTIONS]
 
 
@@ -49,6 +50,7 @@ def create_offset_bins(offsets: Floats, labels: Floats, weights: Floats) -> tupl
     """Cut each class at its own quantiles. With accurate offsets, its tail has most of the loss.
 
     Two classes never share a bin. Losses are convex, so that of the means is then a lower bound.
+    A class's minimum and maximum have their own bins, so that bound is 0 only if the hinge loss is.
     """
     order = np.argsort(offsets, kind="stable")
     is_positive = 2 * labels[order] > labels.min() + labels.max()
@@ -56,7 +58,8 @@ def create_offset_bins(offsets: Floats, labels: Floats, weights: Floats) -> tupl
     for class_index, rows in enumerate((order[~is_positive], order[is_positive])):
         if len(rows):
             sums = np.cumsum(weights[rows])
-            edges = np.unique(offsets[rows[np.searchsorted(sums, _QUANTILE_FRACTIONS * sums[-1])]])
+            edges = offsets[rows[np.searchsorted(sums, _QUANTILE_FRACTIONS * sums[-1])]]
+            edges = np.union1d(edges, [offsets[rows[0]], np.nextafter(offsets[rows[-1]], -np.inf)])
             indices[rows] = 2 * np.searchsorted(edges, offsets[rows]) + class_index
     totals = np.bincount(indices, weights)
     is_used = totals > 0
