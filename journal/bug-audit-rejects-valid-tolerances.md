@@ -6,8 +6,8 @@
 
 **Cause.** The job computed its tolerances from the added rows. The audit's limits came from the factor of all rows, in which the sentinels had absorbed the other values.
 
-**Fix.** The limits include the backward error of that factor.
+**Fix.** The job also uses the factor of all rows. A first fix loosened the limits instead, and [accepted too much](bug-audit-accepts-large-tolerances.md).
 
 **Test.** `test_audit_accepts_tolerances_of_rows_without_sentinels`.
 
-**Cost.** For columns that are dependent up to rounding, the audit detects only tolerances above that error. The job's own condition test and its bounds are unchanged.
+**Cost.** See that file.

@@ -15,6 +15,7 @@ from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.matrix import BlockGroup, BlockSelection
 from dualgap.solver.shard.updates import StatisticsSum
 
+TOLERANCE_MISMATCH = "the dense tolerances exceed those of the rows"
 convert_to_fractions = np.vectorize(Fraction, [object])
 
 
@@ -83,12 +84,9 @@ def test_dependent_columns_have_no_tolerance():
     assert not decode_vector(job.head.state.dense.tolerances).any()
 
 
-@pytest.mark.parametrize("factor", [1, 2])
-def test_audit_recomputes_the_tolerances(factor):
-    job = create_job([create_rows(*generate_table(0))], Objective("squared", 0.0, 1.0, True), 2)
-    base = job.run_round().base
+def audit_tolerances(job, base, tolerances):
+    """Return the mismatches of the head of job, with its tolerances replaced."""
     state, (shard,), duals, step = job.head
-    tolerances = factor * decode_vector(state.dense.tolerances)
     state = replace(state, dense=replace(state.dense, tolerances=tolerances.tobytes()))
     auditor = RowAuditor(job.problem, state, *job.get_model(), Threads(1))
     for key, rows in job.blocks.items():
@@ -97,5 +95,12 @@ def test_audit_recomputes_the_tolerances(factor):
     audit, (update,) = auditor.finish_audit()
     (total := StatisticsSum()).add_update(update, 1)
     shards = [audit_shard(shard, total, base.shards[0], base.state, step)]
-    mismatches, _ = audit_totals(job.problem, state, [audit], shards, base.state, step)
-    assert mismatches == ["the dense tolerances exceed those of the rows"] * (factor > 1)
+    return audit_totals(job.problem, state, [audit], shards, base.state, step)[0]
+
+
+@pytest.mark.parametrize("factor", [1, 2])
+def test_audit_recomputes_the_tolerances(factor):
+    job = create_job([create_rows(*generate_table(0))], Objective("squared", 0.0, 1.0, True), 2)
+    base = job.run_round().base
+    tolerances = factor * decode_vector(job.head.state.dense.tolerances)
+    assert audit_tolerances(job, base, tolerances) == [TOLERANCE_MISMATCH] * (factor > 1)

@@ -44,8 +44,8 @@ from dualgap.solver.dense.block import (
     decode_matrix,
     decode_sums,
     decode_vector,
+    set_tolerances,
     summarize_block,
-    widen_tolerances,
 )
 from dualgap.solver.dense.metric import MetricSchedule, update_metric
 from dualgap.solver.kernels.arrays import Floats, Integers
@@ -225,8 +225,6 @@ def decide_step(
 ) -> Decision:
     block = DenseBlock(problem, state.dense, state.proximal)
     dense = block.add_reports(reports, state.kind)
-    if parameters.is_statistics or parameters.resets_metric:
-        dense = widen_tolerances(problem, dense, reports)
     absent_share = compute_absent_share(problem, parameters, reports)
     row_sums = sum((np.array(report.row_sums) for report in reports), np.zeros(SUM_COUNT))
     step = ShardStep(state.kind, state.proximal, absent_share=absent_share)
@@ -242,6 +240,11 @@ def decide_step(
         state = replace(state, starting_sums=tuple(row_sums.tolist()), thread_count=thread_count)
         if not is_statistics_complete:
             return Decision(replace(state, dense=dense), replace(step, proximal=None))
+        row_count = sum(report.processed_row_count for report in reports)
+        if row_count == problem.row_count and not problem.keeps_sums:
+            dense = set_tolerances(problem, dense, reports)
+        elif problem.solution_norms is not None:
+            state = replace(state, metric=MetricSchedule(is_inherited=True))
         max_loss = _MAX_STARTING_LOSS_RATIO * problem.constant_loss * row_sums[WEIGHT_SUM]
         step = replace(step, resets_weights=problem.is_warm and bool(row_sums[LOSS_SUM] > max_loss))
         is_warm = problem.is_warm and not step.resets_weights
@@ -272,6 +275,7 @@ def decide_step(
         matrices = (decode_matrix(report.dense_matrix) for report in reports)
         if parameters.resets_metric:
             updated = replace(dense, factor=merge_factors(matrices).tobytes())
+            updated = set_tolerances(problem, updated, reports)
             state = replace(state, metric=MetricSchedule(), dense=updated)
         elif parameters.measures_gram:
             factor = merge_factors(matrices)

@@ -17,7 +17,7 @@ from dualgap.solver.certificate.bounds import (
 from dualgap.solver.certificate.row_sums import SUM_COUNT
 from dualgap.solver.dense.algebra import compute_factor, merge_factors
 from dualgap.solver.dense.block import DenseBlock, choose_dense_repair, decode_matrix, decode_vector
-from dualgap.solver.dense.tolerances import compute_max_tolerances
+from dualgap.solver.dense.tolerances import MERGED_FACTOR_COUNT, compute_max_tolerances
 from dualgap.solver.kernels.arrays import Floats, Indices, Integers, extend_array
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.threads import Threads
@@ -39,8 +39,6 @@ from dualgap.solver.steps import SolverState, choose_dual_repair, summarize_mode
 from dualgap.storage.weights import decode_weight_part
 
 _CHUNK_SIZE = 2**16
-# Allows for the rounding errors of the factors, within the safety factor of the tolerances.
-_MAX_TOLERANCE_RATIO = 1.5
 
 
 class RowAudit(msgspec.Struct, frozen=True):
@@ -199,11 +197,11 @@ def audit_shard(
 
 
 def _has_valid_tolerances(problem: Problem, state: SolverState, rows: Sequence[RowAudit]) -> bool:
-    """Tolerances grow with the rows, so all rows allow those of any subset."""
     if not state.dense.tolerances:
         return True
     factor = merge_factors(decode_matrix(audit.dense_factor) for audit in rows)
-    limits = _MAX_TOLERANCE_RATIO * compute_max_tolerances(problem, factor)
+    factor_count = MERGED_FACTOR_COUNT + sum(audit.row_count > 0 for audit in rows)
+    limits = compute_max_tolerances(problem, factor, problem.row_count + factor_count * len(factor))
     return bool((decode_vector(state.dense.tolerances) <= limits).all())
 
 

@@ -29,7 +29,7 @@ from dualgap.solver.dense.algebra import (
     multiply_vector,
     solve_proximal_problem,
 )
-from dualgap.solver.dense.tolerances import compute_tolerances
+from dualgap.solver.dense.tolerances import MERGED_FACTOR_COUNT, compute_tolerances
 from dualgap.solver.kernels.arrays import Floats, Integers
 from dualgap.solver.kernels.fixed_point import BINARY_LIMB_COUNT, VALUED_LIMB_COUNT
 from dualgap.solver.kernels.limb_tables import LimbTable
@@ -257,18 +257,18 @@ class DenseBlock:
         return weights.copy(), subgradient + self._l2 * weights
 
 
-def widen_tolerances(
+def set_tolerances(
     problem: Problem, state: DenseState, reports: Sequence[WorkerReport]
 ) -> DenseState:
-    """The reports have the factors of distinct rows, with only the row weights."""
-    if problem.solution_norms is None or not reports:
+    """The reports have the factors of all rows, with only the row weights.
+
+    A subset could prove other tolerances, but an audit would not know that subset.
+    """
+    if problem.solution_norms is None:
         return state
     factor = merge_factors(decode_matrix(report.dense_matrix) for report in reports)
-    # Each merge of factors adds their rows again.
-    row_count = sum(report.row_count + 8 * len(factor) for report in reports)
+    row_count = problem.row_count + MERGED_FACTOR_COUNT * len(reports) * len(factor)
     tolerances = compute_tolerances(problem, factor, row_count)
-    if state.tolerances:
-        tolerances = np.maximum(tolerances, decode_vector(state.tolerances))
     return replace(state, tolerances=tolerances.tobytes())
 
 

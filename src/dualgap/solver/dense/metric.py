@@ -30,7 +30,8 @@ _MIN_CHANGE_RATIO = 1.3
 class MetricSchedule(msgspec.Struct, frozen=True):
     """min_objective is the smallest objective at an update, in mean-loss units.
 
-    is_inherited means that the factor still includes the rows and the updates of earlier jobs.
+    is_inherited makes a pass measure the factor of all rows: the present one includes the rows and
+    the updates of earlier jobs, or the tolerances need one from a single step.
     """
 
     next_step: int = _FIRST_STEP

@@ -16,14 +16,29 @@ from dualgap.solver.problem import Problem
 
 # A Householder factor is exact for columns with this relative error per row and column.
 _BACKWARD_ERROR = 16 * EPSILON
-# That error may change each |M u| by this share, which _SAFETY_FACTOR exceeds.
+# In a job, that error may change each |M u| by this share. _SAFETY_FACTOR covers twice as much, so
+# that the factor of an audit, which has other rounding errors, also proves the job's tolerances.
 _MAX_PERTURBATION, _SAFETY_FACTOR = 0.25, 2.0
 # Covers the entries that add_factor_rows treats as 0.
 _MIN_NORM = 1e-100
+# Each merge of factors adds their rows again. Those within a worker count as this many factors.
+MERGED_FACTOR_COUNT = 8
 
 
 def compute_tolerances(problem: Problem, factor: Floats, row_count: int) -> Floats:
-    """factor is that of any of the job's rows. Its reflections have covered row_count rows.
+    """Return those of a job. factor is that of all rows, and its reflections covered row_count."""
+    limits, perturbation = _compute_limits(problem, factor, row_count)
+    return limits / _SAFETY_FACTOR if perturbation <= _MAX_PERTURBATION else np.zeros(len(factor))
+
+
+def compute_max_tolerances(problem: Problem, factor: Floats, row_count: int) -> Floats:
+    """Return the largest ones that are proven despite the rounding errors of factor."""
+    limits, perturbation = _compute_limits(problem, factor, row_count)
+    return (1 - perturbation) * limits if perturbation < 1 else np.zeros(len(factor))
+
+
+def _compute_limits(problem: Problem, factor: Floats, row_count: int) -> tuple[Floats, float]:
+    """Return the largest tolerances if factor is exact, and the relative error of any |M u|.
 
     Let u be the minimizer's dense weights minus the constant model, and let M stack factor on a
     ridge for the penalized columns. Each part of M u has a norm of at most margin_norm, so
@@ -37,19 +52,6 @@ def compute_tolerances(problem: Problem, factor: Floats, row_count: int) -> Floa
         inverse_norms = np.linalg.norm(invert_factor(metric), axis=0)
         condition = (np.linalg.norm(metric, axis=0) + _MIN_NORM) @ inverse_norms
     error = _BACKWARD_ERROR * len(factor) * row_count
-    if not error * float(condition) <= _MAX_PERTURBATION:
-        return np.zeros(len(factor))
-    max_weights = _SAFETY_FACTOR * math.sqrt(2) * margin_norm * (inverse_norms + _MIN_NORM)
+    max_weights = math.sqrt(2) * margin_norm * (inverse_norms + _MIN_NORM)
     cost = problem.tolerance_cost * problem.weight_sum / len(problem.dense_features)
-    tolerances: Floats = is_penalized * cost / max_weights
-    return tolerances
-
-
-def compute_max_tolerances(problem: Problem, factor: Floats) -> Floats:
-    """Bound the tolerances of any subset of rows, up to sqrt(2). factor is that of all rows.
-
-    Rows with huge values absorb the others in factor, so a ridge adds its backward error.
-    """
-    error = _BACKWARD_ERROR * len(factor) * problem.row_count
-    ridge = np.diag(error * math.sqrt(len(factor)) * np.linalg.norm(factor, axis=0))
-    return compute_tolerances(problem, compute_factor(factor, ridge), 0)
+    return is_penalized * cost / max_weights, error * float(condition)
