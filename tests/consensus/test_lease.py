@@ -1,6 +1,10 @@
 import asyncio
 
+import pytest
+
 from dualgap.consensus.lease import LeaderLease
+from dualgap.errors import CallTimeoutError, UnavailableError
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.storage.fakes import MemoryStore, measure_duration, use_virtual_time
 
 
@@ -80,3 +84,46 @@ async def test_leaders_that_stall_after_each_election_stop_replacing_each_other(
     await asyncio.sleep(60)
     assert 1 < term_count == len(terms)
     assert not any(task.done() for task in tasks)
+
+
+async def measure_repeated_failovers(**options):
+    """Two leaders stop renewing in turn. By default, each stall counts as overload."""
+    store, durations = MemoryStore(3), []
+    leader, follower = LeaderLease(store, "a", **options), LeaderLease(store, "b", **options)
+    await leader.acquire_lease()
+    for _ in range(14):
+        durations.append(await measure_duration(follower.acquire_lease()))
+        await leader.hold_lease()
+        leader, follower = follower, leader
+    return durations
+
+
+async def refuse_probe(address, timeout):
+    raise UnavailableError(f"cannot connect to {address}")
+
+
+async def expire_probe(address, timeout):
+    await asyncio.sleep(timeout)
+    raise CallTimeoutError(f"{address} did not answer")
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"probe_address": expire_probe, "get_runnable_time": lambda: 0.0},
+        {"probe_address": refuse_probe},
+    ],
+    ids=["paused", "killed after overload"],
+)
+@use_virtual_time
+async def test_leader_is_replaced_within_two_seconds_after_short_terms(options):
+    assert max(await measure_repeated_failovers(**options)) < 2
+
+
+@mark_known_issue("slow-failover-after-short-terms")
+@use_virtual_time
+async def test_frozen_leader_is_replaced_within_two_seconds_after_overloaded_terms():
+    durations = await measure_repeated_failovers(probe_address=expire_probe)
+    assert max(durations[:4]) < 2 and max(durations) < 27
+    if max(durations) > 2:
+        raise KnownIssueError(f"failovers took {durations} s")

@@ -25,7 +25,8 @@ async def download_model(
         try:
             return version, await read_model(connection.blobs, version)
         except CollectedError as error:
-            reject_retained_version(version, await connection.send_read(ListVersions(model)))
+            request = ListVersions(model, unreadable_version=version.version)
+            reject_retained_version(version, await connection.send_read(request))
             if selector.isdigit():
                 raise
             raise UnavailableError(str(error)) from error

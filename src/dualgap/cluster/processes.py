@@ -37,6 +37,15 @@ def _read_boot_id() -> str:
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
+def read_runnable_time() -> float:
+    """Return this process's CPU time, plus the seconds that its main thread waited for a core."""
+    try:
+        wait_nanoseconds = int(Path("/proc/self/schedstat").read_text().split()[1])
+    except OSError:  # Without scheduler statistics, a starved process resembles a paused one.
+        return time.monotonic()
+    return time.process_time() + wait_nanoseconds / 1e9
+
+
 def identify_process(pid: int) -> ProcessIdentity | None:
     """Return None if the process has exited and has released its sockets and locks."""
     try:

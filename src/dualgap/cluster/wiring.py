@@ -12,6 +12,7 @@ from aiohttp import web
 from dualgap.cluster.fork_server import fork_server
 from dualgap.cluster.memory_limit import read_memory_limit
 from dualgap.cluster.peer_connections import connect_to_peers
+from dualgap.cluster.processes import read_runnable_time
 from dualgap.cluster.settings import NodeSettings
 from dualgap.consensus.metadata_factory import open_metadata_store
 from dualgap.coordinator import http as coordinator_http
@@ -69,6 +70,7 @@ async def serve_role(
             import_directory=settings.import_directory,
             memory_byte_count=read_memory_limit() * settings.core_count // count_cores(),
             thread_count=settings.thread_count,
+            get_runnable_time=read_runnable_time,
         )
         node, application = _create_node(settings, context)
         check = (CheckReadiness.__name__, msgspec.msgpack.encode(CheckReadiness()), Access.READER)

@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
 from dualgap.concurrency import Notifier, get_loop_time
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.errors import UnavailableError
+from dualgap.errors import CallTimeoutError, DualgapError, UnavailableError
 from dualgap.storage.records import decode_record, encode_record
 
 logger = logging.getLogger(__name__)
@@ -22,10 +23,12 @@ POLL_INTERVAL = 0.2
 EXPIRY_POLL_COUNT = 8
 # A coordinator that released the lease lets the others poll first.
 REACQUIRE_POLL_COUNT = 3
-# A coordinator that keeps losing the lease within this time is overloaded, as its successors are.
-# It asks for longer expiries at the start of its next terms, so that one of them can proceed.
+# A coordinator that keeps losing the lease to overload within this time asks for longer expiries at
+# the start of its next terms, because each successor would repeat the same work.
 SHORT_TERM_SECONDS = 30.0
 MAX_BACKOFF_EXPONENT = 4
+# An overloaded leader was runnable for at least this fraction of the time since its last renewal.
+OVERLOAD_FRACTION = 1 / 3
 
 
 class _Lease(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -36,15 +39,28 @@ class _Lease(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class LeaderLease:
-    """A counter in the metadata store that the leader increments and the others watch."""
+    """A counter in the metadata store that the leader increments and the others watch.
 
-    def __init__(self, metadata: MetadataStore, address: str) -> None:
+    probe_address calls an address with a timeout. get_runnable_time is a clock that stops while
+    this process is paused or idle.
+    """
+
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        address: str,
+        probe_address: Callable[[str, float], Awaitable[object]] | None = None,
+        get_runnable_time: Callable[[], float] = get_loop_time,
+    ) -> None:
         self.holder_changes = Notifier()
         self._metadata = metadata
         self._address = address
         self._lease: _Lease | None = None
         self._has_released = False
         self._short_term_count = 0
+        self._probe_address = probe_address
+        self._get_runnable_time = get_runnable_time
+        self._renewal_overload_seconds = 0.0
 
     @property
     def leader_address(self) -> str | None:
@@ -53,20 +69,24 @@ class LeaderLease:
 
     async def acquire_lease(self) -> None:
         """Return once this coordinator holds the lease."""
-        unchanged_count = 0
+        unchanged_count, has_holder_exited = 0, False
         while True:
             previous = self._lease
             try:
                 self._observe_value(await self._metadata.read_value(LEASE_KEY))
                 unchanged_count = unchanged_count + 1 if self._lease == previous else 0
-                if unchanged_count >= self._get_required_poll_count():
+                if unchanged_count >= self._get_required_poll_count(has_holder_exited):
                     if await self._write_lease(is_released=False):
                         return
                     unchanged_count = 0
             except UnavailableError as error:
                 logger.info("lease_poll_failed error=%s", error)
                 unchanged_count = 0
-            await asyncio.sleep(POLL_INTERVAL)
+            delay, has_holder_exited = POLL_INTERVAL, False
+            if unchanged_count >= EXPIRY_POLL_COUNT:
+                start_time, has_holder_exited = get_loop_time(), await self._probe_exit()
+                delay -= get_loop_time() - start_time
+            await asyncio.sleep(delay)
 
     async def hold_lease(self) -> None:
         """Renew until another coordinator holds the lease, or renewals fail for RENEWAL_TIMEOUT."""
@@ -83,7 +103,7 @@ class LeaderLease:
                 logger.warning("lease_renewal_failed error=%s", error)
                 if get_loop_time() - renewal_time > RENEWAL_TIMEOUT:
                     self._lease = None
-        self._short_term_count += 1
+        self._short_term_count += self._get_overload_seconds() > self._renewal_overload_seconds
 
     async def release_lease(self) -> None:
         """Let another coordinator acquire at once. If the store is unavailable, it expires."""
@@ -93,12 +113,26 @@ class LeaderLease:
             while self.leader_address == self._address:
                 await self._write_lease(is_released=True)
 
-    def _get_required_poll_count(self) -> int:
+    async def _probe_exit(self) -> bool:
+        """Return whether a call to the holder fails. A call to a busy process only times out."""
+        try:
+            if self._probe_address and self.leader_address:
+                await self._probe_address(self.leader_address, POLL_INTERVAL)
+        except DualgapError as error:
+            return not isinstance(error, CallTimeoutError)
+        return False
+
+    def _get_overload_seconds(self) -> float:
+        """Return a value that rises only while the load exceeds OVERLOAD_FRACTION."""
+        return self._get_runnable_time() - OVERLOAD_FRACTION * get_loop_time()
+
+    def _get_required_poll_count(self, has_holder_exited: bool) -> int:
         if self._lease is None:
             return 0
         if self._lease.address == self._address:
             return REACQUIRE_POLL_COUNT if self._lease.is_released and self._has_released else 0
-        return 0 if self._lease.is_released else EXPIRY_POLL_COUNT + self._lease.extra_poll_count
+        extra_poll_count = 0 if has_holder_exited else self._lease.extra_poll_count
+        return 0 if self._lease.is_released else EXPIRY_POLL_COUNT + extra_poll_count
 
     def _count_extra_polls(self) -> int:
         exponent = min(MAX_BACKOFF_EXPONENT, max(0, self._short_term_count - 1))
@@ -116,5 +150,8 @@ class LeaderLease:
         renewal_count = 0 if self._lease is None else self._lease.renewal_count + 1
         extra_poll_count = self._count_extra_polls()
         value = encode_record(_Lease(self._address, renewal_count, is_released, extra_poll_count))
+        overload_seconds = self._get_overload_seconds()  # A stall may delay the swap's reply.
         self._observe_value(await self._metadata.swap_value(LEASE_KEY, expected, value))
-        return self.leader_address == self._address
+        if is_holder := self.leader_address == self._address:
+            self._renewal_overload_seconds = overload_seconds
+        return is_holder

@@ -1,6 +1,7 @@
 """Plans a job, and stores the manifest that it starts from."""
 
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from dualgap.concurrency import run_blocking
 from dualgap.coordinator.offset_sampling import estimate_missing_offset_bins
 from dualgap.coordinator.term import Term
 from dualgap.data.summary import RowSummary
-from dualgap.errors import UnavailableError
+from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.node.committed_state import (
     RECORD_TIMEOUT,
     ManifestVersion,
@@ -48,8 +49,9 @@ async def write_initial_manifest(
             raise UnavailableError(
                 f"version {source.version} of model {source.model!r} is not migrated yet"
             )
-        previous, previous_plan = await find_manifest(blobs, source.manifest) or (None, None)
-        index = await blobs.get_record(source.weights, WeightIndex, RECORD_TIMEOUT)
+        async with _detect_lost_weights(term, source):
+            previous, previous_plan = await find_manifest(blobs, source.manifest) or (None, None)
+            index = await blobs.get_record(source.weights, WeightIndex, RECORD_TIMEOUT)
         start = WarmStart(source.weights, index, previous_plan)
     plan = await run_blocking(create_plan, options, datasets, len(servers), start)
     if summaries := await estimate_missing_offset_bins(term, plan):
@@ -70,7 +72,8 @@ async def write_initial_manifest(
             is_pending = previous_table.find_blocks(table.keys) == ABSENT_BLOCK
             is_pending[table.current_count :] = True
             shards, pending_ids = previous.shards, tuple(np.flatnonzero(is_pending).tolist())
-    dense_weights = await read_dense_weights(blobs, problem, start.model) if start else None
+    async with _detect_lost_weights(term, source):
+        dense_weights = await read_dense_weights(blobs, problem, start.model) if start else None
     manifest = Manifest(
         plan=await blobs.put_record(plan, stamp, RECORD_TIMEOUT),
         round=0,
@@ -82,6 +85,16 @@ async def write_initial_manifest(
         has_verified_sums=True,
     )
     return await blobs.put_record(manifest, stamp, RECORD_TIMEOUT), problem.target_gap
+
+
+@asynccontextmanager
+async def _detect_lost_weights(term: Term, source: Version | None) -> AsyncIterator[None]:
+    try:
+        yield
+    except MissingBlobError:
+        if source is not None:
+            await term.reader.reject_lost_weights(source)
+        raise
 
 
 async def restart_job(term: Term, job: Job) -> Job:

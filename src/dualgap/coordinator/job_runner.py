@@ -99,6 +99,7 @@ class JobRunner:
     async def run_job(self) -> None:
         """Return when the job has ended, or has a new plan that needs another runner."""
         retry_seconds = 0.0
+        link_probe = asyncio.create_task(self._shards.suspend_partitioned_servers())
         try:
             while self.job.is_active:
                 timer = PhaseTimer(self._term.context.get_monotonic_time)
@@ -106,6 +107,7 @@ class JobRunner:
                     with self._term.writer.hold_stamp() as stamp:
                         await self._run_round(stamp, timer)
                     retry_seconds = 0.0
+                    link_probe.cancel()
                 except StalledJobError:
                     round_number = self.workers.manifest.round
                     return await restart_job_cold(self._term, self.job, self._plan, round_number)
@@ -118,6 +120,7 @@ class JobRunner:
                     retry_seconds = min(MAX_RETRY_SECONDS, retry_seconds + MIN_RETRY_SECONDS)
                     await asyncio.sleep(retry_seconds)
         finally:
+            link_probe.cancel()
             self.workers.close()
             history = self._term.worker_history
             history.round_seconds[self.job.options.model] = self._timing.get_round_seconds()

@@ -33,8 +33,11 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.digests import Digest
+from dualgap.storage.placement import ServerSet
 from dualgap.storage.records import decode_record
+from dualgap.storage.weights import WeightIndex
 from dualgap.tasks import TaskCache, TaskSet
 
 Record = TypeVar("Record", bound=msgspec.Struct)
@@ -79,10 +82,45 @@ class StateReader:
         references = list_references(root)
         if record_type is RoundHistory:
             references |= list_references(JobArchive(await self.read_archived_jobs(root)))
+        return digest in references and await self._has_all_servers(self._blobs.server_set, root)
+
+    async def _has_all_servers(self, server_set: ServerSet, root: Root) -> bool:
         registered = await list_registered_nodes(self._metadata, "server")
         server_ids = {node.node_id for node in registered} | {item[0] for item in root.servers}
-        known_ids = {server.node_id for server in self._blobs.server_set.servers}
-        return digest in references and server_ids <= known_ids
+        return server_ids <= {server.node_id for server in server_set.servers}
+
+    async def reject_lost_weights(self, version: Version) -> None:
+        """Raise LostRecordError if version is retained, and every server lacks a blob of it.
+
+        Call this after a read has failed, because one query can miss a blob that a repair moves.
+        """
+        server_set, digest = self._blobs.server_set, version.weights
+        try:
+            if digest is None or await self._has_weights(server_set, digest):
+                return
+        except (UnavailableError, MissingBlobError):
+            return
+        root = await self.read_root()
+        if digest in list_references(root) and await self._has_all_servers(server_set, root):
+            raise LostRecordError(
+                f"the weights of version {version.version} of model {version.model!r} are lost: "
+                "restore the servers' disks, load the model again, or train it without --warm-start"
+            )
+
+    async def _has_weights(self, server_set: ServerSet, digest: Digest) -> bool:
+        """Raise UnavailableError if a server does not answer."""
+
+        async def has_blobs(digests: list[Digest]) -> bool:
+            replies = await gather_results(
+                self._blobs.network.call(server.address, FindBlobs(digests), READ_TIMEOUT)
+                for server in server_set.servers
+            )
+            return not set(digests).difference(*replies)
+
+        if not await has_blobs([digest]):
+            return False
+        index = await self._blobs.get_record(digest, WeightIndex, READ_TIMEOUT)
+        return await has_blobs(list(index.parts))
 
     async def read_root_at(self, pointer: RootPointer) -> Root:
         if pointer.digest is None:
@@ -152,7 +190,11 @@ class StateReader:
         if request.model is None:
             return tuple(version for model in root.models.values() for version in model.versions)
         transitions.get_version(root, request.model, "latest")  # Refuses an unknown model.
-        return root.models[request.model].versions
+        versions = root.models[request.model].versions
+        for version in versions:
+            if version.version == request.unreadable_version:
+                await self.reject_lost_weights(version)
+        return versions
 
     async def get_dataset(self, request: GetDataset) -> Dataset:
         return await self.read_dataset(await self.read_root(), request.dataset)

@@ -12,8 +12,9 @@ from dualgap.coordinator.term import Term
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.node.leader_link import list_registered_nodes
+from dualgap.node.reachability import count_reachable_nodes
 from dualgap.protocol.api import Role
-from dualgap.protocol.heartbeats import CountReachableNodes, GetIdentity, NodeIdentity
+from dualgap.protocol.heartbeats import CountReachableNodes, NodeIdentity
 
 CHECK_INTERVAL = 1.0
 PROBE_TIMEOUT = 0.5
@@ -116,7 +117,7 @@ class ResignationMonitor:
 
     async def _handle_count_request(self, request: CountReachableNodes) -> int:
         count, can_read_lease = await gather_results(
-            [self._count_reachable_nodes(request.nodes), self._can_read_lease()]
+            [self._count_reachable_nodes(request.nodes, request.timeout), self._can_read_lease()]
         )
         return count if can_read_lease else 0
 
@@ -132,14 +133,10 @@ class ResignationMonitor:
         coordinators = await list_registered_nodes(self._context.metadata, "coordinator")
         return [node for node in coordinators if node.node_id not in excluded_ids]
 
-    async def _count_reachable_nodes(self, nodes: Sequence[NodeIdentity]) -> int:
-        async def probe_node(node: NodeIdentity) -> bool:
-            with contextlib.suppress(UnavailableError):
-                reply = await self._context.network.call(node.address, GetIdentity(), PROBE_TIMEOUT)
-                return reply.node_id == node.node_id
-            return False
-
-        return sum(await gather_results(map(probe_node, nodes)))
+    async def _count_reachable_nodes(
+        self, nodes: Sequence[NodeIdentity], timeout: float = PROBE_TIMEOUT
+    ) -> int:
+        return await count_reachable_nodes(self._context.network, nodes, timeout)
 
 
 def _list_job_heads(term: Term) -> list[str]:

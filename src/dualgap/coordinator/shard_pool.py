@@ -1,5 +1,6 @@
 """Places a job's shards on servers, calls them, and moves them off failed or slow servers."""
 
+import asyncio
 import logging
 import math
 import statistics
@@ -10,6 +11,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from dualgap.concurrency import await_with_check, gather_results
+from dualgap.coordinator.server_links import find_partitioned_servers
 from dualgap.coordinator.term import Term
 from dualgap.errors import MemoryFullError, NotCertifiedError, UnavailableError
 from dualgap.protocol.attempt import Attempt
@@ -27,6 +29,7 @@ RequestFactory = Callable[[ShardReference], Request[Reply]]
 # A server is slow if its shard takes this many times the median, and that part of a deadline.
 SLOW_SERVER_RATIO = 4
 SUSPENSION_DEADLINES = 4
+LINK_PROBE_DELAY_SECONDS = 1.0
 
 
 def place_shards(
@@ -71,11 +74,22 @@ class ShardPool:
         self._earlier_calls: list[RequestFactory[Any]] = []
         self._call_seconds = np.zeros(problem.shard_count)
         self._slow_servers: list[NodeIdentity] = []
+        self._partitioned_servers: set[NodeIdentity] = set()
+        self._first_assignment = asyncio.Event()
+
+    async def suspend_partitioned_servers(self) -> None:
+        """Run this beside the first round, whose transfer timeouts no measurement shortens."""
+        await self._first_assignment.wait()
+        await asyncio.sleep(LINK_PROBE_DELAY_SECONDS)
+        for server in await find_partitioned_servers(self._term):
+            self._suspend_node(server.node_id, "cut off from the workers or the other servers")
+            self._partitioned_servers.add(server)
 
     def assign_servers(self, manifest: Manifest) -> None:
         """Prepare an attempt whose base is manifest."""
         self._suspend_slow_servers()
         self._place_shards()
+        self._first_assignment.set()
         self._moved_indices, self._earlier_calls = set(), []
         self._references = [
             ShardReference(manifest.plan, index, parts, manifest.round == 0 or not parts)
@@ -97,10 +111,13 @@ class ShardPool:
             self._place_shards()
 
     def suspend_server(self, address: str, reason: str) -> None:
-        seconds = SUSPENSION_DEADLINES * self._timing.get_deadline_seconds()
         for node_id in {item.node_id: item for item in self._servers if item.address == address}:
-            logger.warning("server_suspended server=%s reason=%r", node_id, reason)
-            self._term.membership.suspend_node(node_id, seconds)
+            self._suspend_node(node_id, reason)
+
+    def _suspend_node(self, node_id: str, reason: str) -> None:
+        logger.warning("server_suspended server=%s reason=%r", node_id, reason)
+        seconds = SUSPENSION_DEADLINES * self._timing.get_deadline_seconds()
+        self._term.membership.suspend_node(node_id, seconds)
 
     def record_sent_bytes(self, sent_byte_counts: Sequence[int]) -> None:
         for server, count in zip(self._servers, sent_byte_counts, strict=True):
@@ -148,7 +165,7 @@ class ShardPool:
 
         def require_live_nodes() -> None:
             if lost := next(filterfalse(self._is_live, (node, server)), None):
-                raise UnavailableError(f"node {lost.node_id} is absent or has restarted")
+                raise UnavailableError(f"node {lost.node_id} is absent, cut off or restarted")
 
         timeout = self._timing.get_transfer_timeout()
         try:
@@ -161,7 +178,8 @@ class ShardPool:
 
     def _is_live(self, node: NodeIdentity) -> bool:
         member = self._term.membership.members[node.node_id]
-        return member.identity is node and self._term.membership.is_live(member)
+        is_live = member.identity is node and self._term.membership.is_live(member)
+        return is_live and node not in self._partitioned_servers
 
     def _select_servers(self) -> dict[str, NodeIdentity]:
         """Return servers that can hold the shards. A lasting lack of memory fails the job."""
@@ -194,6 +212,7 @@ class ShardPool:
         current: list[str | None] = [server.node_id for server in previous]
         server_ids = place_shards(current or [None] * self._shard_count, available, capacities)
         self._servers = [available[server_id] for server_id in server_ids]
+        self._partitioned_servers.difference_update(self._servers)
         self._moved_indices.update(
             index for index, server in enumerate(previous) if server is not self._servers[index]
         )

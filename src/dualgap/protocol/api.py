@@ -283,9 +283,13 @@ class GetVersion(Request[Version], frozen=True):
 
 
 class ListVersions(Request[tuple[Version, ...]], frozen=True):
-    """Return the retained versions of one model, or with None of all models."""
+    """Return the retained versions of one model, or with None of all models.
+
+    Raises LostRecordError if the weights of unreadable_version, a version of model, are lost.
+    """
 
     model: str | None = None
+    unreadable_version: int | None = None
 
 
 class PromoteVersion(Change[Version], frozen=True):

@@ -35,9 +35,13 @@ class GetIdentity(Request[NodeIdentity], frozen=True):
 
 
 class CountReachableNodes(Request[int], frozen=True):
-    """Ask a coordinator how many of nodes answer its calls: 0 if it cannot read the lease."""
+    """Ask a node how many of nodes answer its calls within timeout.
+
+    A coordinator answers 0 if it cannot read the lease.
+    """
 
     nodes: tuple[NodeIdentity, ...]
+    timeout: float = 0.5
 
 
 class NodeLoad(msgspec.Struct, frozen=True):

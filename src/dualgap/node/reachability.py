@@ -1,0 +1,21 @@
+"""Probes the links from this node to others."""
+
+import contextlib
+from collections.abc import Sequence
+
+from dualgap.concurrency import gather_results
+from dualgap.errors import UnavailableError
+from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
+from dualgap.transport.calls import Network
+
+
+async def count_reachable_nodes(
+    network: Network, nodes: Sequence[NodeIdentity], timeout: float
+) -> int:
+    async def probe_node(node: NodeIdentity) -> bool:
+        with contextlib.suppress(UnavailableError):
+            reply = await network.call(node.address, GetIdentity(), timeout)
+            return reply.node_id == node.node_id
+        return False
+
+    return sum(await gather_results(map(probe_node, nodes)))
