@@ -37,9 +37,9 @@ class JobProgress:
         if job.is_active and job.candidate_index != self._candidate_index:
             self._candidate_index, self._gap_range = job.candidate_index, None
         gap_text = "-"
-        if version is not None and version.gap is not None:
-            gap_text = f"{version.gap:.2e}"
-            self._add_gap(version.gap, job.target_gap)
+        if (gap := job.get_last_gap()) is not None:
+            gap_text = f"{gap:.2e}" + (" (withheld)" if job.withheld_gap else "")
+            self._add_gap(gap, job.target_gap)
         # A round is received only once, and the last one of a status has no gap yet.
         last_rounds = [replace(record, version=version) for record in status.rounds[-1:]]
         self._rounds.extend([*status.rounds[:-1], *last_rounds])

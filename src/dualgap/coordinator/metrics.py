@@ -233,10 +233,10 @@ class SnapshotGauges(Collector):
             self._add_sample("model_certified_age_seconds", age_seconds, model=model)
 
     def _add_job(self, job: Job) -> None:
-        model, version = job.options.model, job.evaluated_version
+        model = job.options.model
         for state in get_args(JobState):
             self._add_sample("job_state", job.state == state, model=model, state=state)
-        self._add_sample("job_gap", version.gap if version else None, model=model)
+        self._add_sample("job_gap", job.get_last_gap(), model=model)
         self._add_sample("job_target_gap", job.target_gap, model=model)
         self._add_sample("job_rounds", job.round_count, model=model)
         self._add_sample("job_elapsed_seconds", job.elapsed_seconds, model=model)

@@ -207,6 +207,7 @@ class Job(msgspec.Struct, frozen=True):
     options.gap is never None. has_default_gap is true if it was submitted as None.
     partition_digests hashes the partitions that each of its datasets had at submission.
     round_sequence is that of the root before its last round, and orders jobs without a clock.
+    withheld_gap is that of the last evaluated model, if that has diverged and so has no version.
 
     A job with candidates trains them in turn, and publishes only best_version, at its end. Until
     then it holds its datasets. is_validating means that head is a certified candidate.
@@ -232,6 +233,10 @@ class Job(msgspec.Struct, frozen=True):
     is_validating: bool = False
     partition_digests: dict[str, str] = {}
     round_sequence: int = 0
+    withheld_gap: float | None = None
+
+    def get_last_gap(self) -> float | None:
+        return self.withheld_gap or (self.evaluated_version.gap if self.evaluated_version else None)
 
     @property
     def candidate_index(self) -> int:

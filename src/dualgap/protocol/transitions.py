@@ -246,7 +246,10 @@ def record_evaluation(
     if bounds is not None and record.version is not None and record.version.manifest == head:
         version = _add_bounds(record.version, bounds, job.evaluated_version)
         record = replace(record, version=version)
-        job = job if is_head_withheld(job) else replace(job, evaluated_version=version)
+        if is_head_withheld(job):
+            job = replace(job, withheld_gap=version.gap)
+        else:
+            job = replace(job, withheld_gap=None, evaluated_version=version)
         root = _store_version(root, version)
     return replace_job(root, replace(job, recent_rounds=(*job.recent_rounds[:-1], record)))
 
