@@ -16,16 +16,24 @@ from threadpoolctl import threadpool_limits
 
 from dualgap.solver.warmup import load_kernels
 from tests.simulation.runner import Simulation
-from tests.simulation.scenario import FAULT_KINDS, REPLICATED_FAULT_KINDS, generate_scenario
+from tests.simulation.scenario import (
+    EXTENSIONS,
+    FAULT_KINDS,
+    REPLICATED_FAULT_KINDS,
+    generate_scenario,
+)
 
 PROGRESS_INTERVAL = 5000
 CHUNK_SIZE = 10
 
 
-def run_seed(seed, verbosity, fault_kinds=None):
+def run_seed(seed, verbosity, fault_kinds=None, extensions=()):
     """Return the failure or None, the event counts, and the hash of all requests."""
     start_time, failure = time.process_time(), None
-    simulation = Simulation(generate_scenario(seed, fault_kinds))
+    scenario = generate_scenario(seed, fault_kinds)
+    for name in extensions:
+        scenario = EXTENSIONS[name](scenario)
+    simulation = Simulation(scenario)
     cluster = simulation.cluster
 
     def print_message(source, target, name):
@@ -53,6 +61,7 @@ def main():
         "-v", "--verbose", action="count", default=0, help="print logs; twice: also every message"
     )
     parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS + REPLICATED_FAULT_KINDS)
+    parser.add_argument("--extensions", nargs="+", choices=EXTENSIONS, default=())
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     threadpool_limits(1)
@@ -66,7 +75,10 @@ def main():
     )
     with ProcessPoolExecutor(process_count, context) as executor:
         function = functools.partial(
-            run_seed, verbosity=arguments.verbose, fault_kinds=arguments.faults
+            run_seed,
+            verbosity=arguments.verbose,
+            fault_kinds=arguments.faults,
+            extensions=arguments.extensions,
         )
         results = executor.map(function, seeds, chunksize=CHUNK_SIZE)
         for seed, (failure, counts, seed_hash) in zip(seeds, results, strict=True):

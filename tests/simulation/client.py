@@ -5,6 +5,7 @@ request and the reply.
 """
 
 import asyncio
+import itertools
 
 import numpy as np
 from msgspec.structs import replace
@@ -41,6 +42,7 @@ class CheckedClient:
         self._history = history
         self._changes = {}
         self._random = cluster.random
+        self._old_client_share = cluster.scenario.old_client_share
 
     async def send_request(self, request, address=None):
         """Repeat request on random coordinators, or on address, until one answers."""
@@ -53,11 +55,12 @@ class CheckedClient:
 
     def open_request(self, request):
         """Return the change with a request id. From now on it may take effect."""
+        is_old_client = self._old_client_share and self._random.random() < self._old_client_share
         request = replace(
             request,
             request_id=f"request-{len(self._changes)}",
             min_response_index=count_responses(self._history.states[-1].root),
-            retries_conflicts=True,
+            retries_conflicts=not is_old_client,
         )
         self._changes[request.request_id] = request
         self._history.open_requests.append(request)
@@ -80,9 +83,7 @@ class CheckedClient:
         address = address or self._random.choice(self.addresses)
         sequence = len(self._history.states) - 1 if sequence is None else sequence
         reply = await self._call_node(address, request, timeout)
-        is_correct = is_error_correct if isinstance(reply, DualgapError) else is_reply_correct
-        if isinstance(reply, StaleRequestError | ForgottenRequestError):
-            is_correct = self._is_stale_error_correct
+        is_correct = self._is_response_correct
         if not self._history.observe_state(sequence, lambda item: is_correct(item, request, reply)):
             raise Violation(
                 "linearizability",
@@ -107,20 +108,40 @@ class CheckedClient:
             )
         require_property(is_correct, "model", f"{address} answered {request} with {reply!r:.200}")
 
-    def _is_stale_error_correct(self, state, request, error):
-        """One of the request's names must have changed since min_response_index."""
-        root, index, changed_names = state.root, request.min_response_index, set()
-        for earlier in (*self._history.states[: root.sequence], state):
-            if count_responses(earlier.root) > index:
-                # A commit adds at most one response.
-                change = self._changes[next(reversed(earlier.root.responses))]
-                changed_names |= get_accessed_names(change)[0]
-        has_conflict = not changed_names.isdisjoint(set.union(*get_accessed_names(request)))
+    def _is_response_correct(self, state, request, reply):
+        """A change must be refused as stale if it has a conflict, and otherwise evaluated."""
+        changes = self._list_concurrent_changes(state, request)
+        has_conflict = any(is_conflict(request, change) for change in changes)
+        if not isinstance(reply, StaleRequestError | ForgottenRequestError):
+            is_correct = is_error_correct if isinstance(reply, DualgapError) else is_reply_correct
+            return not has_conflict and is_correct(state, request, reply)
+        may_be_forgotten = request.min_response_index < state.root.forgotten_response_count
+        if may_be_forgotten:  # Then the request's own commit also counts.
+            changes = self._list_changes_since(state, request.min_response_index)
+            has_conflict = any(has_common_name(request, change) for change in changes)
+        changed_names = {name for change in changes for name in get_accessed_names(change)[0]}
         return (
             (has_conflict or len(changed_names) > transitions.RETAINED_NAME_COUNT)
-            and request.request_id not in root.responses
-            and isinstance(error, ForgottenRequestError) == (index < root.forgotten_response_count)
+            and request.request_id not in state.root.responses
+            and isinstance(reply, ForgottenRequestError) == may_be_forgotten
         )
+
+    def _list_concurrent_changes(self, state, request):
+        """Return those that were committed after open_request, and before request itself."""
+        if not isinstance(request, api.Change) or request.request_id not in self._changes:
+            return []
+        changes = self._list_changes_since(state, request.min_response_index)
+        return list(itertools.takewhile(lambda change: change != request, changes))
+
+    def _list_changes_since(self, state, response_index):
+        """A commit adds at most one response."""
+        roots = (item.root for item in (*self._history.states[: state.root.sequence], state))
+        request_ids = dict.fromkeys(
+            next(reversed(root.responses))
+            for root in roots
+            if count_responses(root) > response_index
+        )
+        return [self._changes[request_id] for request_id in request_ids]
 
     async def _call_node(self, address, request, timeout):
         try:
@@ -129,6 +150,21 @@ class CheckedClient:
             raise
         except DualgapError as error:
             return error
+
+
+def is_conflict(request, change):
+    """An old client's import conflicts only with deletions, and its submission with nothing."""
+    match request:
+        case api.SubmitJob(retries_conflicts=False):
+            return False
+        case api.AddPartitions(retries_conflicts=False):
+            return isinstance(change, api.DeleteDataset) and has_common_name(request, change)
+    return has_common_name(request, change)
+
+
+def has_common_name(request, change):
+    """Tell whether change writes a name that request reads or writes."""
+    return not get_accessed_names(change)[0].isdisjoint(set.union(*get_accessed_names(request)))
 
 
 def get_accessed_names(request):

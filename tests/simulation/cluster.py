@@ -54,12 +54,13 @@ class Machine:
         """Kill the process. After a power loss, peers get no answer until the restart."""
         self._outage_count += 1
         self.loop.is_stopped, self.node = True, None
+        disks = *self.disks, self.known_record_disk
         if loses_power:
-            for disk in self.disks:
+            for disk in disks:
                 disk.lose_power(self._cluster.random)
         else:
             self._cluster.bus.close_endpoint(self.address)
-            for disk in self.disks:
+            for disk in disks:
                 self._cluster.scheduler.control_loop.call_later(
                     WRITEBACK_SECONDS, disk.flush_page_cache
                 )

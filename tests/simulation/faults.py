@@ -39,6 +39,7 @@ class FaultInjector:
         self._addresses = [*cluster.machines, METADATA_ADDRESS, CLIENT_ADDRESS]
         self._damaged_server = None
         self._replacement_ids = {}
+        self._first_snapshots = {}
 
     async def inject_faults(self):
         await gather_results(map(self._run_sequence, self._cluster.scenario.fault_sequences))
@@ -195,16 +196,21 @@ class FaultInjector:
         await self.restart_machines(self._cluster.machines.values(), fault.seconds)
 
     async def _inject_torn_write(self, fault, machine):
-        """Stop a server between a write and its fsync."""
-        machine, loop = self._select_role(machine, "server"), self._scheduler.control_loop
-        disk, halted = self._random.choice(machine.disks), loop.create_future()
+        machine = self._select_role(machine, "server")
+        disk = self._random.choice(machine.disks)
+        await self._restart_before_sync(fault, machine, disk, TRIGGER_TIMEOUT)
+
+    async def _restart_before_sync(self, fault, machine, disk, timeout):
+        """Stop machine between a write to disk and its fsync, or after timeout."""
+        loop = self._scheduler.control_loop
+        halted = loop.create_future()
 
         def halt_process():
             self._scheduler.schedule_event(loop, 0.0, resolve_future, halted)
             raise ProcessHalted
 
         disk.before_sync = halt_process
-        loop.call_later(TRIGGER_TIMEOUT, resolve_future, halted)
+        loop.call_later(timeout, resolve_future, halted)
         await halted
         disk.before_sync = None
         await self.restart_machines([machine], fault.seconds, self._random.random() < 0.7)
@@ -276,6 +282,25 @@ class FaultInjector:
         for name, offset in self._choose_file_offsets(disk):
             disk.corrupt_byte(name, offset)
         await self._inject_kill(fault, machine)
+
+    async def _inject_coordinator_disk(self, fault, machine):
+        """Restart with an empty, old or corrupt known record, whose rewrite can fail or tear."""
+        machine = self._select_role(machine, "coordinator")
+        disk, damage = machine.known_record_disk, self._random.choice(["empty", "old", "corrupt"])
+        old_snapshot = self._first_snapshots.setdefault(disk, disk.create_snapshot())
+        machine.begin_outage(loses_power=True)
+        if damage == "corrupt":
+            for name, offset in self._choose_file_offsets(disk):
+                disk.corrupt_byte(name, offset)
+        else:
+            disk.restore_snapshot(old_snapshot if damage == "old" else {})
+        machine.end_outage()
+        if self._random.random() < 0.5:
+            await self._restart_before_sync(fault, machine, disk, 2 * LEASE_SECONDS)
+        else:
+            disk.rejects_writes = self._random.random() < 0.5
+            await asyncio.sleep(LEASE_SECONDS + fault.seconds)
+            disk.rejects_writes = False
 
     def _choose_file_offsets(self, disk):
         files = [(name, size) for name, size in disk.list_files().items() if size]

@@ -24,6 +24,8 @@ def copy_machine(cluster, machine, prefix, metadata):
     copy.may_be_refused = True
     for disk, source in zip(copy.disks, machine.disks, strict=True):
         disk.restore_snapshot(source.create_snapshot())
+    if cluster.scenario.has_fault("coordinator_disk"):  # Otherwise the copy is from a backup.
+        copy.known_record_disk.restore_snapshot(machine.known_record_disk.create_snapshot())
     return copy
 
 

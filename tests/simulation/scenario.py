@@ -1,7 +1,7 @@
 """Derives a cluster, a workload and a schedule of faults from a seed."""
 
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 FAULT_KINDS = (
     *("loss", "delay", "duplication", "late_message", "late_swap", "partition", "link_failure"),
@@ -95,6 +95,7 @@ class Scenario:
     max_rounds: int = 200
     job_timeout: float | None = None
     read_seconds: float = 0.3
+    old_client_share: float = 0.0
     constants: dict[str, float] = field(default_factory=dict)
     fault_sequences: tuple[tuple[Fault, ...], ...] = ()
 
@@ -139,6 +140,28 @@ def generate_scenario(seed, fault_kinds=None):
             for _ in range(generator.randint(1, 3))
         ),
     )
+
+
+def add_old_clients(scenario):
+    """Send half or all of the changes as release 0.2.0 does, and add concurrent ones."""
+    return replace(
+        scenario,
+        old_client_share=random.Random(f"old_clients/{scenario.seed}").choice([0.5, 1.0]),
+        activities=(*scenario.activities, "edit_datasets", "edit_datasets", "race_jobs"),
+    )
+
+
+def add_coordinator_disk_faults(scenario):
+    generator = random.Random(f"coordinator_disks/{scenario.seed}")
+    faults = tuple(
+        _generate_fault(generator, ["coordinator_disk"], FAULT_SECONDS)
+        for _ in range(generator.randint(1, 3))
+    )
+    return replace(scenario, fault_sequences=(*scenario.fault_sequences, faults))
+
+
+# These are separate from generate_scenario, so that a seed alone keeps its workload and faults.
+EXTENSIONS = {"old_clients": add_old_clients, "coordinator_disks": add_coordinator_disk_faults}
 
 
 def _generate_fault(generator, kinds, durations):

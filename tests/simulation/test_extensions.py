@@ -1,0 +1,59 @@
+"""Seeds with clients of release 0.2.0 or faults of coordinators' disks, and what they detect."""
+
+import pytest
+
+from dualgap.consensus import known_record
+from dualgap.protocol import api
+from tests.simulation.cluster import Cluster
+from tests.simulation.runner import Simulation
+from tests.simulation.scenario import EXTENSIONS, Scenario, generate_scenario
+from tests.simulation.violations import Violation
+
+SEEDS = range(40)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("extension", EXTENSIONS)
+def test_promises_hold(extension, seed):
+    Simulation(EXTENSIONS[extension](generate_scenario(seed))).run_scenario()
+
+
+def require_violation(extension, expected_check):
+    with pytest.raises(Violation) as failure:
+        for seed in SEEDS:
+            test_promises_hold(extension, seed)
+    assert failure.value.check == expected_check
+
+
+@pytest.mark.parametrize(
+    ("request_type", "list_names"),
+    [
+        pytest.param(api.AddPartitions, api.Change.list_accessed_names, id="refused_import"),
+        pytest.param(api.SubmitJob, api.Change.list_accessed_names, id="refused_submission"),
+        pytest.param(api.AddPartitions, lambda _: [], id="import_after_deletion"),
+        pytest.param(api.DeleteDataset, lambda _: [], id="deletion_after_import"),
+    ],
+)
+def test_wrong_conflict_rule_for_old_clients_is_caught(monkeypatch, request_type, list_names):
+    original = request_type.list_conflicting_names
+    monkeypatch.setattr(
+        request_type,
+        "list_conflicting_names",
+        lambda request: (original if request.retries_conflicts else list_names)(request),
+    )
+    require_violation("old_clients", "linearizability")
+
+
+def test_unhandled_write_error_of_a_known_record_is_caught(monkeypatch):
+    monkeypatch.setattr(known_record, "OSError", PermissionError, raising=False)
+    require_violation("coordinator_disks", "exception")
+
+
+def test_power_loss_drops_unsynced_writes_of_a_coordinator():
+    cluster = Cluster(Scenario(0))
+    machine, names = cluster.machines["coordinator-0"], set(map(str, range(20)))
+    machine.loop = cluster.scheduler.create_loop(machine.node_id, 0.0, 1.0)
+    for name in sorted(names):
+        machine.known_record_disk.write_file(name, 0, [b"record"])
+    machine.begin_outage(loses_power=True)
+    assert machine.known_record_disk.list_files().keys() < names
