@@ -10,10 +10,11 @@ from dualgap import Client
 from dualgap.client import imports
 from dualgap.client.connection import Connection
 from dualgap.coordinator import retrying_imports
-from dualgap.errors import UnavailableError
+from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.node import changes
-from dualgap.protocol.api import AddPartitions, OpenImport
+from dualgap.protocol.api import AddPartitions, CloseImport, DeleteDataset, OpenImport
 from tests.client.problems import create_problem
+from tests.helpers import wait_until
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 
@@ -72,12 +73,45 @@ def test_priority_ends_with_the_renewals(monkeypatch):
     assert not registry.has_import("logs")
 
 
+@pytest.mark.parametrize("retry_timeouts", [(5, 600), (600, 5)])
+def test_blocked_retry_delays_other_imports_for_the_shorter_retry_timeout(
+    shared_cluster, shared_client, unique_name, monkeypatch, retry_timeouts
+):
+    is_released, (matrix, labels) = threading.Event(), create_problem()
+
+    async def plan_change(lease, cache):
+        if cache:
+            await asyncio.to_thread(is_released.wait)
+            raise InvalidInputError("the blocked worker has failed")
+        cache["conflict"] = await asyncio.to_thread(
+            shared_client.import_matrix, unique_name, matrix, labels
+        )
+        return DeleteDataset(unique_name)
+
+    monkeypatch.setattr(imports, "RENEWAL_SECONDS", 0.02)
+    with (
+        Client(shared_cluster.urls, retry_timeout=retry_timeouts[0]) as blocked_client,
+        Client(shared_cluster.urls, retry_timeout=retry_timeouts[1]) as client,
+        ThreadPoolExecutor(2) as executor,
+    ):
+        try:
+            commit = imports.commit_with_lease(blocked_client._connection, plan_change, unique_name)
+            executor.submit(blocked_client._run_coroutine, commit)
+            probe = OpenImport(unique_name, None, unique_name)
+            wait_until(lambda: shared_client._send_read(probe).has_retrying_import)
+            shared_client._send_read(CloseImport(unique_name))
+            future = executor.submit(client.import_matrix, unique_name, matrix * 2, labels)
+            assert future.result(imports.ADMISSION_TIMEOUT / 2).added
+        finally:
+            is_released.set()
+
+
 @mark_known_issue("large-import-starves")
 @pytest.mark.parametrize("competitor", ["import", "deletion"])
 def test_retrying_import_precedes_changes_that_do_not_wait(
     shared_cluster, shared_client, unique_name, monkeypatch, competitor
 ):
-    """An import waits neither after ADMISSION_TIMEOUT nor in release 0.2.0."""
+    """A change commits between each read and its request. Imports wait only for a timeout."""
     call_coordinators, (matrix, labels) = Connection._call_coordinators, create_problem()
     identities = {
         factor: shared_client.import_matrix(unique_name, matrix * factor, labels).added[0].identity

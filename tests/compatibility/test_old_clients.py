@@ -1,12 +1,17 @@
 """Clients and coordinators of release 0.2.0 that remain after the other nodes' upgrade."""
 
+import asyncio
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
 
 from dualgap import Client, LocalCluster
+from dualgap.client.connection import Connection
+from dualgap.coordinator.conflict_reservations import RESERVATION_SECONDS
 from dualgap.errors import FormatVersionError, InvalidInputError
-from dualgap.protocol.api import GetClusterTag
+from dualgap.node import changes
+from dualgap.protocol.api import AddPartitions, GetClusterTag
 from dualgap.worker.volume_markers import MARKER_NAME
 from tests.client.test_grown_files import write_lines
 from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
@@ -116,6 +121,30 @@ def test_job_on_two_versions_of_a_log_from_an_old_client_is_refused(tmp_path, py
         with pytest.raises(InvalidInputError, match="would count twice; delete the shorter"):
             old_client.call_method("queue_job", "model", ["short", "long"])
         old_client.call_method("queue_job", "model", ["short", "unrelated"])
+
+
+def test_addition_of_an_old_client_waits_for_a_retry(tmp_path, python_command, monkeypatch):
+    call_coordinators, futures = Connection._call_coordinators, []
+
+    async def start_addition_first(connection, request, *arguments):
+        if isinstance(request, AddPartitions):
+            call = "import_matrix", "logs", [[2.0], [len(futures)]], [0, 1]
+            futures.append(executor.submit(old_client.call_method, *call))
+            await asyncio.to_thread(wait, futures, RESERVATION_SECONDS / 3 if futures[1:] else None)
+        return await call_coordinators(connection, request, *arguments)
+
+    monkeypatch.setattr(changes, "MAX_CONFLICT_COUNT", 10)
+    monkeypatch.setattr(changes, "MAX_BACKOFF_SECONDS", 0.0)
+    monkeypatch.setattr(Connection, "_call_coordinators", start_addition_first)
+    with (
+        LocalCluster.start(tmp_path / "cluster", 1) as cluster,
+        ClientProcess(python_command, cluster.urls) as old_client,
+        Client(cluster.urls, retry_timeout=RETRY_TIMEOUT) as client,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        client.import_matrix("logs", [[1.0], [0.0]], [0, 1])
+        assert all(future.result()["added"] for future in futures)
+        assert len(client.get_dataset("logs").partitions) == 1 + len(futures)
 
 
 @pytest.fixture

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 import secrets
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
@@ -18,6 +19,7 @@ from dualgap.client.import_changes import (
     may_have_more_rows,
     plan_changes,
 )
+from dualgap.client.import_rebase import ImportPlan, PlanRebaser
 from dualgap.client.overlapping_files import is_known_job, refuse_overlapping_files
 from dualgap.client.partition_repair import (
     find_damaged_partitions,
@@ -117,13 +119,53 @@ async def import_sources(
             lease.leader_address,
         )
 
-    async def plan_import(
-        lease: ImportLease, cache: dict[object, Partition]
-    ) -> AddPartitions | None:
+    async def validate_plan(plan: ImportPlan, record: Dataset | None) -> FeatureSpecification:
+        """Return the specification to commit."""
+        specification = await confirm_columns(
+            plan.dataset.specification, descriptions, plan.written, plan.result
+        )
+        if validate_deletions:
+            await validate_deletions(plan.result)
+        if validate_additions:
+            await validate_additions(plan.result.added)
+        if replaces_others and plan.result.list_kept_partitions():
+            _get_compatible_dataset(record, dataset, descriptions, keeps_partitions=True)
+        return specification
+
+    def create_request(
+        plan: ImportPlan, specification: FeatureSpecification, stamp: int
+    ) -> AddPartitions:
         nonlocal result
+        result = plan.result
+        kept = (*result.skipped, *result.list_kept_partitions())
+        kept_identities = tuple(part.identity for part in kept)
+        unchanged = set(plan.dataset.partitions) - set(result.restored)
+        # Also a request that adds nothing, which excludes a delayed deletion.
+        return AddPartitions(
+            dataset,
+            specification,
+            result.added,
+            stamp,
+            kept_identities if replaces_others or result.deleted else None,
+            plan.origins,
+            tuple(part for part in kept if part not in unchanged),
+            volumes.create_history(plan.dataset, result.deleted) if volumes else None,
+        )
+
+    async def plan_import(lease: ImportLease, cache: dict[object, Any]) -> AddPartitions | None:
+        if stale_plan := cache.pop(ImportPlan, None):
+            deletes_additions = replaces_others and not volumes
+            cache[PlanRebaser] = await run_blocking(
+                PlanRebaser, stale_plan, sources, deletes_additions
+            )
+            return None
         record = await find_dataset(connection, dataset)
         validate_specification(record.specification if record else None)
         stored = _get_compatible_dataset(record, dataset, descriptions, not replaces_others)
+        rebaser: PlanRebaser | None = cache.get(PlanRebaser)
+        if record and rebaser and (rebased := rebaser.rebase_plan(stored)):
+            return create_request(rebased, await validate_plan(rebased, record), lease.stamp)
+        cache.pop(PlanRebaser, None)
         known = find_known_partitions(descriptions, stored.partitions, negative_sampling_rate)
         # The comparisons of files run in a thread, so that the event loop can renew the lease.
         plans = await run_blocking(
@@ -205,13 +247,8 @@ async def import_sources(
             volumes,
             replaces_others,
         )
-        specification = await confirm_columns(stored.specification, descriptions, new, result)
-        if validate_deletions:
-            await validate_deletions(result)
-        if validate_additions:
-            await validate_additions(result.added)
-        if replaces_others and result.list_kept_partitions():
-            _get_compatible_dataset(record, dataset, descriptions, keeps_partitions=True)
+        import_plan = ImportPlan(stored, known, new, result, origins)
+        specification = await validate_plan(import_plan, record)
         damaged = await find_damaged_partitions(connection.blobs, result.skipped)
         if unwritten := [item for item in damaged if item[0].identity not in cache]:
             source_partitions = known | new
@@ -228,20 +265,8 @@ async def import_sources(
         restored = tuple(cache[part.identity] for part in result.skipped if part.identity in cache)
         skipped = tuple(cache.get(part.identity, part) for part in result.skipped)
         result = dataclasses.replace(result, skipped=skipped, restored=restored)
-        kept = (*result.skipped, *result.list_kept_partitions())
-        kept_identities = tuple(part.identity for part in kept)
-        unchanged = set(stored.partitions) - set(restored)
-        # Also a request that adds nothing, which excludes a delayed deletion.
-        return AddPartitions(
-            dataset,
-            specification,
-            result.added,
-            lease.stamp,
-            kept_identities if replaces_others or result.deleted else None,
-            origins,
-            tuple(part for part in kept if part not in unchanged),
-            volumes.create_history(stored, result.deleted) if volumes else None,
-        )
+        cache[ImportPlan] = import_plan = dataclasses.replace(import_plan, result=result)
+        return create_request(import_plan, specification, lease.stamp)
 
     await commit_with_lease(connection, plan_import, dataset)
     return result
@@ -332,9 +357,11 @@ async def _commit_with_one_lease(
     """The lease's expiry cancels plan_change, but no request, which may have been committed."""
     lease_id = secrets.token_hex(8)
     cache: dict[Any, Any] = {}
-    has_planned = is_retrying = False
+    admission_timeout = min(ADMISSION_TIMEOUT, connection.retry_timeout)
+    has_planned, priority_deadline = False, -math.inf
 
     async def open_lease(stamp: int | None) -> ImportLease:
+        is_retrying = get_loop_time() < priority_deadline
         lease = await connection.send_read(OpenImport(lease_id, stamp, dataset, is_retrying))
         connection.blobs.server_set = lease.server_set
         return lease
@@ -347,8 +374,9 @@ async def _commit_with_one_lease(
                     return
 
     async def plan_until_expired() -> Change[Reply] | None:
-        nonlocal has_planned, is_retrying
-        is_retrying = has_planned
+        nonlocal has_planned, priority_deadline
+        if has_planned:  # The priority expires, because the plan may wait for a blocked worker.
+            priority_deadline = get_loop_time() + admission_timeout
         work = asyncio.create_task(connection.blobs.await_with_servers(plan_change(lease, cache)))
         try:
             await asyncio.wait([work, renewal], return_when=asyncio.FIRST_COMPLETED)
@@ -361,7 +389,7 @@ async def _commit_with_one_lease(
             work.cancel()
             await asyncio.gather(work, return_exceptions=True)
 
-    lease, deadline = await open_lease(None), get_loop_time() + ADMISSION_TIMEOUT
+    lease, deadline = await open_lease(None), get_loop_time() + admission_timeout
     while lease.has_retrying_import and get_loop_time() < deadline:
         await asyncio.sleep(ADMISSION_POLL_SECONDS)
         lease = await open_lease(lease.stamp)

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time
+from dualgap.coordinator.conflict_reservations import ConflictReservations
 from dualgap.coordinator.disk_releases import release_disks, require_undrained_disks
 from dualgap.coordinator.file_workers import FileWorkers
 from dualgap.coordinator.garbage_collector import GarbageCollector
@@ -59,6 +60,7 @@ class Leader:
         self._operations = Operations(term)
         self._file_workers = FileWorkers(term)
         self._retrying_imports = RetryingImports()
+        self._reservations = ConflictReservations()
         self._removal_deadline = 0.0
         self._server_set = term.blobs.server_set
         self._server_set_id = term.create_id()
@@ -130,7 +132,8 @@ class Leader:
         assert isinstance(request, api.Change)
         operations = self._operations
         handler = functools.partial(_CHANGE_HANDLERS[type(request)], operations)
-        return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
+        async with self._reservations.admit_change(request):
+            return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
 
     async def _run_clock(self) -> None:
         while not self._term.writer.is_fenced:

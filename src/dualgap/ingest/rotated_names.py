@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -69,18 +69,50 @@ class RotationIndex:
         path = PurePosixPath(name)
         stem, directories = strip_compression(path.name), _list_directories(path)
         rotation = int(match[1]) if (match := ROTATION_INDEX.search(stem)) else 0
-        stems = {stem[: suffix.start()] for suffix in re.finditer(r"[._-]|$", stem)}
-        stems |= {
-            stem[: item.start()] + item[1] for item in NUMBERS_BEFORE_EXTENSION.finditer(stem)
-        }
-        stems.add(ROTATION_INDEX.sub("", stem))
-        for key in sorted(stems, key=lambda key: (len(key), key)):
-            entries = list(self._nested_entries.get((key, *directories), ()))
-            for count in range(len(directories) + 1):
-                entries += self._exact_entries.get((key, *directories[:count]), ())
-            for entry in sorted(entries):
+        for key in _list_former_stems(stem):
+            for entry in sorted(self._list_entries(key, directories)):
                 if rotation >= entry.min_rotation:
                     yield entry.path_index, entry.file_name
+
+    def has_path(self, name: str) -> bool:
+        """Whether a path equals name, apart from compression and the index of a rotation."""
+        path = PurePosixPath(name)
+        stem, directories = strip_compression(path.name), _list_directories(path)
+        keys = stem, ROTATION_INDEX.sub("", stem)
+        return any(self._list_entries(key, directories) for key in keys)
+
+    def _list_entries(self, key: str, directories: list[str]) -> list[_IndexEntry]:
+        entries = list(self._nested_entries.get((key, *directories), ()))
+        for count in range(len(directories) + 1):
+            entries += self._exact_entries.get((key, *directories[:count]), ())
+        return entries
+
+
+class RelatedPaths:
+    """A superset of the paths that the files with names may have had, or may get by a rotation."""
+
+    def __init__(self, names: Collection[str]) -> None:
+        self._current_paths = RotationIndex((0, name) for name in names)
+        former_paths = {
+            f"{path.parent}/{stem}"
+            for path in map(PurePosixPath, names)
+            for stem in _list_former_stems(strip_compression(path.name))
+        }
+        former_paths.update(filter(None, map(strip_rotation, names)))
+        self._former_paths = RotationIndex((0, path) for path in former_paths)
+
+    def is_related(self, name: str) -> bool:
+        return self._former_paths.has_path(name) or any(
+            any(self._current_paths.find_former_names(path))
+            for path in (name, strip_rotation(name) or name)
+        )
+
+
+def _list_former_stems(stem: str) -> list[str]:
+    stems = {stem[: suffix.start()] for suffix in re.finditer(r"[._-]|$", stem)}
+    stems |= {stem[: item.start()] + item[1] for item in NUMBERS_BEFORE_EXTENSION.finditer(stem)}
+    stems.add(ROTATION_INDEX.sub("", stem))
+    return sorted(stems, key=lambda key: (len(key), key))
 
 
 def _list_directories(path: PurePosixPath) -> list[str]:

@@ -1,0 +1,107 @@
+"""After a conflict, an import compares its files again only if the other change concerns them."""
+
+import itertools
+from unittest import mock
+
+import pytest
+
+from dualgap.client import imports
+from dualgap.ingest.rotated_names import RelatedPaths, RotationIndex, is_rotation_of
+from dualgap.protocol.api import AddPartitions
+from tests.client.test_concurrent_changes import run_before
+from tests.client.test_grown_files import write_lines
+from tests.client.worker_disks import write_rows
+
+
+def is_planned_again(run_import, run_concurrent_change):
+    def run_change():
+        run_concurrent_change()
+        plan_changes.reset_mock()
+
+    with (
+        mock.patch.object(imports, "plan_changes", wraps=imports.plan_changes) as plan_changes,
+        run_before(AddPartitions, run_change),
+    ):
+        run_import()
+    return plan_changes.called
+
+
+def list_row_counts(partitions):
+    return [part.summary.row_count for part in partitions]
+
+
+@pytest.mark.parametrize("replace", [False, True])
+def test_plan_is_reused_after_unrelated_changes(shared_client, unique_name, tmp_path, replace):
+    paths = {count: write_rows(tmp_path / f"hour={count}/part-0", count) for count in range(1, 6)}
+    first, *_ = shared_client.import_files(unique_name, [paths[1], paths[2], paths[3]]).added
+
+    def run_import():
+        result = shared_client.import_files(unique_name, [paths[3], paths[5]], replace=replace)
+        assert list_row_counts(result.others) == [2, 4]
+        assert list_row_counts(result.deleted) == [2, 4] * replace
+
+    def change_dataset():
+        shared_client.import_files(unique_name, paths[4])
+        shared_client.delete_dataset(unique_name, [first.identity])
+
+    assert not is_planned_again(run_import, change_dataset)
+    partitions = shared_client.get_dataset(unique_name).partitions
+    assert list_row_counts(partitions) == ([3, 5] if replace else [2, 3, 4, 5])
+
+
+@pytest.mark.parametrize(
+    ("name", "row_count", "expected"),
+    [("copy", 600, [600]), ("log", 300, [600]), ("log.gz", 900, [900])],
+)
+def test_concurrent_version_of_a_file_is_compared(
+    shared_client, unique_name, tmp_path, name, row_count, expected
+):
+    def import_version():
+        shared_client.import_files(unique_name, path := write_lines(tmp_path / name, row_count))
+        path.unlink()
+
+    path = write_lines(tmp_path / "log.1", 600)
+    assert is_planned_again(lambda: shared_client.import_files(unique_name, path), import_version)
+    assert list_row_counts(shared_client.get_dataset(unique_name).partitions) == expected
+
+
+@pytest.mark.parametrize("stored_row_count", [300, 600, 900])
+def test_file_is_stored_after_the_deletion_of_its_other_version(
+    shared_client, unique_name, tmp_path, stored_row_count
+):
+    paths = [write_lines(tmp_path / "log", stored_row_count), write_rows(tmp_path / "other", 5)]
+    stored, _ = shared_client.import_files(unique_name, paths).added
+    assert is_planned_again(
+        lambda: shared_client.import_files(unique_name, write_lines(tmp_path / "log", 600)),
+        lambda: shared_client.delete_dataset(unique_name, [stored.identity]),
+    )
+    assert list_row_counts(shared_client.get_dataset(unique_name).partitions) == [5, 600]
+
+
+def test_reused_plan_keeps_the_partition_and_origin_of_a_concurrent_import(disks):
+    expired = write_rows(disks / "a/logs/hour-1", 1)
+    write_rows(disks / "a/logs/hour-2", 2)
+    disks.import_files()
+    expired.unlink()
+    write_rows(disks / "a/logs/hour-3", 3)
+
+    def import_other_file():
+        write_rows(disks / "b/logs/hour-4", 4)
+        disks.import_files("logs/hour-4", replace=False)
+
+    assert not is_planned_again(disks.import_files, import_other_file)
+    assert disks.list_row_counts() == [2, 3, 4]
+    (disks / "b/logs/hour-4").unlink()
+    assert disks.import_files() == [2, 3]
+
+
+def test_related_paths_include_every_rotation():
+    suffixes = "", ".1", ".2.gz", "-20260131", ".csv", ".1.csv", "-2026-01-31.csv.gz", "_7.1"
+    names = [f"{prefix}log{suffix}" for prefix in ("", "a/", "/b/a/", "b/") for suffix in suffixes]
+    for name, former in itertools.product(names, names):
+        has_former_name = any(RotationIndex([(0, former)]).find_former_names(name))
+        if has_former_name or is_rotation_of(name, former):
+            assert RelatedPaths([name]).is_related(former)
+            assert RelatedPaths([former]).is_related(name)
+    assert not RelatedPaths(["a/part-1.csv"]).is_related("a/part-2.csv")
+    assert not RelatedPaths(["a/part-1.csv"]).is_related("b/part-1.csv")
