@@ -8,7 +8,7 @@ missed a test's limit, and the test changed.
 | The queue, selection and pin tests | Gaps of 1e-6 and 1e-5, and holdout losses within 2% | They pass with 1e-10, 1e-9 and 0.1% again |
 | A worker with little memory | No check for worker errors | It passes with that check and with its replacement |
 | A missed attempt | A delay instead of a loss | Both are tested. The simulator also resets the connection in half of its losses, and in 4 of 12 seeds the worker then had its share two rounds later. The test excludes the reset, and 12 of 12 seeds pass |
-| The trial share | `IDLE_ROUNDS = 1` | With the product's 4, the trial comes after 28 rounds, in the next job. That is tested. A trial within the job is an expected failure |
+| The trial share | `IDLE_ROUNDS = 1` | With the product's 4, the trial comes after 28 rounds, in the next job. That is tested. A trial within the job was an expected failure until [its fix](bug-worker-stays-idle-after-one-miss.md) |
 | A certificate does not wait for a straggler | A factor of 60 instead of 25, and then mean instead of random durations | With 25 and random durations, the straggler finishes within its time limit in 3 of 12 seeds. In the one that was timed, that cost 0.1 s of 1.3 s. This form is an expected failure. With mean durations, both factors pass. Any worker may complete the evaluation: the first form named one, which need not receive a block |
 | Parsers start without Numba | Deleted | An expected failure, since a kernel encodes the blocks |
 | The fault checker | It never had a bound on rounds | A logistic job with `l2 >= 10/n` may take 20. `checks/rounds.py` |

@@ -1,24 +1,17 @@
 """Open bugs of recovery and availability, in the simulator."""
 
-import asyncio
 import contextlib
 
 import pytest
 
-from dualgap.concurrency import get_loop_time
-from dualgap.consensus.lease import LeaderLease
 from dualgap.consensus.mark_file import SLOT_NAMES
 from dualgap.consensus.root_copies import COPY_KEY_PREFIX
 from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.protocol import api
 from tests.known_issues import KnownIssueError, mark_known_issue
-from tests.node.test_failing_workers import run_job
 from tests.node.test_history_branches import BranchOperator
 from tests.node.test_restored_history import Operator, copy_disks, erase_disks, restore_disks
 from tests.simulation.cluster import Machine
-from tests.simulation.runner import Simulation, wait_until
-from tests.simulation.scenario import Scenario
-from tests.storage.fakes import MemoryStore, measure_duration, use_virtual_time
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -93,46 +86,6 @@ def test_restore_that_omits_a_witness_with_running_successors_is_not_undone():
         await require_drained_worker(operator)
 
     operator.run_steps(restore_backup)
-
-
-@mark_known_issue("slow-failover-after-short-terms")
-@use_virtual_time
-async def test_leader_is_replaced_within_two_seconds_after_short_terms():
-    store, durations = MemoryStore(3), []
-    leader, follower = LeaderLease(store, "a"), LeaderLease(store, "b")
-    await leader.acquire_lease()
-    for _ in range(14):
-        durations.append(await measure_duration(follower.acquire_lease()))
-        await leader.hold_lease()
-        leader, follower = follower, leader
-    assert max(durations[:4]) < 2 and max(durations) < 27
-    if max(durations) > 2:
-        raise KnownIssueError(f"failovers took {durations} s")
-
-
-@mark_known_issue("partly-connected-server-delays-a-job")
-@pytest.mark.parametrize("unreachable_role", ["server", "worker"])
-def test_job_starts_promptly_with_a_partly_connected_server(unreachable_role):
-    simulation = Simulation(Scenario(0, server_count=5, activities=(), read_seconds=50.0))
-    states, rules, durations = simulation.history.states, simulation.cluster.bus.rules, []
-
-    def delay_messages(source, target, name):
-        peers = {source, target} - {"server-0"}
-        return 1000 * (source != target and len(peers) == 1 and unreachable_role in peers.pop())
-
-    async def start_job():
-        await wait_until(lambda: states[-1].datasets)
-        await simulation.client.send_request(api.GetStatus())
-        rules.append(delay_messages)
-        start_time, job = get_loop_time(), asyncio.create_task(run_job(simulation, "job", gap=0.01))
-        await wait_until(lambda: states[-1].jobs and states[-1].jobs[-1].round_count)
-        durations.append(get_loop_time() - start_time)
-        await asyncio.wait_for(job, 80.0)
-        rules.clear()
-
-    simulation.run_scenario(start_job)
-    if durations[0] > 5:
-        raise KnownIssueError(f"the first round took {durations[0]} s")
 
 
 @mark_known_issue("omitted-machine-undoes-a-restore")

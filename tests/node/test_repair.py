@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from dualgap.errors import UnavailableError
+from dualgap.errors import LostRecordError
 from dualgap.protocol import api
 from tests.simulation.datasets import encode_partition
 from tests.simulation.replicas import get_index_entries
@@ -53,5 +53,5 @@ def test_missing_weights_of_a_retained_version_are_not_reported_as_collected():
             server.node._blob_service._store.remove_blob(version.weights)
         await client.download_version("server-0", version)
 
-    with pytest.raises(UnavailableError, match="no known server has the weights"):
+    with pytest.raises(LostRecordError, match="are lost"):
         simulation.run_scenario(lose_weights)

@@ -66,7 +66,12 @@ class Coordinator:
         self._link = LeaderLink(context, "coordinator", NodeLoad)
         self.blobs = self._link.blobs
         self.binding = self._link.binding
-        self._lease = LeaderLease(context.metadata, context.address)
+        self._lease = LeaderLease(
+            context.metadata,
+            context.address,
+            lambda address, timeout: context.network.call(address, GetIdentity(), timeout),
+            context.get_runnable_time,
+        )
         new_cluster_id = xxh3_64_hexdigest(f"{context.node_id}/{context.incarnation}".encode())
         record_file = KnownRecordFile(disk)
         self._register = RootRegister(

@@ -12,14 +12,16 @@ from xxhash import xxh32_intdigest
 from dualgap.concurrency import Notifier, gather_results, get_loop_time
 from dualgap.consensus.known_record import KnownRecords, query_known_records
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.errors import ForeignClusterError, UnavailableError
+from dualgap.errors import ForeignClusterError, LostRecordError, UnavailableError
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
 from dualgap.node.context import NodeContext
 from dualgap.node.duplicate_nodes import require_stopped_process
+from dualgap.node.reachability import count_reachable_nodes
 from dualgap.node.readiness import CheckReadiness, require_ready_role
 from dualgap.protocol.api import Role
 from dualgap.protocol.heartbeats import (
     MIN_HEARTBEAT_SECONDS,
+    CountReachableNodes,
     GetIdentity,
     Heartbeat,
     LeaderRedirect,
@@ -112,6 +114,11 @@ class LeaderLink:
         self._has_leader = False
         context.router.add_handler(GetIdentity, self._get_identity)
         context.router.add_handler(CheckReadiness, self._check_readiness, Access.READER)
+        if role != "coordinator":
+            context.router.add_handler(
+                CountReachableNodes,
+                lambda probe: count_reachable_nodes(context.network, probe.nodes, probe.timeout),
+            )
 
     def record_work(self) -> None:
         self._last_work_time = get_loop_time()
@@ -126,8 +133,11 @@ class LeaderLink:
         """Send a read to the last known leader, and after a failure to each other coordinator."""
         addresses = dict.fromkeys([self._leader_address, *self._coordinator_addresses])
         for address in filter(None, addresses):
-            with contextlib.suppress(UnavailableError):
+            try:
                 return await self._context.network.call(address, request, READ_TIMEOUT)
+            except UnavailableError as error:
+                if isinstance(error, LostRecordError):
+                    raise
         raise UnavailableError(f"no coordinator answered node {self.identity.node_id}")
 
     async def read_known_records(self) -> KnownRecords:

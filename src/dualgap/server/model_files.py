@@ -32,7 +32,8 @@ class ModelFiles:
         try:
             return await self._files.get_result(version, lambda: self._build_file(version))
         except CollectedError:
-            reject_retained_version(version, await self._link.call_coordinator(ListVersions(model)))
+            request = ListVersions(model, unreadable_version=version.version)
+            reject_retained_version(version, await self._link.call_coordinator(request))
             raise
 
     async def _build_file(self, version: Version) -> tuple[bytes, Digest]:

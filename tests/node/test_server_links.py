@@ -1,0 +1,53 @@
+"""A server that sends heartbeats, but is cut off from other nodes, in the simulator."""
+
+import asyncio
+
+import pytest
+
+from dualgap.concurrency import get_loop_time
+from dualgap.protocol import api
+from tests.node.test_failing_workers import run_job
+from tests.simulation.runner import Simulation, wait_until
+from tests.simulation.scenario import Scenario
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+@pytest.mark.parametrize("unreachable_role", ["server", "worker"])
+def test_job_starts_promptly_with_a_partly_connected_server(unreachable_role):
+    simulation = Simulation(Scenario(0, server_count=5, activities=(), read_seconds=50.0))
+    states, rules, durations = simulation.history.states, simulation.cluster.bus.rules, []
+
+    def delay_messages(source, target, name):
+        peers = {source, target} - {"server-0"}
+        return 1000 * (source != target and len(peers) == 1 and unreachable_role in peers.pop())
+
+    async def start_job():
+        await wait_until(lambda: states[-1].datasets)
+        await simulation.client.send_request(api.GetStatus())
+        rules.append(delay_messages)
+        start_time, job = get_loop_time(), asyncio.create_task(run_job(simulation, "job", gap=0.01))
+        await wait_until(lambda: states[-1].jobs and states[-1].jobs[-1].round_count)
+        durations.append(get_loop_time() - start_time)
+        await asyncio.wait_for(job, 80.0)
+        rules.clear()
+
+    simulation.run_scenario(start_job)
+    assert durations[0] <= 5
+
+
+@pytest.mark.parametrize("slow_messages", [["PushUpdate"], ["PushUpdate", "GetIdentity"]])
+def test_slow_workers_in_the_first_round_suspend_no_server(monkeypatch, slow_messages):
+    simulation = Simulation(Scenario(0, server_count=5, activities=(), read_seconds=50.0))
+    states, sent_names, suspensions = simulation.history.states, set(), []
+    target = "dualgap.coordinator.shard_pool.ShardPool._suspend_node"
+    monkeypatch.setattr(target, lambda *arguments: suspensions.append(arguments))
+
+    def delay_messages(source, target, name):
+        sent_names.add(name)
+        is_slow = source.startswith("worker") and name in slow_messages
+        return 6.0 * (is_slow and not states[-1].jobs[-1].round_count)
+
+    simulation.cluster.bus.rules.append(delay_messages)
+    simulation.run_scenario(lambda: run_job(simulation, "job", gap=0.01))
+    assert "CountReachableNodes" in sent_names and not suspensions
