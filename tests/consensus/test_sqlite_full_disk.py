@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import resource
 
+import pytest
+
 from dualgap.consensus.sqlite_store import SqliteStore
 from dualgap.errors import UnavailableError
 
@@ -19,25 +21,53 @@ async def open_store(path):
         await store.close()
 
 
+async def rewrite_value(store):
+    """Write more than the file size limit to the log, which requires checkpoints."""
+    for index in range(100):
+        await store.put_value("rewritten", bytes([index]) * VALUE_SIZE)
+
+
+async def fill_disk(store, path):
+    await store.put_value("padding", bytes(6 << 20))  # Exceeds the log's 1,000 pages.
+    await rewrite_value(store)
+    limit = path.stat().st_size
+    resource.prlimit(store._writer._process.pid, resource.RLIMIT_FSIZE, (limit, limit))
+
+
 def test_value_that_does_not_fit_blocks_no_later_write(tmp_path):
     path = tmp_path / "metadata.sqlite3"
 
-    async def rewrite_value(store):
-        """Write more than the file size limit to the log, which requires checkpoints."""
-        for index in range(100):
-            await store.put_value("rewritten", bytes([index]) * VALUE_SIZE)
-
     async def write_values():
         async with open_store(path) as store:
-            await store.put_value("padding", bytes(6 << 20))  # Exceeds the log's 1,000 pages.
-            await rewrite_value(store)
-            limit = path.stat().st_size
-            resource.prlimit(store._writer._process.pid, resource.RLIMIT_FSIZE, (limit, limit))
+            await fill_disk(store, path)
             with contextlib.suppress(UnavailableError):
                 await store.put_value("added", bytes(5 * VALUE_SIZE))
             await rewrite_value(store)
         async with open_store(path) as store:
             assert await store.read_value("rewritten") == bytes([99]) * VALUE_SIZE
             assert await store.read_value("added") is None
+
+    asyncio.run(write_values())
+
+
+@pytest.mark.parametrize("operation", ["put", "swap"])
+def test_small_values_fit_without_growth(tmp_path, operation):
+    """A drain, an undrain and declare-lost each add a small value, which can split a page."""
+    path = tmp_path / "metadata.sqlite3"
+    values = {f"small/{index}": bytes(100) for index in range(50)}
+
+    async def write_values():
+        async with open_store(path) as store:
+            await fill_disk(store, path)
+            for size in range(4096, 5 * VALUE_SIZE, 4096):  # Large values take all they may.
+                with contextlib.suppress(UnavailableError):
+                    await store.put_value("added", bytes(size))
+            for key, value in values.items():
+                if operation == "put":
+                    await store.put_value(key, value)
+                else:
+                    await store.swap_value(key, None, value)
+            await rewrite_value(store)
+            assert await store.list_values("small/") == values
 
     asyncio.run(write_values())

@@ -14,6 +14,9 @@ import sys
 from collections.abc import Iterator
 
 BUSY_TIMEOUT = 0.1
+# A larger value that grows leaves MIN_FREE_PAGE_COUNT pages for small ones on a full disk.
+MAX_SMALL_VALUE_SIZE = 512
+MIN_FREE_PAGE_COUNT = 16
 # In WAL mode readers do not block the writer, and synchronous=FULL syncs the log at each commit.
 SETUP_SCRIPT = """
     PRAGMA synchronous = FULL;
@@ -50,8 +53,10 @@ class SqliteDatabase:
     def put_value(self, key: str, value: bytes) -> None:
         """Raises OSError, and changes nothing, if the database file cannot grow to hold value."""
         with self._begin_write() as connection:
-            previous_size = self._read_database_size()
+            previous_size, previous_value = self._read_database_size(), self.read_value(key)
             connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
+            if len(value) > max(MAX_SMALL_VALUE_SIZE, len(previous_value or b"")):
+                self._add_free_pages()
             if (size := self._read_database_size()) > previous_size:
                 self._reserve_space(size)
 
@@ -86,6 +91,14 @@ class SqliteDatabase:
     def _read_database_size(self) -> int:
         query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return int(self.open_connection().execute(query).fetchall()[0][0])
+
+    def _add_free_pages(self) -> None:
+        """SQLite keeps the pages of a deleted value in the file, and reuses them."""
+        connection = self.open_connection()
+        if connection.execute("PRAGMA freelist_count").fetchall()[0][0] < MIN_FREE_PAGE_COUNT:
+            query = "INSERT INTO entries SELECT '', zeroblob(? * page_size) FROM pragma_page_size"
+            connection.execute(query, (MIN_FREE_PAGE_COUNT + 1,))
+            connection.execute("DELETE FROM entries WHERE key = ''")
 
     def _reserve_space(self, size: int) -> None:
         """A committed page that does not fit fails every checkpoint, so the log is never reused."""
