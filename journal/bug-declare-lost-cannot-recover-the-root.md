@@ -20,3 +20,6 @@ also keeps an outdated store from collecting the blobs of later commits.
 **Cost.** With SQLite, one more synced write per commit, concurrent with the write to the server. None with etcd. A root has no copy if
 an earlier release committed it, or if SQLite refused that write and accepted the swap; the next commit writes one.
 `test_cluster_continues_after_the_loss_of_a_root_that_an_earlier_release_committed` is expected to fail.
+
+**No fix exists for a root without a copy.** The earlier release wrote it only to the lost disk, and the store has only its digest. Another server may
+have an older root until its next garbage collection, but continuing from that would undo acknowledged commits.

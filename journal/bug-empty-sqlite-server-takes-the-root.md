@@ -29,6 +29,12 @@ mark exits. A starting server takes the last commit as its mark, so that every c
 `test_server_without_replicas_refuses_a_copy_from_after_its_last_start` shows it.
 
 This costs one more SQLite read and write per commit. Carrying the revisions in the next record would be free, but would miss the last commit.
-A server whose mark files are deleted or corrupt is not checked. Nor can its mark reveal blobs that it stored just before it failed to store the
-mark, or a copy whose packs are older than its marks. Such losses appear as `missing_blobs`.
-`test_server_without_replicas_refuses_outdated_packs` is expected to fail. No fix was tried.
+
+## Old blobs beside newer, deleted or corrupt marks
+
+The marks are in another directory than the packs, so they did not reveal an old copy of only `blobs`. With SQLite, a server now also stores
+each mark in `blobs/mark-0` or `blobs/mark-1` before it answers, and exits if either directory's mark is outdated.
+`test_server_without_replicas_refuses_outdated_packs` shows it.
+
+This costs one more `fdatasync` per commit and server. A mark reveals an old directory, and not damage to single files in it, nor the loss of blobs
+that a server stored just before it failed to store the mark. Such losses appear as `missing_blobs`.

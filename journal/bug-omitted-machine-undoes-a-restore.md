@@ -12,6 +12,11 @@
 
 **Cost.** Old disks on a majority of witnesses need an operator even if etcd is current.
 
-**What remains.** If no witness with a later mark answers, the others adopt etcd's record. Its root is then on no restored server, so the cluster
-is unavailable, and the error now advises repeating the restore. With five witnesses, an omitted one that starts after that can supply the root.
-`test_restore_that_omits_the_etcd_leader_and_a_late_witness_is_not_undone` is expected to fail.
+## The omitted witness starts last
+
+If no witness with a later mark answered, the others adopted etcd's record, which erased the evidence of their old disks. With five
+witnesses, the omitted one then supplied the discarded root.
+
+A witness that catches up now also compares the marks with the record that it is asked to store (`require_stored_parent`). A majority has stored
+that record's parent, so it proves several old disks as a mark does. The record must be from before the peers were read, because commits
+continue meanwhile. `tests/node/test_late_omitted_witness.py` shows the wait and both remedies. It adds no call.

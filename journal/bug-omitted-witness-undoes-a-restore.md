@@ -22,3 +22,6 @@ several old witness disks, which only a minority's marks could repair, now needs
 `test_restore_that_omits_a_majority_of_witnesses_is_not_undone` is expected to fail. The omitted mark also proves nothing about peers that the
 discarded history had replaced as witnesses; the cluster then follows it if their successors run
 (`test_restore_that_omits_a_witness_with_running_successors_is_not_undone`, expected to fail).
+
+No fix exists for that either. Take a run without a restore, in which etcd rolls back and the two replaced servers return with old disks.
+Every node has the same bytes in both runs. No current witness has lost anything in that run, so its acknowledged commits must survive.

@@ -25,5 +25,4 @@ until every registered server that is neither drained nor declared lost has acce
 received a commit since its start suffices, so a failover does not wait. `test_server_that_missed_the_last_commits_does_not_serve_a_store_that_lacks_them`
 shows it. The cost is that a restart of all nodes needs all servers. A server that joined after the store was copied is not awaited, which
 matters only if all earlier servers were down during every later commit.
-That stays open: the store and those servers then equal a complete restore, which a server that was added later must not undo.
-`test_store_is_not_served_without_the_commits_that_only_an_added_server_has` is expected to fail.
+`bug-old-store-omits-an-undrain.md` has the fix, which refuses such commits, and the proof for the case that remains.

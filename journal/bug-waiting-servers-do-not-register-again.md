@@ -15,3 +15,6 @@ during that wait, the candidates, which read the marks of registered servers onl
 **Test.** `test_servers_that_wait_for_a_restored_store_register_again` in `tests/simulation/test_rollback.py`.
 
 **Cost.** A few more metadata reads per attempt, only while a server waits to join.
+
+**Checked.** A waiting duplicate takes the registration of a paused server, as any duplicate does. In the simulator, with and without a rollback,
+the paused one exited when it resumed, and the cluster kept its commits.

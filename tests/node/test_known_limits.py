@@ -4,42 +4,16 @@ import contextlib
 
 import pytest
 
-from dualgap.consensus.mark_file import SLOT_NAMES
 from dualgap.consensus.root_copies import COPY_KEY_PREFIX
 from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.protocol import api
 from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.node.test_history_branches import BranchOperator
+from tests.node.test_outdated_copies import make_disks_read_only
 from tests.node.test_restored_history import Operator, copy_disks, erase_disks, restore_disks
 from tests.simulation.cluster import Machine
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
-
-
-@mark_known_issue("empty-sqlite-server-takes-the-root")
-@pytest.mark.parametrize("marks", ["deleted", "corrupt", "current"])
-def test_server_without_replicas_refuses_outdated_packs(marks):
-    operator = Operator(1, 1)
-    (server,) = operator.servers
-
-    async def start_with_copy():
-        await operator.start_machines(operator.machines)
-        backup, mark_disk = copy_disks([server]), server.disks[1]
-        await operator.commit_drains(True)
-        await operator.stop_machines([server])
-        if marks == "current":
-            del backup[mark_disk]
-        restore_disks(backup)
-        for name in set(SLOT_NAMES).intersection(mark_disk.list_files()):
-            if marks == "deleted":
-                mark_disk.delete_file(name)
-            elif marks == "corrupt":
-                mark_disk.corrupt_byte(name, 0)
-        await operator.start_machines([server])
-        if not operator.refusals:
-            raise KnownIssueError("the server runs without the blobs of the last commit")
-
-    operator.run_steps(start_with_copy)
 
 
 async def require_drained_worker(operator):
@@ -48,18 +22,18 @@ async def require_drained_worker(operator):
             raise KnownIssueError("the cluster serves a history without the drain of worker-0")
 
 
-@mark_known_issue("sqlite-store-behind-its-servers")
-def test_store_is_not_served_without_the_commits_that_only_an_added_server_has():
+@mark_known_issue("old-store-omits-an-undrain")
+def test_store_is_not_served_without_the_commits_that_a_read_only_server_has_missed():
     operator = Operator(1, 1)
     store, added = operator.cluster.metadata, [Machine(operator.cluster, "server", 1)]
 
     async def start_with_old_store():
         await operator.start_machines(operator.machines)
         old_revisions = store.revisions[-1:]
-        await operator.stop_machines(operator.servers)
-        await operator.start_machines(added)
-        await operator.commit_drains(True)
-        await operator.stop_machines(operator.machines + added)
+        with make_disks_read_only(operator.servers[0]):
+            await operator.start_machines(added)
+            await operator.commit_drains(True)
+            await operator.stop_machines(operator.machines + added)
         store.revisions = old_revisions
         await operator.start_machines(operator.machines + added)
         await require_drained_worker(operator)
@@ -83,25 +57,6 @@ def test_restore_that_omits_a_witness_with_running_successors_is_not_undone():
         await operator.replace_store(revisions, operator.servers + successors)
         restore_disks(backup)
         await operator.start_machines(operator.machines + successors)
-        await require_drained_worker(operator)
-
-    operator.run_steps(restore_backup)
-
-
-@mark_known_issue("omitted-machine-undoes-a-restore")
-def test_restore_that_omits_the_etcd_leader_and_a_late_witness_is_not_undone():
-    operator = Operator(3, 5)
-    omitted, *restored = operator.servers
-
-    async def restore_backup():
-        await operator.start_machines(operator.machines)
-        await operator.commit_drains(True)
-        backup = copy_disks(restored)
-        await operator.commit_drains(False, True, False, True, False)
-        await operator.stop_machines(operator.machines)
-        restore_disks(backup)
-        await operator.start_machines([item for item in operator.machines if item is not omitted])
-        await operator.start_machines([omitted])
         await require_drained_worker(operator)
 
     operator.run_steps(restore_backup)

@@ -10,6 +10,8 @@ from collections.abc import Iterable
 from dualgap.consensus.root_record import NO_BALLOT, MarkReply, RootRecord, Witness, count_majority
 from dualgap.errors import UnavailableError
 
+FULL_RESTORE_REMEDY = "stop every node, and restore all servers and metadata nodes again"
+
 
 class MarkConflictError(UnavailableError):
     """Only an operator knows whether the old disks or the newer marks are intended."""
@@ -17,32 +19,59 @@ class MarkConflictError(UnavailableError):
 
 def require_consistent_marks(replies: Iterable[MarkReply], stored: RootRecord) -> None:
     """Raise MarkConflictError if a minority has commits that several peers have lost."""
-    by_node_id = {reply.node_id: reply for reply in replies if reply.mark.witnesses}
-
-    def list_replies(witnesses: Iterable[Witness]) -> list[MarkReply]:
-        return [by_node_id[item.node_id] for item in witnesses if item.node_id in by_node_id]
-
+    by_node_id = _index_replies(replies)
     for mark in dict.fromkeys(reply.mark for reply in by_node_id.values()):
-        parent_witnesses = mark.outgoing_witnesses or mark.witnesses
-        behind = [item for item in list_replies(parent_witnesses) if mark.contradicts(item.mark)]
-        if not _has_several_old_disks(mark, behind):
+        if not (behind := _list_old_disks(by_node_id, mark)):
             continue
         witnesses = stored.witnesses or mark.witnesses
-        ahead = [item for item in list_replies(witnesses) if not mark.contradicts(item.mark)]
+        ahead = [
+            item for item in _list_replies(by_node_id, witnesses) if not mark.contradicts(item.mark)
+        ]
         if 0 < len(ahead) < count_majority(witnesses):
-            ahead_ids, behind_ids = (
-                ", ".join(sorted(item.node_id for item in group)) for group in (ahead, behind)
+            ahead_ids = _join_node_ids(ahead)
+            remedy = f"stop {ahead_ids}, and restore or empty each data directory"
+            raise _create_conflict_error(
+                behind, ahead_ids, remedy if mark.contradicts(stored) else FULL_RESTORE_REMEDY
             )
-            remedy = (
-                f"stop {ahead_ids}, and restore or empty each data directory"
-                if mark.contradicts(stored)
-                else "stop every node, and restore all servers and metadata nodes again"
-            )
-            raise MarkConflictError(
-                f"the witnesses {behind_ids} have lost commits that are stored on {ahead_ids}. If "
-                f"a backup was restored, {remedy}. To keep the commits instead, restart "
-                f"{behind_ids} without marks/mark-0 and marks/mark-1"
-            )
+
+
+def require_stored_parent(replies: Iterable[MarkReply], record: RootRecord) -> None:
+    """Raise MarkConflictError if several witnesses have lost record's parent, and none has it.
+
+    record must be older than the replies, which a concurrent commit would otherwise make look old.
+    """
+    by_node_id = _index_replies(replies)
+    behind = _list_old_disks(by_node_id, record)
+    if behind and all(record.contradicts(reply.mark) for reply in by_node_id.values()):
+        raise _create_conflict_error(behind, "the metadata nodes", FULL_RESTORE_REMEDY)
+
+
+def _index_replies(replies: Iterable[MarkReply]) -> dict[str, MarkReply]:
+    return {reply.node_id: reply for reply in replies if reply.mark.witnesses}
+
+
+def _list_replies(replies: dict[str, MarkReply], witnesses: Iterable[Witness]) -> list[MarkReply]:
+    return [replies[item.node_id] for item in witnesses if item.node_id in replies]
+
+
+def _join_node_ids(replies: list[MarkReply]) -> str:
+    return ", ".join(sorted(reply.node_id for reply in replies))
+
+
+def _create_conflict_error(behind: list[MarkReply], holders: str, remedy: str) -> MarkConflictError:
+    behind_ids = _join_node_ids(behind)
+    return MarkConflictError(
+        f"the witnesses {behind_ids} have lost commits that are stored on {holders}. If "
+        f"a backup was restored, {remedy}. To keep the commits instead, restart "
+        f"{behind_ids} without marks/mark-0 and marks/mark-1"
+    )
+
+
+def _list_old_disks(replies: dict[str, MarkReply], mark: RootRecord) -> list[MarkReply]:
+    """Return the replies without mark's parent, or none if one old disk can explain them."""
+    parent_replies = _list_replies(replies, mark.outgoing_witnesses or mark.witnesses)
+    behind = [reply for reply in parent_replies if mark.contradicts(reply.mark)]
+    return behind if _has_several_old_disks(mark, behind) else []
 
 
 def _has_several_old_disks(mark: RootRecord, behind: list[MarkReply]) -> bool:

@@ -79,6 +79,7 @@ class RootRegister:
         read_known_records: KnownRecordReader | None = None,
         verify_store: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
+        self.marked_server_ids: list[str] = []  # Without witnesses, those with the last commit.
         self._verify_store = verify_store
         self._known_record_file = known_record_file
         self._read_known_records = read_known_records
@@ -269,6 +270,7 @@ class RootRegister:
             return False
         if stored == record and not self._has_marks:
             node_ids, _ = await _retry_operation(lambda: self._marks.broadcast_mark(record))
+            self.marked_server_ids = node_ids
             revisions = dict.fromkeys(node_ids, record.revision)
             await _retry_operation(lambda: update_mark_revisions(self._metadata, revisions))
         if stored == record:

@@ -7,7 +7,11 @@ from collections.abc import Iterable
 
 from dualgap.concurrency import run_disk_operation
 from dualgap.consensus.known_record import KnownRecordReader
-from dualgap.consensus.mark_conflicts import MarkConflictError, require_consistent_marks
+from dualgap.consensus.mark_conflicts import (
+    MarkConflictError,
+    require_consistent_marks,
+    require_stored_parent,
+)
 from dualgap.consensus.mark_file import MarkFile, WitnessState
 from dualgap.consensus.mark_revisions import read_mark_revisions
 from dualgap.consensus.metadata import MetadataStore
@@ -50,6 +54,8 @@ class WitnessService:
 
     A catch-up gives the peers a new generation of this witness. That voids the votes of any other
     process that acts as this witness, until it has caught up in its turn.
+
+    Without witnesses, blob_disk receives a copy of the mark, which reveals outdated blobs.
     """
 
     def __init__(
@@ -61,10 +67,12 @@ class WitnessService:
         metadata: MetadataStore,
         blobs: BlobClient,
         read_known_records: KnownRecordReader | None = None,
+        blob_disk: Disk | None = None,
     ) -> None:
         self._read_known_records = read_known_records
         self._node_id = node_id
         self._file = MarkFile(disk)
+        self._copies = [MarkFile(blob_disk)] if blob_disk and metadata.replica_count == 1 else []
         self._metadata = metadata
         self._blobs = blobs
         self._client = WitnessClient(blobs)
@@ -87,6 +95,8 @@ class WitnessService:
 
     async def run(self) -> None:
         self._state = await run_disk_operation(self._file.load_state)
+        for copy in self._copies:
+            await run_disk_operation(copy.load_state)
         self._generations = self._state.generations
         self._loaded.set()
         while True:
@@ -111,7 +121,10 @@ class WitnessService:
     async def is_mark_outdated(self) -> bool:
         """Without witnesses, return whether this server has stored a later mark than it has."""
         revision = (await read_mark_revisions(self._metadata)).get(self._node_id, 0)
-        return 0 < self._state.mark.revision < revision and not self._file.has_corrupt_slot
+        return any(
+            0 < file.revision < revision and not file.has_corrupt_slot
+            for file in (self._file, *self._copies)
+        )
 
     async def copy_stored_record(self) -> None:
         """Without witnesses, make the last commit the mark, by which a later copy is recognized."""
@@ -197,7 +210,7 @@ class WitnessService:
         records, promised_ballot = [self._state.mark], NO_BALLOT
         queried: list[str] = []
         replies: dict[str, MarkReply] = {}
-        all_replies = [self._create_reply()]
+        requested, all_replies = self._last_requested, [self._create_reply()]
         while True:
             # Stored marks precede the requested record, which may be a fork of equal revision.
             newest = select_newest([*records, self._newest_requested])
@@ -215,6 +228,7 @@ class WitnessService:
             replies = await self._client.call_servers(addresses, request, PEEK_TIMEOUT)
             all_replies += replies.values()
             await self._require_consistent_marks(all_replies)
+            require_stored_parent(all_replies, requested)
             for reply in replies.values():
                 records.append(reply.mark)
                 promised_ballot = max(promised_ballot, reply.promised_ballot)
@@ -282,7 +296,8 @@ class WitnessService:
             promised = max(promised, mark.ballot, change.promised_ballot)
         if (state := WitnessState(mark, promised, self._generations)) != self._state:
             try:
-                await run_disk_operation(self._file.save_state, state)
+                for file in (self._file, *self._copies):
+                    await run_disk_operation(file.save_state, state)
             except OSError as error:
                 raise UnavailableError(f"{self._node_id} cannot store its mark: {error}") from error
         self._state, self._is_vote = state, is_vote

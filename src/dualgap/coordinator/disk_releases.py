@@ -1,6 +1,11 @@
 """Without replicas, lets a server return with an empty disk only while it is drained."""
 
+import contextlib
+import copy
+
+from dualgap.coordinator.awaited_servers import read_awaited_ids
 from dualgap.coordinator.term import Term
+from dualgap.errors import UnavailableError
 from dualgap.node.disk_registration import (
     DRAINED,
     list_released_ids,
@@ -24,6 +29,15 @@ async def require_disk(term: Term, node_id: str) -> None:
     """Revoke the release of node_id, including one that a leader is about to write."""
     if _select_servers_with_disk_ids(term, {node_id}):
         await revoke_drain_release(term.context.metadata, node_id, str(term.create_id()))
+
+
+async def add_awaited_server(term: Term, node_id: str) -> None:
+    """Commit an equal root, which makes an undrained server awaited. Any later commit does too."""
+    metadata = term.context.metadata
+    if _select_servers_with_disk_ids(term, {node_id}.difference(term.writer.root.drained_nodes)):
+        with contextlib.suppress(UnavailableError):
+            if node_id not in await read_awaited_ids(metadata):
+                await term.writer.commit_change(copy.copy)
 
 
 async def require_undrained_disks(term: Term) -> None:

@@ -8,7 +8,11 @@ from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.coordinator.conflict_reservations import ConflictReservations
-from dualgap.coordinator.disk_releases import release_disks, require_undrained_disks
+from dualgap.coordinator.disk_releases import (
+    add_awaited_server,
+    release_disks,
+    require_undrained_disks,
+)
 from dualgap.coordinator.file_workers import FileWorkers
 from dualgap.coordinator.garbage_collector import GarbageCollector
 from dualgap.coordinator.job_queue import JobQueue
@@ -88,7 +92,12 @@ class Leader:
             throughput.restore_speed(node_id, heartbeat.speed)
         if member is not None and member.identity != heartbeat.identity:
             await require_stopped_process(self._term.context, member.identity, heartbeat.identity)
+        is_first_heartbeat = member is None or member.sent_byte_count is None
         self._membership.record_heartbeat(heartbeat)
+        has_joined = is_first_heartbeat and self._membership.has_recent_heartbeat(node_id)
+        if has_joined and heartbeat.identity.role == "server":
+            self._update_server_set()
+            await add_awaited_server(self._term, node_id)
         has_server_set = heartbeat.server_set_id == self._server_set_id
         return HeartbeatReply(
             self._membership.get_heartbeat_seconds(),

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.concurrency import start_shared_task
-from dualgap.coordinator.disk_releases import require_disk
+from dualgap.coordinator.disk_releases import add_awaited_server, require_disk
 from dualgap.coordinator.job_planning import write_initial_manifest
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
@@ -297,6 +297,7 @@ class Operations:
         await self._commit_request(request, lambda root: replace(root, drained_nodes=drained_nodes))
         if not request.is_draining:  # This leader may have released the disk during the commit.
             await require_disk(self._term, request.node_id)
+            await add_awaited_server(self._term, request.node_id)
 
     async def archive_jobs(self) -> None:
         """Move old rounds and finished jobs from the root to blobs."""

@@ -11,6 +11,7 @@ from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_copies import save_root_copy
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
+from dualgap.coordinator.awaited_servers import AwaitedServerCheck
 from dualgap.coordinator.references import ReferenceGraph
 from dualgap.errors import ConflictError, LostRecordError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
@@ -163,10 +164,13 @@ class RootWriter:
             copy_write = save_root_copy(
                 self._metadata, root.epoch, root.leader, root.sequence, encoded.content
             )
-            await gather_results([self._store_new_blobs(root, [encoded, *records]), copy_write])
+            server_check = AwaitedServerCheck(self._metadata, self._blobs, self.root.drained_nodes)
+            blob_write = self._store_new_blobs(root, [encoded, *records])
+            await gather_results([blob_write, copy_write, server_check.prepare_swap()])
             pointer = RootPointer(root.sequence, encoded.digest)
             try:
                 await self.register.swap_pointer(self.pointer, pointer)
+                await server_check.confirm_swap(self.register.marked_server_ids)
                 if root.drained_nodes != self.root.drained_nodes:
                     self.drain_sequence = root.sequence
                 self.pointer, self.root = pointer, root

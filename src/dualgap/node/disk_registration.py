@@ -89,10 +89,10 @@ async def release_drained_disks(
             await metadata.swap_value(key, value, DRAINED)
 
 
-async def list_released_ids(metadata: MetadataStore, reason: bytes) -> set[str]:
-    """Return the servers whose disks are released for reason, which is DRAINED or LOST."""
+async def list_released_ids(metadata: MetadataStore, *reasons: bytes) -> set[str]:
+    """Return the servers whose disks are released for one of reasons: DRAINED or LOST."""
     values = await metadata.list_values(RELEASE_KEY_PREFIX)
-    return {key.removeprefix(RELEASE_KEY_PREFIX) for key in values if values[key] == reason}
+    return {key.removeprefix(RELEASE_KEY_PREFIX) for key in values if values[key] in reasons}
 
 
 def _create_disk_error(node_id: str) -> ConflictError:

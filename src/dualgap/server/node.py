@@ -57,6 +57,7 @@ class Server:
             context.metadata,
             self._link.blobs,
             self._link.read_known_records,
+            blob_disk,
         )
         self.model_files = ModelFiles(self._link)
         self._old_id_files: list[str] = []
