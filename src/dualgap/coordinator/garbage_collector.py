@@ -17,8 +17,8 @@ from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
 
-# The last member is RootWriter.drain_sequence, which reveals a drain that ended and began again.
-ServerStates = tuple[ServerSet, list[NodeIdentity], int]
+# The integers reveal a drain that ended and began again, and a removed server that has returned.
+ServerStates = tuple[ServerSet, list[NodeIdentity], int, int]
 POLL_SECONDS = 0.5
 PROBE_TIMEOUT = 1.0
 SCAN_SECONDS = 3.0
@@ -69,7 +69,7 @@ class GarbageCollector:
                 raise UnavailableError("a draining server is still a witness")
 
         writer = self._term.writer
-        server_set, identities, _ = self._get_server_states()
+        server_set, identities, *_ = self._get_server_states()
         live_ids = {server.node_id for server in server_set.servers if server.is_live}
         probes = (probe_server(server) for server in identities if server.node_id in live_ids)
         witness_checks = writer.register.require_all_witnesses(), require_moved_witnesses()
@@ -78,7 +78,8 @@ class GarbageCollector:
     def _get_server_states(self) -> ServerStates:
         servers = self._term.membership.list_members("server")
         identities = [server.identity for server in servers]
-        return self._term.blobs.server_set, identities, self._term.writer.drain_sequence
+        counters = self._term.writer.drain_sequence, self._term.registry.removed_server_count
+        return self._term.blobs.server_set, identities, *counters
 
     async def run(self) -> None:
         while True:

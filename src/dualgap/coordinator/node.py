@@ -23,7 +23,12 @@ from dualgap.coordinator.term import TICK_SECONDS, BlockTableCache, Term
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.committed_state import find_manifest
 from dualgap.node.context import NodeContext
-from dualgap.node.disk_registration import release_lost_disk, require_current_store
+from dualgap.node.disk_registration import (
+    LOST,
+    list_released_ids,
+    release_lost_disk,
+    require_current_store,
+)
 from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import (
@@ -163,9 +168,15 @@ class Coordinator:
         if self._leader is None:
             await self._register.require_quorums()  # The last election's error may be outdated.
         if self._leader is None:
+            self._clear_obsolete_error()
             cause = self._term_start_error and f": {self._term_start_error}"
             raise UnavailableError(f"the cluster has no leader{cause}")
         return await self._leader.handle_request(request)
+
+    def _clear_obsolete_error(self) -> None:
+        """Forget why an election failed if a leader has answered since."""
+        if self._link.has_leader_server_set:
+            self._term_start_error = ""
 
     async def _handle_forwarded_request(self, request: ForwardedRequest) -> bytes:
         reply = await self._leader_router.dispatch_request(request.name, request.body, Access.NODE)
@@ -223,6 +234,7 @@ class Coordinator:
         raise UnavailableError("the leader lease was lost")
 
     async def _run_term(self) -> None:
+        self._clear_obsolete_error()
         end_time = get_loop_time() + TERM_START_TIMEOUT
         while True:
             try:
@@ -263,13 +275,20 @@ class Coordinator:
             for node_id, address, zone in root.servers
             if node_id not in registered_ids
         ]
-        self._link.use_registered_servers(nodes)
+        self._link.use_registered_servers(await self._omit_lost_servers(nodes))
         writer = RootWriter(self._register, self.blobs, self.context.metadata, pointer, root)
         leader = f"{self.context.node_id}/{self.context.incarnation}"
         await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))
         await self.binding.adopt_cluster_id(self._register.cluster_id)
         await delete_root_copies(self.context.metadata, writer.root.epoch)
         return Term(self.context, self.blobs, self.reader, writer, nodes, self._block_tables)
+
+    async def _omit_lost_servers(self, nodes: list[NodeIdentity]) -> list[NodeIdentity]:
+        """A draining server receives no root while a lost one counts as its successor."""
+        if self.context.metadata.replica_count > 1:
+            return nodes
+        lost_ids = await list_released_ids(self.context.metadata, LOST)
+        return [node for node in nodes if node.node_id not in lost_ids]
 
     async def _require_upgraded_coordinators(self, nodes: list[NodeIdentity]) -> None:
         network = self.context.network

@@ -30,6 +30,7 @@ class NodeRegistry:
         self, metadata: MetadataStore, membership: Membership, registered_nodes: list[NodeIdentity]
     ) -> None:
         self.expired_workers: set[str] = set()  # Until a commit has ended their drains.
+        self.removed_server_count = 0
         self._metadata = metadata
         self._membership = membership
         self._registered = {node.node_id: Member(node, 0.0) for node in registered_nodes}
@@ -113,6 +114,7 @@ class NodeRegistry:
     async def _remove_node(self, member: Member) -> None:
         node_id, role = member.identity.node_id, member.identity.role
         self._membership.members.pop(node_id, None)
+        self.removed_server_count += role == "server"
         self._registered[node_id] = member  # Remains until the deletion has succeeded.
         await self._metadata.delete_value(get_registration_key(role, node_id))
         del self._registered[node_id]

@@ -120,6 +120,11 @@ class LeaderLink:
                 lambda probe: count_reachable_nodes(context.network, probe.nodes, probe.timeout),
             )
 
+    @property
+    def has_leader_server_set(self) -> bool:
+        """Whether a leader has answered since the last use_registered_servers."""
+        return self._server_set_id is not None
+
     def record_work(self) -> None:
         self._last_work_time = get_loop_time()
 
