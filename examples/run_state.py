@@ -19,7 +19,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from dualgap import Client
-from dualgap.protocol.records import Dataset, Job
+from dualgap.protocol.duplicates import remove_duplicates
+from dualgap.protocol.records import Dataset, Job, Partition
 
 
 def choose_job_id(client: Client, run: str, *datasets: str) -> str:
@@ -49,14 +50,16 @@ def has_current_rows(client: Client, job: Job, datasets: dict[str, Dataset]) -> 
         return job.partition_digests == digests
     # Release 0.2.0 stored no digests. Its job cannot have a partition of a later release.
     partitions = [(name, part) for name, dataset in datasets.items() for part in dataset.partitions]
-    row_count = sum(
-        part.summary.row_count for name, part in partitions if name in job.options.datasets
-    )
+    distinct = remove_duplicates(part for name, part in partitions if name in job.options.datasets)
     return all(part.lacks_read_options() for _, part in partitions) and all(
-        client.download_model(item.model, item.version).metadata.row_count == row_count
+        collect_identities(client.read_trained_partitions(item)) == collect_identities(distinct)
         for item in client.list_versions()
         if item.certified and (item.model, item.job) == (job.options.model, job.options.job_id)
     )
+
+
+def collect_identities(partitions: tuple[Partition, ...]) -> set[str]:
+    return {part.identity for part in partitions if part.summary.row_count}
 
 
 def find_release(client: Client, job_id: str, model: str) -> str:

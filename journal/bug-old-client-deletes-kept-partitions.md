@@ -12,10 +12,17 @@ sliding if they alternated.
 **Fix.** A new client assigns the id as 0.2.0 does: that of a remaining stored file, or else a new one. It also records the partitions
 whose removal is unproven. The leader refuses an old client's replacement that would delete one, and advises an upgrade.
 
-**Tests.** `tests/compatibility/test_old_clients.py`: alternating releases, an emptied disk, and a partial loss.
+For a loss since that listing, the leader asks the workers of the deleted partitions whether their volumes are intact (`coordinator/old_replacements.py`).
 
-**Cost.** `ListingHistory` has one identity for each such partition. A refused old client imports nothing until it is upgraded or the
-partition is deleted. After a loss that no new client has listed, it still decides by the rule of 0.2.0.
+**Regression.** The refusal also hit a local `--replace` that skipped a partition from a worker. The added partitions now show who read the files.
 
-**Open.** In that case it deletes the lost files' partitions if another file of their disk remains. It reads no volume marker, so its
-request equals that of an ordinary removal. The same file has an expected-failure test. No fix was attempted.
+**Tests.** `tests/compatibility/test_old_clients.py`: alternating releases, an emptied disk, a partial loss, and a local replacement.
+
+**Cost.** `ListingHistory` has one identity for each such partition, and an old client's replacement calls those workers once more. A refused old client
+imports nothing until it is upgraded or the partition is deleted. A local replacement that adds nothing sends the same request as one on workers, and is refused too.
+
+**Open.** A file that no new client has listed has no recorded volume. After its loss, an old client deletes its partition if another file of the
+disk remains, as with a 0.2.0 cluster. The same file has an expected-failure test.
+
+**Rejected.** Requiring a marker's proof for such files refuses the first ordinary replacement after the upgrade, and every one on a read-only disk.
+A worker could withhold the remaining files if its marker is new, but that has the same two cases, and the next listing would find the marker.

@@ -6,9 +6,10 @@
 
 **Cause.** Jobs of 0.2.0 have no partition digests, which `run_state.py` took for changed rows.
 
-**Fix.** Such a job counts as current if no partition was written by a later release, and its model has the datasets' row count. A file that
-0.2.0 itself replaced by one with as many rows is therefore not trained on until the next run, as under 0.2.0.
+**Fix.** Such a job counts as current if no partition was written by a later release, and the plan of its certified version has the datasets' partitions.
+
+**Incomplete attempt.** Comparing only the row counts reused the job after a 0.2.0 client had replaced a file by one with as many rows.
 
 **Test.** `tests/compatibility/test_run_state.py`.
 
-**Cost.** One download of the model in such a run.
+**Cost.** Two reads of records in such a run.

@@ -19,3 +19,12 @@ were found by repeating every command after a lost reply.
 **What remains.** A retry is a new process, and nothing tells it from a new command with the same arguments. It deletes what
 someone imported under that name in between, and without `--job-id` it trains again if the first job has ended.
 `test_retried_deletion_keeps_a_later_import` and `test_retried_training_attaches_to_its_ended_job` are expected to fail.
+
+**The retried deletion is linearizable, and has no fix.** The history is: a deletion commits and exits with 4, an import is acknowledged,
+and a second deletion begins and exits with 0. The second begins after the import has ended, so every linearization puts it after the import,
+where it deletes the dataset. A dataset that survived it would break the promise that commands act one at a time.
+The only other answer is a refusal. But take a second history, in which the user sees the import and deliberately deletes it with the same command.
+Both histories have the same commands, messages and stored state, also on the client's machine, so any rule that refuses one refuses the other.
+Nor can the leader limit a refusal to deletions whose reply was lost: an acknowledgement can be lost too, and a scheduler would repeat the refused command.
+Only an argument can separate them, and one exists: a retry of `--partition IDENTITY` deletes no other rows
+(`test_retried_deletion_by_identity_keeps_a_later_import`).

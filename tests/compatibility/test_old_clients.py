@@ -3,6 +3,7 @@
 import asyncio
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -54,12 +55,15 @@ def replace_window(tmp_path, python_command):
         Client(cluster.urls, retry_timeout=RETRY_TIMEOUT) as client,
     ):
 
-        def import_files(is_old):
+        def import_files(is_old, on_workers=True):
             if is_old:
-                old_client.call_method("import_files", "window", ".", on_workers=True, replace=True)
+                path = "." if on_workers else files
+                old_client.call_method(
+                    "import_files", "window", path, on_workers=on_workers, replace=True
+                )
             else:
                 client.import_files("window", ".", on_workers=True, replace=True)
-            return [int(part.name[0]) for part in client.get_dataset("window").partitions]
+            return [int(Path(part.name).stem) for part in client.get_dataset("window").partitions]
 
         yield import_files
 
@@ -95,11 +99,27 @@ def test_old_client_cannot_delete_a_partition_that_a_new_client_kept(tmp_path, r
     assert replace_window(is_old=False) == [0, 1]
 
 
-@mark_known_issue("old-client-deletes-kept-partitions")
-def test_old_client_keeps_partitions_whose_loss_no_new_client_has_listed(tmp_path, replace_window):
+def test_local_replacement_by_an_old_client_deletes_a_lost_file(tmp_path, replace_window):
     files = tmp_path / "files"
     paths = [write_rows(files, hour) for hour in (0, 1)]
+    replace_window(is_old=False)
+    for path in (paths[1], files / MARKER_NAME):
+        path.unlink()
     assert replace_window(is_old=False) == [0, 1]
+    write_rows(files, 2)
+    assert replace_window(is_old=True, on_workers=False) == [0, 2]
+
+
+@pytest.mark.parametrize(
+    "is_old",
+    [False, pytest.param(True, marks=mark_known_issue("old-client-deletes-kept-partitions"))],
+)
+def test_old_client_keeps_partitions_whose_loss_no_new_client_has_listed(
+    tmp_path, replace_window, is_old
+):
+    files = tmp_path / "files"
+    paths = [write_rows(files, hour) for hour in (0, 1)]
+    assert replace_window(is_old) == [0, 1]
     for path in (paths[1], files / MARKER_NAME):
         path.unlink()
     with suppress(InvalidInputError):

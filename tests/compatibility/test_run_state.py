@@ -5,22 +5,42 @@ import subprocess
 import sys
 from pathlib import Path
 
+from sklearn.datasets import dump_svmlight_file
+
 from dualgap import Client
+from tests.compatibility.client_process import ClientProcess
+from tests.compatibility.releases import extract_release
 from tests.compatibility.test_fixtures import read_rows, start_copy
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures" / "0.2.0"
 SCRIPT_PATH = Path(__file__).parents[2] / "examples" / "run_state.py"
 
 
-def test_job_of_an_earlier_release_is_reused_until_its_rows_change(tmp_path):
-    def get_job_id():
-        command = [sys.executable, SCRIPT_PATH, "job-id", "finished-cold", "rows"]
-        environment = os.environ | {"DUALGAP_CLUSTER": cluster.url}
-        return subprocess.check_output(command, env=environment, text=True).strip()
+def get_job_id(cluster):
+    command = [sys.executable, SCRIPT_PATH, "job-id", "finished-cold", "rows"]
+    environment = os.environ | {"DUALGAP_CLUSTER": cluster.url}
+    return subprocess.check_output(command, env=environment, text=True).strip()
 
+
+def test_job_of_an_earlier_release_is_reused_until_its_rows_change(tmp_path):
     with start_copy(FIXTURE_DIRECTORY, tmp_path) as cluster, Client(cluster.urls) as client:
-        assert get_job_id() == "finished-cold"
+        assert get_job_id(cluster) == "finished-cold"
         matrix, labels = read_rows(FIXTURE_DIRECTORY)
         client.delete_dataset("rows")
         client.import_matrix("rows", matrix, 1 - labels)
-        assert get_job_id() == "finished-cold+2"
+        assert get_job_id(cluster) == "finished-cold+2"
+
+
+def test_job_of_an_earlier_release_is_obsolete_after_that_release_replaced_its_rows(
+    tmp_path, cache
+):
+    matrix, labels = read_rows(FIXTURE_DIRECTORY)
+    with (
+        start_copy(FIXTURE_DIRECTORY, tmp_path) as cluster,
+        ClientProcess(extract_release("0.2.0", cache), cluster.urls) as old_client,
+    ):
+        path = tmp_path / "corrected.libsvm"
+        dump_svmlight_file(matrix, 1 - labels, str(path), zero_based=False)
+        old_client.call_method("delete_dataset", "rows")
+        old_client.call_method("import_files", "rows", path)
+        assert get_job_id(cluster) == "finished-cold+2"

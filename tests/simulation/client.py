@@ -22,6 +22,7 @@ from dualgap.errors import (
 )
 from dualgap.protocol import api, transitions
 from dualgap.protocol.transitions import count_responses
+from dualgap.transport.frames import REPLY
 from tests.simulation.cluster import DownloadModel
 from tests.simulation.network import MemoryNetwork
 from tests.simulation.state import get_submitted_options
@@ -112,6 +113,14 @@ class CheckedClient:
         """A change must be refused as stale if it has a conflict, and otherwise evaluated."""
         changes = self._list_concurrent_changes(state, request)
         has_conflict = any(is_conflict(request, change) for change in changes)
+        if isinstance(request, api.SubmitJob) and not request.retries_conflicts:
+            model = "model", request.options.model
+            writes = (change for change in changes if model in get_accessed_names(change)[0])
+            is_overtaken = any(self._was_applied(state, change) for change in writes)
+            if isinstance(reply, StaleRequestError):  # This refusal is committed.
+                is_new_job = request.options.job_id not in list_job_ids(state)
+                return is_overtaken and is_new_job and request.request_id in state.root.responses
+            has_conflict = is_overtaken and self._was_applied(state, request)
         if not isinstance(reply, StaleRequestError | ForgottenRequestError):
             is_correct = is_error_correct if isinstance(reply, DualgapError) else is_reply_correct
             return not has_conflict and is_correct(state, request, reply)
@@ -125,6 +134,16 @@ class CheckedClient:
             and request.request_id not in state.root.responses
             and isinstance(reply, ForgottenRequestError) == may_be_forgotten
         )
+
+    def _was_applied(self, state, change):
+        """Tell whether change has succeeded by state. A submission must have created its job."""
+        states = (*self._history.states[: state.root.sequence], state)
+        for previous, current in itertools.pairwise(states):
+            if response := current.root.responses.get(change.request_id):
+                is_submission = isinstance(change, api.SubmitJob)
+                is_attached = is_submission and change.options.job_id in list_job_ids(previous)
+                return response[0] == REPLY and not is_attached
+        return False
 
     def _list_concurrent_changes(self, state, request):
         """Return those that were committed after open_request, and before request itself."""
@@ -152,8 +171,12 @@ class CheckedClient:
             return error
 
 
+def list_job_ids(state):
+    return [job.options.job_id for job in state.jobs]
+
+
 def is_conflict(request, change):
-    """An old client's import conflicts only with deletions, and its submission with nothing."""
+    """An old client's import conflicts only with deletions. Its submission has another rule."""
     match request:
         case api.SubmitJob(retries_conflicts=False):
             return False

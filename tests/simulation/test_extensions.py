@@ -3,7 +3,7 @@
 import pytest
 
 from dualgap.consensus import known_record
-from dualgap.protocol import api
+from dualgap.protocol import api, transitions
 from tests.simulation.cluster import Cluster
 from tests.simulation.runner import Simulation
 from tests.simulation.scenario import EXTENSIONS, Scenario, generate_scenario
@@ -41,6 +41,11 @@ def test_wrong_conflict_rule_for_old_clients_is_caught(monkeypatch, request_type
         "list_conflicting_names",
         lambda request: (original if request.retries_conflicts else list_names)(request),
     )
+    require_violation("old_clients", "linearizability")
+
+
+def test_overtaken_submission_of_an_old_client_is_caught(monkeypatch):
+    monkeypatch.setattr(transitions, "require_unchanged_head", lambda root, request: None)
     require_violation("old_clients", "linearizability")
 
 

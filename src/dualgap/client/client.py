@@ -40,7 +40,7 @@ from dualgap.data.specification import (
 from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.protocol import api
 from dualgap.protocol.duplicates import strip_compression
-from dualgap.protocol.records import Dataset, Job, JobOptions, Version
+from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, Version
 from dualgap.storage.placement import GetServerSet
 from dualgap.transport.calls import Reply, Request
 
@@ -353,6 +353,12 @@ class Client:
 
     def download_model(self, model: str, version: int | str = "certified") -> "Model":
         return self._download_version(model, version)[1]
+
+    def read_trained_partitions(self, version: Version) -> tuple[Partition, ...]:
+        """Return the partitions of a retained version that a job of this cluster has trained."""
+        from dualgap.client.downloads import read_trained_partitions
+
+        return self._run_coroutine(read_trained_partitions(self._connection, version))
 
     def export_model(self, model: str, path: AnyPath, version: int | str = "certified") -> Version:
         """Atomically write model.npz, or the nonzero weights if path ends with .parquet."""

@@ -1,12 +1,13 @@
-"""Downloads the stored weights of a version directly from the servers."""
+"""Downloads the stored weights or the partition list of a version directly from the servers."""
 
 from dualgap.client.connection import Connection
 from dualgap.data.model_file import Model
 from dualgap.errors import CollectedError, UnavailableError
+from dualgap.node.committed_state import RECORD_TIMEOUT, ManifestVersion
 from dualgap.node.retries import retry_unavailable
 from dualgap.node.stored_models import read_model, reject_retained_version
 from dualgap.protocol.api import GetVersion, ListVersions
-from dualgap.protocol.records import Version
+from dualgap.protocol.records import Dataset, Partition, Version
 from dualgap.storage.placement import GetServerSet
 
 
@@ -32,3 +33,13 @@ async def download_model(
             raise UnavailableError(str(error)) from error
 
     return await retry_unavailable(attempt_download, connection.retry_timeout)
+
+
+async def read_trained_partitions(
+    connection: Connection, version: Version
+) -> tuple[Partition, ...]:
+    blobs = connection.blobs
+    blobs.server_set = await connection.send_read(GetServerSet())
+    manifest = await blobs.get_record(version.manifest, ManifestVersion, RECORD_TIMEOUT)
+    # The plans of every release have the fields of a dataset.
+    return (await blobs.get_record(manifest.plan, Dataset, RECORD_TIMEOUT)).partitions

@@ -18,6 +18,7 @@ from dualgap.coordinator.garbage_collector import GarbageCollector
 from dualgap.coordinator.job_queue import JobQueue
 from dualgap.coordinator.lost_job_records import remove_lost_job_records
 from dualgap.coordinator.metadata_monitor import MetadataMonitor
+from dualgap.coordinator.old_replacements import find_lost_identities
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.preloader import Preloader
 from dualgap.coordinator.retrying_imports import RetryingImports
@@ -141,6 +142,9 @@ class Leader:
         assert isinstance(request, api.Change)
         operations = self._operations
         handler = functools.partial(_CHANGE_HANDLERS[type(request)], operations)
+        if isinstance(request, api.AddPartitions):  # This calls workers, so it precedes the lock.
+            lost_identities = await find_lost_identities(self._term, request)
+            handler = functools.partial(handler, lost_identities=lost_identities)
         async with self._reservations.admit_change(request):
             return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
 

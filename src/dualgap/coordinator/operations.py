@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection
 from itertools import combinations
 from typing import Any, TypeVar
 
@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from dualgap.concurrency import start_shared_task
 from dualgap.coordinator.disk_releases import add_awaited_server, require_disk
 from dualgap.coordinator.job_planning import write_initial_manifest
+from dualgap.coordinator.old_replacements import refuse_unproven_deletions
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
 from dualgap.data.specification import FeatureSpecification, merge_specifications
@@ -37,7 +38,6 @@ from dualgap.protocol.records import (
     Job,
     JobArchive,
     JobOptions,
-    Partition,
     Root,
     RoundHistory,
     Version,
@@ -58,8 +58,12 @@ MAX_UNARCHIVED_JOBS = 16
 RETAINED_SELECTOR_COUNT = 256
 
 
-def _record_response(root: Root, request: api.Change[Any], kind: int, body: bytes) -> Root:
+def _record_response(
+    root: Root, request: api.Change[Any], kind: int, body: bytes, is_applied: bool = False
+) -> Root:
     names = request.list_changed_names()
+    if is_applied:
+        names += [("head", name) for name_kind, name in names if name_kind == "model"]
     return transitions.record_response(root, request.request_id, kind, body, names)
 
 
@@ -127,7 +131,9 @@ class Operations:
             )
             raise
 
-    async def add_partitions(self, request: api.AddPartitions) -> None:
+    async def add_partitions(
+        self, request: api.AddPartitions, lost_identities: Collection[str] = ()
+    ) -> None:
         validate_name("dataset", request.dataset)
         root = self._writer.root
         dataset = Dataset(request.specification, ())
@@ -145,8 +151,7 @@ class Operations:
             if len(kept) < len(identities):
                 raise NotFoundError(f"partitions of {owner} were deleted during the import")
         partitions = remove_duplicates(kept + request.partitions)
-        if not request.retries_conflicts:
-            _refuse_unproven_deletions(dataset, partitions)
+        refuse_unproven_deletions(dataset, request, lost_identities)
         origins = dataset.origins if request.origins is None else request.origins
         updated = replace(dataset, specification=specification, partitions=partitions)
         history = request.listing_history or dataset.listing_history
@@ -207,6 +212,7 @@ class Operations:
             )
             return await self._reader.read_job(root, job_id)
         transitions.require_idle_model(root, options.model)
+        transitions.require_unchanged_head(root, request)
         source = transitions.find_certified_version(root, options.model)
         source = source if options.warm_start else None
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
@@ -394,25 +400,12 @@ class Operations:
         """Commit transition together with the reply to request."""
 
         def apply_request(root: Root) -> Root:
-            root = transition(root)
-            body = msgspec.msgpack.encode(get_reply(root))
-            return _record_response(root, request, REPLY, body)
+            updated = transition(root)
+            body = msgspec.msgpack.encode(get_reply(updated))
+            is_attached = isinstance(request, api.SubmitJob) and updated is root
+            return _record_response(updated, request, REPLY, body, is_applied=not is_attached)
 
         return await self._writer.commit_change(apply_request, stamp)
 
     async def _put_record(self, record: msgspec.Struct, stamp: int) -> Digest:
         return await self._term.blobs.put_record(record, stamp, RECORD_TIMEOUT)
-
-
-def _refuse_unproven_deletions(dataset: Dataset, remaining: Sequence[Partition]) -> None:
-    """Apply the last listing's result to --on-workers --replace of a client up to release 0.2.0."""
-    if not dataset.listing_history or all(part.volume_id is None for part in remaining):
-        return
-    unproven = set(dataset.listing_history.unproven_identities)
-    unproven.difference_update(part.identity for part in remaining)
-    for partition in dataset.partitions:
-        if partition.identity in unproven:
-            raise InvalidInputError(
-                f"--replace would delete partition {partition.name!r}, whose file may have been "
-                "lost; upgrade this client, or use `dataset delete --partition` first"
-            )

@@ -21,7 +21,8 @@ from dualgap.transport.calls import Reply, Request
 
 Role = Literal["coordinator", "server", "worker"]
 # A request that may delete partitions of a dataset also changes its "deletion" name.
-ObjectName = tuple[Literal["dataset", "deletion", "model", "job", "node"], str]
+# A change of a model also changes its "head" name, unless it is refused or attaches to a job.
+ObjectName = tuple[Literal["dataset", "deletion", "model", "head", "job", "node"], str]
 IMPORT_LEASE_SECONDS = 60.0
 MAX_WAIT_SECONDS = 5.0
 

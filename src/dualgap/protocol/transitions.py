@@ -16,7 +16,7 @@ from dualgap.errors import (
     NotFoundError,
     StaleRequestError,
 )
-from dualgap.protocol.api import Change, ObjectName
+from dualgap.protocol.api import Change, ObjectName, SubmitJob
 from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.protocol.records import (
     Job,
@@ -90,6 +90,19 @@ def require_recent_request(root: Root, request: Change[Any]) -> None:
     if name := next(filter(has_changed, request.list_conflicting_names()), None):
         raise StaleRequestError(
             f"{name[0]} {name[1]!r} was changed after this request began; repeat the request"
+        )
+
+
+def require_unchanged_head(root: Root, request: SubmitJob) -> None:
+    """Refuse a new job that another change of its model has overtaken.
+
+    Only this limits a request without retries_conflicts, which must not fail for a forgotten name.
+    """
+    model = request.options.model
+    response_count = root.name_response_counts.get(_hash_name(("head", model)), 0)
+    if request.request_id and response_count > request.min_response_index:
+        raise StaleRequestError(
+            f"model {model!r} was changed after this request began; repeat the request"
         )
 
 
