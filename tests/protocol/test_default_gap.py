@@ -117,3 +117,30 @@ def test_default_gap_of_the_hinge_loss_includes_rare_misclassified_rows(label, w
     gap = plan_gap(labels, offsets, split_indices=[500], weights=weights, loss="hinge")
     # The best intercept leaves that row a loss of 2. The rounding error limits the gap near 2e-12.
     assert gap == pytest.approx(1e-3 * 2 * weight / weights.sum(), rel=1e-3, abs=3e-12)
+
+
+@pytest.mark.parametrize("loss", ["logistic", "hinge"])
+@pytest.mark.parametrize("has_rates", [False, True])
+def test_default_gap_follows_the_rule_for_any_mix_of_partitions(loss, has_rates):
+    for seed in range(40):
+        generator, partitions, tables = np.random.default_rng(seed), [], []
+        for index, row_count in enumerate([5000, *generator.integers(1, 40, 3)]):
+            labels = 1.0 * (generator.random(row_count) < generator.uniform(0.1, 0.9))
+            scale = generator.choice([0, 0, 1, 100] if index else [8, 100])
+            offsets = scale * (2 * labels - 1 + generator.normal(0, 0.1, row_count))
+            offsets[:20] = -generator.random(row_count)[:20] * bool(scale)
+            if has_rates:
+                labels[:5] = generator.integers(1, 8, row_count)[:5] / 8
+            rate, weights = generator.choice([1, 0.9, 0.1]), generator.uniform(1, 3, row_count)
+            summary = summarize_rows(create_rows(np.eye(row_count, 2), labels, weights, offsets))
+            partitions.append(
+                Partition(str(index), "", "", summary, 2, negative_sampling_rate=rate)
+            )
+            offsets = offsets - (loss == "logistic") * math.log(rate)
+            negative_weights = weights * (1 - labels) / (rate if loss == "hinge" else 1)
+            tables.append(np.c_[np.zeros(row_count), offsets, negative_weights])
+            tables.append(np.c_[np.ones(row_count), offsets, weights * labels])
+        datasets = {"rows": Dataset(FeatureSpecification(), tuple(partitions))}
+        plan = create_plan(JobOptions("job", "model", ("rows",), loss), datasets, 1, None)
+        expected = min(1e-4, 1e-3 * compute_constant_loss(loss, *np.vstack(tables).T, True))
+        assert 0.5 * expected <= plan.problem.target_gap <= (1 + 1e-6) * expected, f"{seed=}"

@@ -12,6 +12,8 @@ Floats = NDArray[np.float64]
 # lower the default gap to about the limit that the objective's rounding error sets.
 _TAIL_FRACTIONS = np.r_[np.geomspace(1 / 24, 2**-20, 24), np.geomspace(2**-21, 2**-35, 15)]
 _QUANTILE_FRACTIONS = np.r_[_TAIL_FRACTIONS, np.arange(1, 16) / 16, 1 - _TAIL_FRACTIONS]
+# The rounding error of a mean label must not give weight to the other class.
+_SHARE_DECIMAL_COUNT = 12
 
 
 class Residuals(NamedTuple):
@@ -49,22 +51,32 @@ def merge_residuals(parts: Sequence[Residuals], weights: Sequence[float]) -> Res
 def create_offset_bins(offsets: Floats, labels: Floats, weights: Floats) -> tuple[OffsetBin, ...]:
     """Cut each class at its own quantiles. With accurate offsets, its tail has most of the loss.
 
-    Two classes never share a bin. Losses are convex, so that of the means is then a lower bound.
-    A class's minimum and maximum have their own bins, so that bound is 0 only if the hinge loss is.
+    Each row's weight is split between the smallest and the largest label, which is exact because
+    losses are linear in a rate. Every bin thus has one label, even if the rows are rates or mixed
+    bins. Losses are convex in the offset, so that of the bins' means is then a lower bound.
     """
     order = np.argsort(offsets, kind="stable")
-    is_positive = 2 * labels[order] > labels.min() + labels.max()
-    indices = np.zeros(len(offsets), np.int64)
-    for class_index, rows in enumerate((order[~is_positive], order[is_positive])):
-        if len(rows):
-            sums = np.cumsum(weights[rows])
-            edges = offsets[rows[np.searchsorted(sums, _QUANTILE_FRACTIONS * sums[-1])]]
-            edges = np.union1d(edges, [offsets[rows[0]], np.nextafter(offsets[rows[-1]], -np.inf)])
-            indices[rows] = 2 * np.searchsorted(edges, offsets[rows]) + class_index
-    totals = np.bincount(indices, weights)
-    is_used = totals > 0
-    means = (
-        np.bincount(indices, weights * values)[is_used] / totals[is_used]
-        for values in (offsets, labels)
+    offsets, labels, weights = offsets[order], labels[order], weights[order]
+    min_label, max_label = float(labels.min()), float(labels.max())
+    shares = np.round((labels - min_label) / (max_label - min_label or 1), _SHARE_DECIMAL_COUNT)
+    return (
+        *_create_class_bins(offsets, min_label, weights * (1 - shares)),
+        *_create_class_bins(offsets, max_label, weights * shares),
     )
-    return tuple(map(OffsetBin, *(column.tolist() for column in (*means, totals[is_used]))))
+
+
+def _create_class_bins(offsets: Floats, label: float, weights: Floats) -> list[OffsetBin]:
+    """offsets ascends. Both extremes get their own bins: they decide whether a hinge loss is 0."""
+    offsets, weights = offsets[weights > 0], weights[weights > 0]
+    if not len(offsets):
+        return []
+    sums = np.cumsum(weights)
+    edges = offsets[np.searchsorted(sums, _QUANTILE_FRACTIONS * sums[-1])]
+    edges = np.union1d(edges, [offsets[0], np.nextafter(offsets[-1], -np.inf)])
+    indices = np.searchsorted(edges, offsets)
+    totals = (np.bincount(indices, values).tolist() for values in (weights * offsets, weights))
+    return [
+        OffsetBin(offset_sum / weight, label, weight)
+        for offset_sum, weight in zip(*totals, strict=True)
+        if weight
+    ]
