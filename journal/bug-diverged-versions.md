@@ -27,4 +27,4 @@ A warm start that ends uncertified can have no version. `round_history` lists a 
 Plans have the new field `constant_loss_with_offsets`.
 
 A job can end without an evaluated version if an interruption leaves its first model unevaluated and all later ones diverge.
-`tests/faults/workload.py` assumes one for its `cocoa+` job of 40 rounds; that was not seen to fail.
+`tests/faults/workload.py` then audits the job's first version.

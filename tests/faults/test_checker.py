@@ -57,6 +57,7 @@ class ExampleHistory:
                 "manifest": f"manifest-{number}",
                 "included_workers": 3 if number == 1 else 2,
                 "round_deadline_seconds": 1.0,
+                "target_gap": 1e-4,
             }
             self.set_bounds(number, compute_primal(WEIGHTS[number]), OPTIMUM - 1e-6)
             self.add_read(3 * number, "latest", self.versions[number])
@@ -112,11 +113,9 @@ class ExampleHistory:
         """Add a job that withholds its second model. The constant model's objective is 0.69."""
         job = self.create_job(3, "cancelled") | {"id": "other"}
         for record, number in zip(job["round_history"], (4, 0, next_version), strict=True):
-            record["version"] = (
-                record["version"] | UNEVALUATED | {"job": "other", "version": number}
-            )
+            record["version"] = record["version"] | {"job": "other", "version": number}
             record["unevaluated_block_count"] = unevaluated_block_count
-        job["round_history"][1]["version"]["primal"] = primal
+        job["round_history"][1]["version"].update(UNEVALUATED, primal=primal)
         self.add_event("job", 20, {"job_id": "other"}, 200, job)
 
     def add_job_list(self, time, job_ids, state):

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from tests.faults.checks.observations import Record, list_committed_versions
 from tests.faults.client import RecordedClient, require_success
 
 JOB_OPTIONS = (
@@ -15,6 +16,15 @@ JOB_OPTIONS = (
     {"l1": "4/n", "l2": "0.1/n", "gap": 1e-4},
     {"l2": "10/n", "method": "cocoa+", "max_rounds": 40},
 )
+
+
+def get_last_version(job: Record) -> int:
+    """If all later models were withheld, that is the first one, which may have no gap."""
+    versions = list_committed_versions(job)
+    evaluated_numbers = [version["version"] for version in versions if version["gap"] is not None]
+    assert job["version"] == max(evaluated_numbers, default=None), job
+    assert job["round_history"][-1]["version"]["gap"] is not None, job
+    return versions[-1]["version"]
 
 
 def run_jobs(client: RecordedClient, model: str, dataset: str, stop_event: threading.Event) -> None:
@@ -26,10 +36,11 @@ def run_jobs(client: RecordedClient, model: str, dataset: str, stop_event: threa
             require_success(client.submit_job(f"{prefix}-{index}", model, dataset, **options))
             job = client.wait_for_job(f"{prefix}-{index}")
             assert job["state"] == "certified" or "max_rounds" in options, job["reason"]
-            require_success(client.download_model(model, job["version"]))
+            version = get_last_version(job)
+            require_success(client.download_model(model, version))
             if audit is not None:
                 audit.result()
-            audit = executor.submit(client.audit_version, model, job["version"])
+            audit = executor.submit(client.audit_version, model, version)
             if job["state"] != "certified" or stop_event.is_set():
                 audit.result()  # Retention removes an uncertified version during the next job.
             if stop_event.is_set():

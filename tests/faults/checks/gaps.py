@@ -29,20 +29,35 @@ PROBLEM_DEFAULTS = {
 VersionKey = tuple[str, int]
 
 
-def check_gaps(
-    history: History, datasets: Mapping[str, Path], use_optimum: bool, report: Report
-) -> None:
-    """datasets maps names to the original files. Jobs on other datasets get no recomputation."""
-    options = get_job_options(history)
-    job_files = {
-        event.request["job_id"]: event.request["files"]
-        for event in history.select_events("job_files")
-    }
-    datasets = dict(datasets) | {
+def get_job_files(history: History) -> dict[str, list[str]]:
+    events = history.select_events("job_files")
+    return {event.request["job_id"]: event.request["files"] for event in events}
+
+
+def find_job_datasets(
+    history: History, datasets: Mapping[str, Path]
+) -> dict[str, reference.Dataset]:
+    """Return the original files of each job that has all of them in datasets."""
+    paths = dict(datasets) | {
         f"{path.parent.name}/{path.name}": path
         for directory in datasets.values()
         for path in reference.list_partitions(directory)
     }
+    job_files, job_datasets = get_job_files(history), {}
+    for job_id, options in get_job_options(history).items():
+        names = job_files.get(job_id, options.get("datasets"))
+        if names and paths.keys() >= set(names):
+            files = (reference.list_partitions(paths[name]) for name in names)
+            job_datasets[job_id] = reference.Dataset(sum(files, ()))
+    return job_datasets
+
+
+def check_gaps(
+    history: History, datasets: Mapping[str, Path], use_optimum: bool, report: Report
+) -> None:
+    """datasets maps names to the original files. Jobs on other datasets get no recomputation."""
+    options, job_files = get_job_options(history), get_job_files(history)
+    job_datasets = find_job_datasets(history, datasets)
     evaluated: dict[VersionKey, Record] = {}
     for event, version in list_version_observations(history):
         if version["gap"] is not None:
@@ -71,9 +86,7 @@ def check_gaps(
         # Every version of every job on this problem bounds the optimum from above.
         upper_bound = min(version["primal"] for version in versions.values())
         paths = {key: model_paths[key] for key in versions if key in model_paths}
-        if paths and all(name in datasets for name in problem["datasets"]):
-            files = (reference.list_partitions(datasets[name]) for name in problem["datasets"])
-            dataset = reference.Dataset(sum(files, ()))
+        if paths and (dataset := job_datasets.get(versions[min(paths)]["job"])):
             recomputed = check_primals(dataset, problem, versions, paths, use_optimum, report)
             upper_bound = min(upper_bound, recomputed)
         for version in versions.values():

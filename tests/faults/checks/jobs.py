@@ -1,13 +1,19 @@
 """Acknowledged jobs and their rounds persist, and a model has one job and one version counter."""
 
+import bisect
+import itertools
 from collections import Counter, defaultdict
 
 from tests.faults.checks.observations import (
     HighWaterMark,
     Record,
+    Rounds,
+    is_model_withheld,
     is_round_omitted,
     list_committed_versions,
+    list_final_rounds,
     list_job_observations,
+    merge_rounds,
 )
 from tests.faults.checks.report import Report
 from tests.faults.client import ACTIVE_STATES
@@ -18,10 +24,11 @@ RESULT_FIELDS = ("state", "rounds", "version", "gap")
 
 def check_jobs(history: History, report: Report) -> None:
     by_job: dict[str, list[tuple[Event, Record]]] = defaultdict(list)
+    rounds = merge_rounds(history)
     for event, job in list_job_observations(history):
         by_job[job["id"]].append((event, job))
         if "round_history" in job:
-            check_round_history(event, job, report)
+            check_round_history(event, job, rounds[job["id"]], report)
     for observations in by_job.values():
         check_job_progress(observations, report)
     for event in history.select_events("job", "cancel"):
@@ -65,7 +72,7 @@ def check_job_progress(observations: list[tuple[Event, Record]], report: Report)
                 )
 
 
-def check_round_history(event: Event, job: Record, report: Report) -> None:
+def check_round_history(event: Event, job: Record, recorded_rounds: Rounds, report: Report) -> None:
     """Each round and version number occurs once, and a certified job ends at its certificate."""
     rounds = [record["round"] for record in job["round_history"]]
     versions = list_committed_versions(job)
@@ -73,7 +80,7 @@ def check_round_history(event: Event, job: Record, report: Report) -> None:
     expected_rounds = [
         number for number in range(1, job["rounds"] + 1) if not is_round_omitted(job, number)
     ]
-    if rounds != expected_rounds or not has_consecutive_versions(job):
+    if rounds != expected_rounds or not has_consecutive_versions(job, recorded_rounds):
         report.add_violation("round_sequence", f"{event} lists rounds={rounds} versions={numbers}")
     if job["state"] == "certified" and not (
         versions and versions[-1]["certified"] and numbers[-1] == job["version"]
@@ -81,16 +88,17 @@ def check_round_history(event: Event, job: Record, report: Report) -> None:
         report.add_violation("head_not_certified", f"{event} ends with {versions[-1:]}")
 
 
-def has_consecutive_versions(job: Record) -> bool:
-    """Only a withheld model takes no number. Rounds that the history omits may have had one."""
-    previous_round, previous_number, omitted_count = 0, 0, 0
-    for record in job["round_history"]:
-        omitted_count += record["round"] - previous_round - 1
-        previous_round, model = record["round"], record["version"]
-        if previous_number and (not model or model["round"] != record["round"]):
+def has_consecutive_versions(job: Record, recorded_rounds: Rounds) -> bool:
+    """From the first model on, each round takes the next number or is recorded as withheld."""
+    records = job["round_history"]
+    for record in itertools.dropwhile(lambda record: not record["version"], records):
+        if not record["version"] or record["version"]["round"] != record["round"]:
             return False
-        if model and model["version"]:
-            if previous_number and not 0 <= model["version"] - previous_number - 1 <= omitted_count:
-                return False
-            previous_number, omitted_count = model["version"], 0
-    return True
+    rounds = recorded_rounds | {record["round"]: record for record in list_final_rounds(job)}
+    withheld_rounds = sorted(number for number in rounds if is_model_withheld(rounds[number]))
+    versions = list_committed_versions({"round_history": [*rounds.values(), *records[-1:]]})
+    offsets = {
+        version["version"] - version["round"] + bisect.bisect(withheld_rounds, version["round"])
+        for version in versions
+    }
+    return len(offsets) <= 1

@@ -2,12 +2,15 @@
 
 import bisect
 import itertools
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from tests.faults.client import ACTIVE_STATES
 from tests.faults.history import Event, History
 
 Record = dict[str, Any]
+Rounds = dict[int, Record]
 COMPLETE_ROUND_COUNT = 500
 
 
@@ -42,6 +45,24 @@ def is_round_omitted(job: Record, number: int) -> bool:
     return number <= job["rounds"] - COMPLETE_ROUND_COUNT and all(
         record["round"] != number for record in job["round_history"]
     )
+
+
+def list_final_rounds(job: Record) -> list[Record]:
+    """The next commit of an active job can still evaluate and publish its last round's model."""
+    records = job.get("round_history", [])
+    return records[:-1] if job["state"] in ACTIVE_STATES else records
+
+
+def merge_rounds(history: History) -> dict[str, Rounds]:
+    """Return the final rounds of all responses, by job id and round number."""
+    rounds: dict[str, Rounds] = defaultdict(dict)
+    for _, job in list_job_observations(history):
+        rounds[job["id"]].update((record["round"], record) for record in list_final_rounds(job))
+    return rounds
+
+
+def is_model_withheld(record: Record | None) -> bool:
+    return bool(record and record["version"] and not record["version"]["version"])
 
 
 def list_committed_versions(job: Record) -> list[Record]:
