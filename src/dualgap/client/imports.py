@@ -20,7 +20,7 @@ from dualgap.client.import_changes import (
     plan_changes,
 )
 from dualgap.client.import_rebase import ImportPlan, PlanRebaser
-from dualgap.client.overlapping_files import is_known_job, refuse_overlapping_files
+from dualgap.client.overlapping_files import refuse_overlapping_files
 from dualgap.client.partition_repair import (
     find_damaged_partitions,
     find_source_indices,
@@ -36,7 +36,13 @@ from dualgap.data.specification import (
     merge_specifications,
     require_same_targets,
 )
-from dualgap.errors import ExpiredStampError, InvalidInputError, NotFoundError, UnavailableError
+from dualgap.errors import (
+    ExpiredStampError,
+    InvalidInputError,
+    LostRecordError,
+    NotFoundError,
+    UnavailableError,
+)
 from dualgap.ingest.stored_rows import RowComparator
 from dualgap.protocol.api import (
     IMPORT_LEASE_SECONDS,
@@ -45,6 +51,7 @@ from dualgap.protocol.api import (
     CloseImport,
     DeleteDataset,
     GetDataset,
+    GetJob,
     ImportLease,
     ListDatasets,
     OpenImport,
@@ -65,6 +72,7 @@ from dualgap.transport.calls import Reply
 # Renewals also refresh the server set, so they are far more frequent than the lease requires.
 RENEWAL_SECONDS = IMPORT_LEASE_SECONDS / 30
 MAX_LEASE_COUNT = 3
+MAX_TEMPORARY_IMPORT_COUNT = 8
 HINT_TIMEOUT = 1.0
 # A new import waits for those into its dataset that have had a conflict, at most until the timeout.
 ADMISSION_POLL_SECONDS, ADMISSION_TIMEOUT = 0.25, 120.0
@@ -290,16 +298,21 @@ async def submit_with_sources(
     identities = " ".join(compute_identities(descriptions, negative_sampling_rate))
     prefix = f"{TEMPORARY_DATASET_PREFIX}.{compute_digest(options.model.encode())[:16]}."
     dataset = prefix + compute_digest(identities.encode())[:16]
+    known_job = await find_job(connection, options.job_id)
+    limits = [max_invalid_rows, *(source.feature_count for source in descriptions)]
+    if known_job and known_job.options.datasets[-1].startswith(dataset):
+        dataset = known_job.options.datasets[-1]  # Releases up to 0.2.0 added no suffix.
+    elif any(limits):  # Identities omit them, but they decide which rows and columns are stored.
+        dataset += f".{compute_digest(repr(limits).encode())[:8]}"
     validate_additions = partial(refuse_overlapping_files, connection, options.datasets)
-    options = replace(options, datasets=(*options.datasets, dataset))
+    request = SubmitJob(replace(options, datasets=(*options.datasets, dataset)), attach)
 
-    try:
-        leftover = await find_dataset(connection, dataset) if len(options.datasets) > 1 else None
-        if leftover and not await is_known_job(connection, options.job_id):
-            await validate_additions(leftover.partitions)
-        try:  # Before any file is parsed, this attaches to a known job or refuses invalid options.
-            job = await connection.send_write(SubmitJob(options, attach))
-        except NotFoundError:
+    async def import_and_submit() -> Job:
+        """A concurrent submission can delete the dataset between the import and the request."""
+        for _ in range(MAX_TEMPORARY_IMPORT_COUNT):
+            # Before any file is parsed, this attaches to a known job or refuses invalid options.
+            with suppress(NotFoundError):
+                return await connection.send_write(request)
             await import_sources(
                 connection,
                 dataset,
@@ -309,7 +322,15 @@ async def submit_with_sources(
                 max_invalid_rows=max_invalid_rows,
                 validate_additions=validate_additions,
             )
-            job = await connection.send_write(SubmitJob(options, attach))
+        return await connection.send_write(request)
+
+    try:
+        # A known job has the partitions of its submission, so a leftover does not affect it.
+        if not known_job and (leftover := await find_dataset(connection, dataset)):
+            if sum(part.invalid_row_count for part in leftover.partitions) > max_invalid_rows:
+                await delete_if_present(connection, DeleteDataset(dataset))
+            await validate_additions(leftover.partitions)
+        job = await import_and_submit()
     except InvalidInputError:
         await delete_if_present(connection, DeleteDataset(dataset))
         raise
@@ -322,6 +343,12 @@ async def submit_with_sources(
 async def delete_if_present(connection: Connection, request: DeleteDataset) -> None:
     with suppress(NotFoundError):
         await connection.send_write(request)
+
+
+async def find_job(connection: Connection, job_id: str) -> Job | None:
+    with suppress(NotFoundError, LostRecordError):  # A lost job archive prevents no submission.
+        return (await connection.send_read(GetJob(job_id))).job
+    return None
 
 
 async def find_dataset(connection: Connection, name: str) -> Dataset | None:

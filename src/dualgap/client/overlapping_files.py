@@ -1,12 +1,11 @@
 """Keeps a job from counting the rows twice that a log shares with a partition of its datasets."""
 
 from collections.abc import Iterable, Sequence
-from contextlib import suppress
 
 from dualgap.client.connection import Connection
-from dualgap.errors import InvalidInputError, NotFoundError
+from dualgap.errors import InvalidInputError
 from dualgap.ingest.overlaps import OverlapFinder
-from dualgap.protocol.api import GetDataset, GetJob
+from dualgap.protocol.api import GetDataset
 from dualgap.protocol.records import Partition
 
 
@@ -21,11 +20,3 @@ async def refuse_overlapping_files(
             raise InvalidInputError(
                 f"{overlap}; import the file into that dataset, and train on the dataset alone"
             )
-
-
-async def is_known_job(connection: Connection, job_id: str) -> bool:
-    """Such a job has the partitions of its submission, so later overlaps do not affect it."""
-    with suppress(NotFoundError):
-        await connection.send_read(GetJob(job_id))
-        return True
-    return False

@@ -1,0 +1,46 @@
+"""Submissions of the same files share a temporary dataset only if they read the same rows."""
+
+from unittest import mock
+
+import pytest
+
+from dualgap import ReadOptions, create_job_options
+from dualgap.client import imports
+from dualgap.protocol.api import DeleteDataset
+
+
+@pytest.fixture
+def train_file(shared_client, unique_name, tmp_path):
+    def train_file(read_options, job_id=None):
+        options = create_job_options(unique_name, (), job_id, l2=1.0)
+        shared_client.submit_job(options, path, read_options)
+        shared_client.wait_for_job(options.job_id)
+        model = shared_client.download_model(unique_name)
+        return model.metadata.row_count, len(model.weights)
+
+    path = tmp_path / "rows.libsvm"
+    path.write_text("0 0:1\n1 1:1\n1 9:1\n")
+    return train_file
+
+
+@pytest.mark.parametrize(("feature_count", "row_count"), [(5, 2), (20, 3)])
+def test_leftover_dataset_with_other_read_options_is_not_used(
+    train_file, unique_name, feature_count, row_count
+):
+    read_options = ReadOptions(feature_count=feature_count, max_invalid_rows=3 - row_count)
+    with mock.patch.object(imports, "delete_if_present"):  # As if the client was killed.
+        for _ in range(2):
+            assert train_file(read_options, unique_name) == (row_count, feature_count)
+    assert train_file(ReadOptions()) == (3, 10)
+
+
+def test_dataset_is_imported_again_after_another_submission_deleted_it(train_file, monkeypatch):
+    import_sources = imports.import_sources
+
+    async def import_and_delete(connection, dataset, *arguments, **options):
+        monkeypatch.setattr(imports, "import_sources", import_sources)
+        await import_sources(connection, dataset, *arguments, **options)
+        await connection.send_write(DeleteDataset(dataset))
+
+    monkeypatch.setattr(imports, "import_sources", import_and_delete)
+    assert train_file(ReadOptions()) == (3, 10)
