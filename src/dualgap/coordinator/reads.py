@@ -33,8 +33,8 @@ from dualgap.protocol.records import (
     Version,
 )
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.digests import Digest
+from dualgap.storage.durability import has_lost_blob
 from dualgap.storage.placement import ServerSet
 from dualgap.storage.records import decode_record
 from dualgap.storage.weights import WeightIndex
@@ -109,18 +109,11 @@ class StateReader:
 
     async def _has_weights(self, server_set: ServerSet, digest: Digest) -> bool:
         """Raise UnavailableError if a server does not answer."""
-
-        async def has_blobs(digests: list[Digest]) -> bool:
-            replies = await gather_results(
-                self._blobs.network.call(server.address, FindBlobs(digests), READ_TIMEOUT)
-                for server in server_set.servers
-            )
-            return not set(digests).difference(*replies)
-
-        if not await has_blobs([digest]):
+        network = self._blobs.network
+        if await has_lost_blob(network, server_set, [digest], READ_TIMEOUT):
             return False
         index = await self._blobs.get_record(digest, WeightIndex, READ_TIMEOUT)
-        return await has_blobs(list(index.parts))
+        return not await has_lost_blob(network, server_set, index.parts, READ_TIMEOUT)
 
     async def read_root_at(self, pointer: RootPointer) -> Root:
         if pointer.digest is None:

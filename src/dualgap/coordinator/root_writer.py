@@ -12,6 +12,7 @@ from dualgap.consensus.root_copies import save_root_copy
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.awaited_servers import AwaitedServerCheck
+from dualgap.coordinator.reads import READ_TIMEOUT
 from dualgap.coordinator.references import ReferenceGraph
 from dualgap.errors import ConflictError, LostRecordError, UnavailableError
 from dualgap.node.committed_state import RECORD_TIMEOUT
@@ -21,7 +22,7 @@ from dualgap.protocol.transitions import validate_stamp
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ProtectedStamps, PutBlob
 from dualgap.storage.digests import Digest
-from dualgap.storage.durability import DurabilityCheck
+from dualgap.storage.durability import DurabilityCheck, has_lost_blob
 from dualgap.storage.placement import ServerSet
 from dualgap.storage.records import EncodedRecord
 
@@ -218,4 +219,6 @@ class RootWriter:
             cause = f"no live server has blob {lost[0]} of the weights to publish"
             if absent_ids := check.list_silent_ids(server_set.servers):
                 raise UnavailableError(f"{cause}: start {', '.join(absent_ids)}")
+            if not await has_lost_blob(self._blobs.network, server_set, lost, READ_TIMEOUT):
+                raise UnavailableError(f"a read error hides blob {lost[0]} of the weights; retry")
             raise LostRecordError(f"{cause}: train or load that model again")

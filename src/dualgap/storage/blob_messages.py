@@ -75,10 +75,12 @@ class FindBlobs(Request[list[Digest]], frozen=True):
     """Return those of digests that the server stores.
 
     With protected_stamps, return only those that are readable and have one of these stamps.
+    With includes_recoverable, repeat failed reads, and add the blobs that a read error may hide.
     """
 
     digests: list[Digest]
     protected_stamps: ProtectedStamps | None = None
+    includes_recoverable: bool = False
 
 
 class CheckDisk(Request[None], frozen=True):

@@ -234,6 +234,9 @@ class BlobService:
         return await self._read_extents(ReadExtents(extents))
 
     async def _find_blobs(self, request: FindBlobs) -> list[Digest]:
+        if request.includes_recoverable:
+            await self._store.recover_blobs(request.digests)
+            return list(filter(self._store.may_have_blob, request.digests))
         entries, stamps = self._store.entries, request.protected_stamps
 
         def is_stored(digest: Digest) -> bool:

@@ -21,6 +21,17 @@ COPY_BATCH_SIZE = 16
 Holders = dict[Digest, dict[str, ServerInfo]]
 
 
+async def has_lost_blob(
+    network: Network, server_set: ServerSet, digests: Sequence[Digest], timeout: float
+) -> bool:
+    """Return whether no server can recover one of digests. Raise if a server does not answer."""
+    request = FindBlobs(list(digests), includes_recoverable=True)
+    replies = await gather_results(
+        network.call(server.address, request, timeout) for server in server_set.servers
+    )
+    return bool(set(digests).difference(*replies))
+
+
 class DurabilityCheck:
     """A blob is *durable* if majority_count remaining servers have it with a protected stamp.
 

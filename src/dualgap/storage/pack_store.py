@@ -118,6 +118,12 @@ class PackStore:
         error_time = self._read_error_times.get(digest, -math.inf)
         return get_loop_time() - error_time < TRANSIENT_ERROR_SECONDS
 
+    def may_have_blob(self, digest: Digest) -> bool:
+        """Return whether the blob is indexed, or may be once the disk's reads succeed again."""
+        if digest in self.entries or digest in self._read_error_times:
+            return True
+        return any(pack.scanned_entries is not None for pack in self._packs.values())
+
     async def write_blobs(self, blobs: Sequence[StampedBlob]) -> None:
         """Store blobs. A duplicate is written again, which also replaces a corrupt copy."""
         if sum(len(blob.content) for blob in blobs) >= LARGE_WRITE_SIZE:
