@@ -29,7 +29,6 @@ FILES = {
 }
 HTTP_DATE = "Mon, 01 Jan 2024 00:00:00 GMT"
 HEADERS = {
-    "ETag": '"1"',
     "Last-Modified": HTTP_DATE,
     "x-ms-creation-time": HTTP_DATE,
     "x-ms-blob-type": "BlockBlob",
@@ -44,18 +43,20 @@ HEADERS = {
 class ObjectHandler(BaseHTTPRequestHandler):
     """The Azure account has a hierarchical namespace. S3 listings can only fail."""
 
+    protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
+
     def send_body(self, status, body, headers=None):
         self.send_response_only(status)
-        for name, value in (HEADERS | {"Content-Length": len(body)} | (headers or {})).items():
+        defaults = HEADERS | {"Content-Length": len(body), "ETag": f'"{self.server.generation}"'}
+        for name, value in (defaults | (headers or {})).items():
             self.send_header(name, value)
-        self.send_header("Connection", "close")
         self.end_headers()
         if self.command == "GET":
             self.wfile.write(body)
 
     def describe_object(self, name):
         size = len(self.server.objects[name])
-        return {"name": name, "bucket": "logs", "size": size, "generation": 1}
+        return {"name": name, "bucket": "logs", "size": size, "generation": self.server.generation}
 
     def send_listing(self, query):
         if self.server.listing_status != 200:
@@ -64,8 +65,14 @@ class ObjectHandler(BaseHTTPRequestHandler):
             entry = {"name": query["directory"][0], "lastModified": HTTP_DATE, "contentLength": "1"}
             listing = {"paths": [dict.fromkeys(["owner", "group", "permissions"], "") | entry]}
         else:
-            names = [name for name in self.server.objects if name.startswith(query["prefix"][0])]
-            listing = {"items": list(map(self.describe_object, names))}
+            prefix, items, prefixes = query["prefix"][0], [], set()
+            for name in sorted(name for name in self.server.objects if name.startswith(prefix)):
+                child, separator, remainder = name.removeprefix(prefix).partition("/")
+                if separator and "delimiter" in query:
+                    prefixes.add(f"{prefix}{child}/")
+                if not (remainder and "delimiter" in query):
+                    items.append(self.describe_object(name))
+            listing = {"items": items, "prefixes": sorted(prefixes)}
         return self.send_body(200, json.dumps(listing).encode())
 
     def send_content(self, content):
@@ -73,22 +80,26 @@ class ObjectHandler(BaseHTTPRequestHandler):
         first, last = byte_range.removeprefix("bytes=").split("-")
         start, stop = int(first), min(len(content), int(last or len(content)) + 1)
         body = content[start:stop]
+        if self.headers["Range"] and not body:
+            return self.send_body(416, b"")
         headers = {"Content-Range": f"bytes {start}-{stop - 1}/{len(content)}"}
         self.server.download_count += 1
         if self.server.download_count < self.server.first_failed_download:
             return self.send_body(206, body, headers if body else None)
         if self.server.download_count == self.server.truncated_download:
+            self.close_connection = True
             return self.send_body(206, body[:6], headers | {"Content-Length": len(body)})
         return self.send_body(self.server.failure_status, b"")
 
     def handle_request(self):
+        self.server.client_ports.add(self.client_address[1])
         url = urlsplit(self.path)
         query = parse_qs(url.query)
         name = unquote(url.path).partition("/logs/")[2].removeprefix("o/")
         if "prefix" in query or "directory" in query:
             self.send_listing(query)
         elif name not in self.server.objects:
-            self.send_body(404 if name else 200, b"")
+            self.send_body(200 if url.path.rstrip("/").endswith("/logs") else 404, b"")
         elif "/o/" in url.path and "alt" not in query:
             self.send_body(200, json.dumps(self.describe_object(name)).encode())
         elif self.command == "HEAD":
@@ -103,6 +114,7 @@ def start_server():
     server = ThreadingHTTPServer(("127.0.0.1", 0), ObjectHandler)
     server.address = f"127.0.0.1:{server.server_port}"
     server.objects, server.listing_status, server.download_count = FILES, 200, 0
+    server.generation, server.client_ports = 1, set()
     server.first_failed_download = server.truncated_download = float("inf")
     threading.Thread(target=server.serve_forever, daemon=True).start()
     return server

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import quote, unquote, urlsplit
 
 from dualgap.data.caching import cache_property
+from dualgap.data.remote_file import RemoteFile
 from dualgap.errors import InvalidInputError, UnavailableError
 
 Item = TypeVar("Item")
@@ -116,7 +117,7 @@ class RemotePath:
                 yield type(self)(self.origin, self.path / name, self.query, info)
 
     def open(self, mode: str, buffering: int = REMOTE_BUFFER_BYTE_COUNT) -> io.BufferedReader:
-        return io.BufferedReader(self.open_native(), buffering)
+        return io.BufferedReader(RemoteFile(self.open_native()), buffering)
 
     def open_native(self) -> Any:
         file_system, path = self._locate()
@@ -128,8 +129,15 @@ class RemotePath:
 
     @cache_property
     def _info(self) -> Any:
+        from pyarrow.fs import FileInfo, FileType
+
         file_system, path = self._locate()
-        return self.listed_info or file_system.get_file_info(path)
+        info = self.listed_info or file_system.get_file_info(path)
+        # GCS also reports NotFound if its listing of the prefix failed. This one raises the cause.
+        is_unconfirmed = info.type == FileType.NotFound and file_system.type_name == "gcs"
+        if is_unconfirmed and self._list_children(allow_not_found=True):
+            return FileInfo(path, FileType.Directory)
+        return info
 
     @cache_property
     def _is_directory_marker(self) -> bool:
@@ -137,13 +145,24 @@ class RemotePath:
         return bool(self._info.is_file) and not self._info.size and self.is_also_prefix()
 
     def _list_children(self, allow_not_found: bool = False) -> list[Any]:
-        from pyarrow.fs import FileSelector
+        from pyarrow.fs import FileInfo, FileSelector, FileType
 
         file_system, path = self._locate()
-        return list(file_system.get_file_info(FileSelector(path, allow_not_found)))
+        if file_system.type_name != "gcs":
+            return list(file_system.get_file_info(FileSelector(path, allow_not_found)))
+        # Without recursion, pyarrow omits the subdirectories that have no marker object.
+        prefix, children = f"{path.rstrip('/')}/", {}
+        for info in file_system.get_file_info(FileSelector(path, allow_not_found, recursive=True)):
+            name, separator, _ = info.path[len(prefix) :].partition("/")
+            child = FileInfo(prefix + name, FileType.Directory) if separator else info
+            children[child.path, child.is_file] = child
+        return list(children.values())
 
     def _locate(self) -> tuple[Any, str]:
-        file_system, root = _open_file_system(self.origin, self.query, tuple(os.environ.items()))
+        environment = tuple(os.environ.items())
+        file_system, root = _open_file_system(self.origin, self.query, environment, os.getpid())
+        if not root and file_system.type_name == "abfs":  # The path starts with the container.
+            return file_system, str(self.path).removeprefix("/")
         return file_system, root.rstrip("/") + str(self.path)
 
 
@@ -209,9 +228,12 @@ def sort_naturally(items: Iterable[Item], get_name: Callable[[Item], str]) -> li
 
 @functools.lru_cache
 def _open_file_system(
-    origin: str, query: str, environment: tuple[tuple[str, str], ...]
+    origin: str, query: str, environment: tuple[tuple[str, str], ...], process_id: int
 ) -> tuple[Any, str]:
-    """environment is a cache key, because a file system keeps its endpoint and credentials."""
+    """environment and process_id are cache keys.
+
+    A file system keeps its endpoint, its credentials, and connections that a fork would share.
+    """
     from pyarrow.fs import FileSystem
 
     try:

@@ -12,7 +12,7 @@ from dualgap.data.formats.invalid_rows import convert_chunk
 from dualgap.data.formats.source import Batch, ReadRequest, Source
 from dualgap.data.listing import list_partition_files as list_partition_files
 from dualgap.data.listing import translate_errors, walk_files
-from dualgap.data.locations import AnyLocation, parse_location
+from dualgap.data.locations import AnyLocation, Location, RemotePath, parse_location
 from dualgap.data.parallel import run_in_order
 from dualgap.data.rows import Rows
 from dualgap.data.specification import (
@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 # One thread reads the file, and it cannot supply more parser threads than this.
 MAX_THREAD_COUNT = 16
 MAX_LOGGED_ROW_COUNT = 10
+REVISION_KEYS = ("etag", "versionid", "generation")
 
 
 class SourceProperties(NamedTuple):
@@ -100,13 +101,25 @@ def open_source(
         group_column,
         has_trained_cells,
     )
+    # An import compares revisions itself, because it opens several sources for one object.
+    revision = "" if model_specification is None else read_revision(path)
     with translate_errors(path):
         source = load_source_factory(detect_format(request))(request)
+    source.revision = revision
     if model_specification is not None:
         require_same_specification(
             source.specification, model_specification, str(path), "the model"
         )
     return source
+
+
+def read_revision(path: Location) -> str:
+    """Identify an object's version. Its modification time has only whole seconds."""
+    if not isinstance(path, RemotePath):
+        return ""
+    with translate_errors(path), path.open_native() as file:
+        metadata = {key.lower(): value for key, value in file.metadata().items()}
+    return repr([metadata.get(key) for key in REVISION_KEYS])
 
 
 def read_source(source: Source, thread_count: int) -> Iterator[Rows]:
@@ -139,6 +152,8 @@ def read_batches(source: Source, thread_count: int) -> Iterator[Batch]:
                 yield from (batch for batch in result.batches if batch.rows.row_count)
     except InvalidRowError as error:
         raise InvalidInputError(f"{path}, {unit} {position + error.row_index}: {error}") from None
+    if source.revision and source.revision != read_revision(path):
+        raise InvalidInputError(f"{path} was modified while it was read; score it again")
     if duplicate_count:
         logger.warning("summed duplicate indices file=%s count=%d", path, duplicate_count)
     if source.invalid_row_count > MAX_LOGGED_ROW_COUNT:

@@ -13,7 +13,13 @@ from dualgap.data.formats.text import COMPRESSION_SIGNATURE, open_decompressed
 from dualgap.data.listing import translate_errors
 from dualgap.data.locations import Location, RemotePath, format_location, parse_location
 from dualgap.data.parallel import run_in_order
-from dualgap.data.readers import MAX_THREAD_COUNT, describe_source, open_source, read_source
+from dualgap.data.readers import (
+    MAX_THREAD_COUNT,
+    describe_source,
+    open_source,
+    read_revision,
+    read_source,
+)
 from dualgap.data.row_digest import RowHasher
 from dualgap.data.specification import (
     DEFAULT_VECTOR_COLUMN,
@@ -42,7 +48,6 @@ SIGNATURE_BYTE_COUNT = 8
 HEAD_BYTE_COUNT = 1024
 # Headers, blank lines and invalid rows before the cut-off line of a file of unknown size.
 MAX_SKIPPED_LINE_COUNT = 100
-REVISION_KEYS = ("etag", "versionid", "generation")
 
 
 def inspect_file(path: Location, name: str) -> SourceFile:
@@ -81,7 +86,7 @@ def describe_file(
             file.seek(offset)
             return file.read(min(HASH_CHUNK_BYTES, offsets.stop - offset))
 
-    revision = _read_revision(path)
+    revision = read_revision(path)
     properties = describe_source(path, options)
     specification, row_count, feature_count, parameters, alternatives = properties[:5]
     others = [other for other in alternatives if other != parameters]
@@ -174,7 +179,7 @@ def encode_file(
     portable_digest = _hash_untransformed_rows(source, thread_count)
     path = parse_location(format_location(path))
     revision = plan.source.revision  # A client of release 0.2.0 sends none.
-    if inspect_file(path, file.name) != file or revision not in (None, _read_revision(path)):
+    if inspect_file(path, file.name) != file or revision not in (None, read_revision(path)):
         raise InvalidInputError(f"{path} was modified during the import")
     yield ParseResult(
         source.invalid_row_count,
@@ -268,15 +273,6 @@ def _hash_untransformed_rows(source: Source, thread_count: int) -> str:
         if row_count and untransformed.invalid_row_count == source.invalid_row_count:
             return f"untransformed:{hasher.get_digest()}"
     return ""
-
-
-def _read_revision(path: Location) -> str:
-    """An object's modification time has whole seconds, so its fingerprint can miss a change."""
-    if not isinstance(path, RemotePath):
-        return ""
-    with translate_errors(path), path.open_native() as file:
-        metadata = {key.lower(): value for key, value in file.metadata().items()}
-    return repr([metadata.get(key) for key in REVISION_KEYS])
 
 
 def _inspect_text(path: Location, byte_count: int) -> tuple[bool, bool]:

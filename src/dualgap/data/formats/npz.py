@@ -123,11 +123,15 @@ class NpzSource(IndexedSource):
 
     @contextlib.contextmanager
     def _open_archive(self) -> Iterator[tuple[zipfile.ZipFile, IO[bytes]]]:
-        with (
-            self.request.path.open("rb", READ_BUFFER_BYTE_COUNT) as file,
-            zipfile.ZipFile(file) as archive,
-        ):
-            yield archive, file
+        with self.request.path.open("rb", READ_BUFFER_BYTE_COUNT) as file:
+            try:
+                archive = zipfile.ZipFile(file)
+            except zipfile.BadZipFile as error:
+                if isinstance(error.__context__, OSError):  # zipfile replaces a read error.
+                    raise error.__context__ from None
+                raise
+            with archive:
+                yield archive, file
 
     def _create_chunk(
         self,

@@ -1,0 +1,50 @@
+"""A raw stream over a file of pyarrow.fs."""
+
+import errno
+import io
+import os
+from typing import Any
+
+
+class RemoteFile(io.RawIOBase):
+    """Defers each seek until a read needs it.
+
+    On GCS, a seek starts a download, which the service refuses at the end of the object.
+    """
+
+    def __init__(self, native_file: Any) -> None:
+        self._native_file = native_file
+        self._position = self._native_position = 0
+        self._byte_count: int = native_file.size()
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        starts = {os.SEEK_SET: 0, os.SEEK_CUR: self._position, os.SEEK_END: self._byte_count}
+        if (position := starts[whence] + offset) < 0:
+            raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
+        self._position = position
+        return position
+
+    def readinto(self, buffer: Any) -> int:
+        # A sequential read may exceed _byte_count, because GCS decodes Content-Encoding: gzip.
+        if self._position != self._native_position:
+            if self._position >= self._byte_count:
+                return 0
+            self._native_file.seek(self._position)
+            self._native_position = self._position
+        byte_count: int = self._native_file.readinto(buffer)
+        self._position = self._native_position = self._position + byte_count
+        return byte_count
+
+    def readall(self) -> bytes:
+        """The inherited method alone would send a request for every few kilobytes."""
+        return (self.read(max(0, self._byte_count - self._position)) or b"") + super().readall()
+
+    def close(self) -> None:
+        super().close()
+        self._native_file.close()

@@ -1,0 +1,131 @@
+"""Reads through URIs of the mock GCS, Azure and S3 endpoints on loopback."""
+
+import io
+import multiprocessing
+
+import numpy as np
+import pytest
+
+from dualgap import load_model, predict_files
+from dualgap.data.listing import list_partition_files
+from dualgap.data.locations import parse_location
+from dualgap.data.specification import ReadOptions
+from dualgap.errors import InvalidInputError, UnavailableError
+from dualgap.ingest.source_files import describe_file
+from dualgap.protocol.worker_operations import ListWorkerFiles
+from dualgap.worker.file_listing import create_listing
+from tests.cli.test_remote_input import Bucket
+from tests.data.test_named_objects import CONTENT, FILES, count_rows
+from tests.data.test_named_objects import server_manager as server_manager
+from tests.known_issues import KnownIssueError, mark_known_issue
+
+URIS = {
+    "s3": "s3://logs/{name}?scheme=http&endpoint_override={address}&region=us-east-1",
+    "gs": "gs://anonymous@logs/{name}?scheme=http&endpoint_override={address}&retry_limit_seconds=2",
+    "abfs": "abfs://account@{address}/logs/{name}?enable_tls=false&credential_kind=anonymous",
+}
+
+
+@pytest.fixture
+def server(server_manager, monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "dummy")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+    return server_manager.start_server()
+
+
+def format_uri(server, scheme, name):
+    return URIS[scheme].format(name=name, address=server.address)
+
+
+def create_archive(row_count):
+    stream, labels = io.BytesIO(), np.arange(row_count) % 2
+    arrays = {"data": np.ones(row_count), "indices": labels, "indptr": np.arange(row_count + 1)}
+    np.savez(stream, **arrays, shape=[row_count, 2], labels=labels)
+    return stream.getvalue()
+
+
+@pytest.mark.parametrize("scheme", ["gs", "abfs"])
+@pytest.mark.parametrize("name", [*FILES, "part.npz"])
+def test_object_is_read_like_a_local_file(server, tmp_path, scheme, name):
+    server.objects = FILES | {"part.npz": create_archive(2)}
+    (tmp_path / name).write_bytes(server.objects[name])
+    uri = format_uri(server, scheme, name)
+    expected = describe_file(tmp_path / name, name, ReadOptions()).content_digest
+    assert describe_file(parse_location(uri), name, ReadOptions()).content_digest == expected
+    assert count_rows(uri) == [2]
+
+
+@pytest.mark.parametrize("markers", [[], ["day/", "day/a/", "day/b/c/"], ["day", "day/a", "day/b"]])
+def test_gcs_prefix_is_read_recursively(server, markers):
+    names = ["day/a/1", "day/a/2", "day/b/c/3", "day/d", "day/d/5", "day/_temporary/6", "days/7"]
+    objects = {name: CONTENT * count for count, name in enumerate(names, 1)}
+    server.objects = objects | dict.fromkeys(markers, b"")
+    assert count_rows(format_uri(server, "gs", "day")) == [2, 4, 6, 8, 10]
+
+
+@pytest.mark.parametrize(
+    ("name", "message"), [("day/_delta_log/0.json", "Delta Lake"), ("day//part", "have an empty")]
+)
+def test_unreadable_gcs_layout_is_refused(server, name, message):
+    server.objects = {"day/part": CONTENT, name: CONTENT}
+    with pytest.raises(InvalidInputError, match=message):
+        list_partition_files([format_uri(server, "gs", "day")])
+
+
+@pytest.mark.parametrize(("status", "error"), [(503, UnavailableError), (403, InvalidInputError)])
+def test_failed_gcs_listing_is_not_a_missing_prefix(server, status, error):
+    server.objects, server.listing_status = {"day/part": CONTENT}, status
+    with pytest.raises(error, match="google::cloud::Status"):
+        list_partition_files([format_uri(server, "gs", "day")])
+    directory = parse_location(format_uri(server, "gs", ""))
+    with pytest.raises(error, match="google::cloud::Status"):
+        create_listing(directory, ListWorkerFiles(operation_id="listing", paths=("day",)), "")
+    server.listing_status = 200
+    listing = create_listing(
+        directory, ListWorkerFiles(operation_id="listing", paths=("day", "absent")), ""
+    )
+    assert ([file.name for file in listing.files], listing.missing_paths) == (
+        ["day/part"],
+        ("absent",),
+    )
+
+
+@pytest.mark.parametrize("scheme", URIS)
+def test_scoring_refuses_an_object_that_is_replaced_meanwhile(server, tmp_path, scheme):
+    (tmp_path / "part").write_bytes(CONTENT)
+    Bucket(server.address, tmp_path).run_command("train part --output model.npz")
+    model, uri = load_model(tmp_path / "model.npz"), format_uri(server, scheme, "part")
+    server.listing_status = 403
+    assert sum(map(len, predict_files(uri, model))) == 2
+    predictions = predict_files(uri, model)
+    next(predictions)
+    server.generation = 2
+    with pytest.raises(InvalidInputError, match="was modified while it was read"):
+        list(predictions)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+@pytest.mark.parametrize(
+    "scheme",
+    ["s3", "gs", pytest.param("abfs", marks=mark_known_issue("fork-shares-store-connection"))],
+)
+def test_forked_child_opens_its_own_connection(server, scheme):
+    uri = format_uri(server, scheme, "part")
+    parse_location(uri).stat()
+    parent_ports, server.client_ports = server.client_ports, set()
+    child = multiprocessing.get_context("fork").Process(target=parse_location(uri).stat)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert server.client_ports
+    if shared_ports := server.client_ports & parent_ports:
+        raise KnownIssueError(f"the child used its parent's connections from ports {shared_ports}")
+
+
+def test_outage_while_opening_an_archive_is_not_invalid_input(server):
+    server.objects, server.listing_status = {"part.npz": create_archive(2)}, 403
+    # The first download detects the format, and the second reads the end of the archive.
+    server.first_failed_download, server.failure_status = 2, 503
+    with pytest.raises(UnavailableError):
+        count_rows(format_uri(server, "s3", "part.npz"))
