@@ -6,6 +6,7 @@ import pytest
 
 from dualgap import ReadOptions, create_job_options
 from dualgap.client import imports
+from dualgap.errors import InvalidInputError
 from dualgap.protocol.api import DeleteDataset
 
 
@@ -44,3 +45,12 @@ def test_dataset_is_imported_again_after_another_submission_deleted_it(train_fil
 
     monkeypatch.setattr(imports, "import_sources", import_and_delete)
     assert train_file(ReadOptions()) == (3, 10)
+
+
+def test_file_with_more_rows_than_its_stored_partition_is_refused(
+    shared_client, unique_name, tmp_path
+):
+    (path := tmp_path / "rows.libsvm").write_text("0 0:1\n1 1:1\n1 9:1\n")
+    shared_client.import_files(unique_name, path, ReadOptions(feature_count=5, max_invalid_rows=1))
+    with pytest.raises(InvalidInputError, match="has only 2 of its 3 rows"):
+        shared_client.submit_job(create_job_options(unique_name, unique_name), path)

@@ -333,6 +333,7 @@ class Operations:
 
     async def _refuse_overlaps(self, root: Root, options: JobOptions) -> None:
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
+        _refuse_partial_duplicates(datasets)
         for name, other in combinations(datasets, 2):
             files = datasets[other].partitions
             if overlap := await self._overlaps.describe_overlap(name, datasets[name], files):
@@ -409,3 +410,17 @@ class Operations:
 
     async def _put_record(self, record: msgspec.Struct, stamp: int) -> Digest:
         return await self._term.blobs.put_record(record, stamp, RECORD_TIMEOUT)
+
+
+def _refuse_partial_duplicates(datasets: dict[str, Dataset]) -> None:
+    """A job uses the first partition with each identity, which --features may have shortened."""
+    first_partitions: dict[str, tuple[str, int]] = {}
+    for name, dataset in datasets.items():
+        for part in dataset.partitions:
+            row_count = part.summary.row_count
+            first_name, first_count = first_partitions.setdefault(part.identity, (name, row_count))
+            if first_count < row_count:
+                raise InvalidInputError(
+                    f"{part.name}: dataset {first_name!r} has only {first_count} of its "
+                    f"{row_count} rows, because of a smaller --features; delete that partition"
+                )
