@@ -43,6 +43,7 @@ logger = logging.getLogger(__name__)
 
 CATCH_UP_RETRY_INTERVAL = 0.1
 CATCH_UP_WAIT_TIMEOUT = 1.0
+GENERATION_WRITE_TIMEOUT = PEEK_TIMEOUT / 2
 
 
 class WitnessService:
@@ -334,8 +335,10 @@ class WitnessService:
         await self._loaded.wait()
         if request.generations:
             self._merge_generations(request.generations)
-            with contextlib.suppress(UnavailableError):  # Then it stores no later vote either.
-                await self._writes.submit_item(RaiseMark(INITIAL_RECORD))
+            # A disk that fails or stalls stores no later vote without the generations either.
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(GENERATION_WRITE_TIMEOUT):
+                    await self._writes.submit_item(RaiseMark(INITIAL_RECORD))
         self._peek_count += 1
         return self._create_reply()
 

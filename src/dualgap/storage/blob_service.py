@@ -93,7 +93,8 @@ class BlobService:
 
     @property
     def is_writable(self) -> bool:
-        return self._store.write_error is None and self._has_free_space
+        store = self._store
+        return store.write_error is None and not store.has_stalled_write and self._has_free_space
 
     @property
     def _has_free_space(self) -> bool:

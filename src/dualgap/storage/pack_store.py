@@ -36,6 +36,7 @@ logger = logging.getLogger(__name__)
 LARGE_WRITE_SIZE = 1 << 20
 SHARED_PACK_SIZE = 4 << 20
 PROBE_SIZE = 4096
+WRITE_STALL_SECONDS = 30.0
 PACK_NAME_PATTERN = re.compile(r"(\d+)\.pack")
 # These errors say nothing about the stored data.
 RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
@@ -88,10 +89,16 @@ class PackStore:
         self._fallbacks: dict[Digest, list[PackEntry]] = {}
         self._read_error_times: dict[Digest, float] = {}
         self._failed_write_size = 0
+        self._write_start_times: dict[str, float] = {}
         self._next_pack_index = 0
         self._shared_name = ""
         self._appends = Batcher(self._append_batch)
         self._compaction_lock = asyncio.Lock()
+
+    @property
+    def has_stalled_write(self) -> bool:
+        start_time = min(self._write_start_times.values(), default=math.inf)
+        return get_loop_time() - start_time > WRITE_STALL_SECONDS
 
     def load_index(self) -> None:
         """Read the headers of all pack files. Blocks."""
@@ -219,7 +226,7 @@ class PackStore:
         size = PROBE_SIZE if previous_error is None else self._failed_write_size
         self.last_write_time = get_loop_time()
         try:
-            await run_disk_operation(self._write_parts, name, 0, [bytes(size)])
+            await self._run_write(name, 0, [bytes(size)])
         except OSError as error:
             if self.write_error is None:
                 logger.warning("disk_probe_failed file=%s error=%s", name, error)
@@ -278,7 +285,7 @@ class PackStore:
             end_offset += HEADER_SIZE + len(content)
         pack.is_being_written, self.last_write_time = True, get_loop_time()
         try:
-            await run_disk_operation(self._write_parts, name, pack.size, parts)
+            await self._run_write(name, pack.size, parts)
         except OSError as error:
             logger.warning("pack_write_failed file=%s error=%s", name, error)
             pack.is_sealed = True
@@ -294,6 +301,13 @@ class PackStore:
                 self._insert_entry(digest, entry)
         for entry in superseded:
             await self._delete_unused_pack(entry.file_name)
+
+    async def _run_write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
+        self._write_start_times[name] = get_loop_time()
+        try:
+            await run_disk_operation(self._write_parts, name, offset, parts)
+        finally:
+            self._write_start_times.pop(name, None)
 
     def _write_parts(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         try:

@@ -1,0 +1,61 @@
+"""A server whose disk operations do not return."""
+
+import asyncio
+
+import pytest
+
+from dualgap.concurrency import run_disk_operation
+from dualgap.consensus import witness
+from dualgap.protocol import api
+from dualgap.storage import pack_store
+from tests.node.test_restored_history import Operator
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+@pytest.fixture
+def stalled_loops(monkeypatch):
+    loops = []
+
+    async def run_after_stall(*arguments):
+        while asyncio.get_running_loop() in loops:
+            await asyncio.sleep(0.5)
+        return await run_disk_operation(*arguments)
+
+    for module in witness, pack_store:
+        monkeypatch.setattr(module, "run_disk_operation", run_after_stall)
+    return loops
+
+
+def test_restarted_witness_catches_up_from_a_peer_with_a_stalled_disk(stalled_loops):
+    operator = Operator(3, 3)
+    stalled, restarted, _ = operator.servers
+
+    async def restart_witness():
+        await operator.start_machines(operator.machines)
+        stalled_loops.append(stalled.loop)
+        await operator.stop_machines([restarted])
+        await operator.start_machines([restarted])
+        await operator.send_request(api.DrainNode("worker-0"), 30.0)
+        assert await operator.is_worker_drained()
+
+    operator.run_steps(restart_witness)
+
+
+def test_server_is_unwritable_while_its_disk_is_stalled(stalled_loops):
+    operator = Operator(3, 3)
+
+    async def list_unwritable_ids():
+        status = await operator.send_request(api.GetStatus())
+        return [server.node_id for server in status.server_set.servers if not server.is_writable]
+
+    async def stall_disk():
+        await operator.start_machines(operator.machines)
+        stalled_loops.append(operator.servers[0].loop)
+        await asyncio.sleep(90.0)
+        assert await list_unwritable_ids() == ["server-0"]
+        stalled_loops.clear()
+        await asyncio.sleep(5.0)
+        assert await list_unwritable_ids() == []
+
+    operator.run_steps(stall_disk)
