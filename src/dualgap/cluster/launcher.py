@@ -60,7 +60,8 @@ def _report_ready() -> None:
 
 def _exit_with_failure(name: str, error: BaseException) -> NoReturn:
     try:
-        traceback.print_exc()
+        with contextlib.suppress(OSError):  # The disk of the log may be full.
+            traceback.print_exc()
         cause = str(error) if isinstance(error, DualgapError) else repr(error)
         print(f"{name} failed: {cause}", flush=True)
     finally:
@@ -181,7 +182,11 @@ def run_launcher(directory: Path, node_ids: set[str]) -> None:
         finally:
             for node, pid in zip(nodes, pids, strict=False):
                 node.process = identify_process(pid)
-            write_layout(directory, layout)
+            try:
+                write_layout(directory, layout)
+            except BaseException:  # No command could stop a node that the layout does not list.
+                kill_process_groups(node.process for node in nodes)
+                raise
     _report_ready()
     _supervise_nodes(directory, layout, nodes)
 

@@ -248,8 +248,13 @@ class LocalCluster:
         """Kill the nodes if they run, and start them with the same ids, ports and directories.
 
         Returns when they accept connections, which needs no quorum; see wait_until_ready.
+        If the process that started the cluster has exited, the nodes are detached.
         """
         node_ids = list(node_ids)
+        with lock_layout(self.directory):
+            layout = read_layout(self.directory)
+            layout.owner = layout.owner if is_process_running(layout.owner) else None
+            write_layout(self.directory, layout)  # On a full disk, fails before a node is killed.
         self.kill_nodes(node_ids)
         killed_processes = {node.process for node in self.nodes if node.node_id in node_ids}
         self._launch_nodes(node_ids)
