@@ -45,11 +45,20 @@ async def open_worker_files(
     """
     dataset_record = await find_dataset(connection, dataset)
     listed = await retry_unavailable(partial(_list_workers, connection), connection.retry_timeout)
-    assigned = assign_origins(dataset_record, [worker.node_id for worker in listed])
     history = (dataset_record and dataset_record.listing_history) or ListingHistory()
-    listings = await _list_files(
-        connection, listed, tuple(map(format_location, paths)), assigned, history
-    )
+    while True:
+        assigned = assign_origins(dataset_record, [worker.node_id for worker in listed])
+        try:
+            listings = await _list_files(
+                connection, listed, tuple(map(format_location, paths)), assigned, history
+            )
+            break
+        except UnavailableError:
+            # A drained worker that has stopped is listed until its heartbeat expires.
+            if any(worker.is_draining for worker in listed):
+                listed = await _list_workers(connection)
+            if len(listed) >= len(assigned):
+                raise
     volumes = WorkerVolumes(dataset_record, assigned, listings, history)
     locations = defaultdict(list)
     for worker in listed:

@@ -27,6 +27,7 @@ from dualgap.worker.volume_markers import (
 )
 
 INODE_ID_LENGTH = 12
+MAX_RELISTING_COUNT = 4  # New files may arrive during every listing.
 
 
 def locate_path(root: Any, name: str) -> Location:
@@ -48,8 +49,27 @@ def locate_path(root: Any, name: str) -> Location:
 
 
 def create_listing(directory: Location, request: ListWorkerFiles, incarnation: str) -> FileListing:
-    root: Any = directory.resolve()
+    """A file that is renamed after its directory was read appears to be removed.
+
+    A listing with a removal is therefore repeated until it finds no new name. The import fails if
+    a listed file changes after its inspection, so each is inspected once.
+    """
+    root = directory.resolve()
     inspector = _FileInspector(root)
+    listing = _list_files(root, inspector, request, incarnation)
+    for _ in range(MAX_RELISTING_COUNT):
+        if not listing.removed_files:
+            break
+        previous_files = set(listing.files)
+        listing = _list_files(root, inspector, request, incarnation)
+        if previous_files.issuperset(listing.files):
+            break
+    return listing
+
+
+def _list_files(
+    root: Any, inspector: "_FileInspector", request: ListWorkerFiles, incarnation: str
+) -> FileListing:
     found: list[Location] = []
     missing_paths, requested_directories = [], set[Location]()
 
