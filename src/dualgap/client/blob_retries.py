@@ -18,6 +18,8 @@ from dualgap.transport.tcp import TcpNetwork
 
 Result = TypeVar("Result")
 MAX_PROBE_INTERVAL_SECONDS = 2.0
+# Extends a read's timeout while replies arrive. On a slow link, it waits behind the other reads.
+SLOW_READ_TIMEOUT_FACTOR = 60
 
 
 class _ProbeResult(NamedTuple):
@@ -44,11 +46,26 @@ class RetryingBlobClient(BlobClient):
     async def send_put(
         self, request: PutBlob, timeout: float, server_set: ServerSet | None = None
     ) -> Digest:
-        return await self._retry_transfer(partial(super().send_put, request, timeout, server_set))
+        put = partial(super().send_put, request, timeout, server_set)
+        return await self._retry_transfer(put, timeout)
 
     async def get_ranges(self, ranges: Sequence[BlobRange], timeout: float) -> list[Buffer]:
+        """Times out after an interval of timeout seconds without a reply to any read."""
+        read_ranges = partial(super().get_ranges, ranges, SLOW_READ_TIMEOUT_FACTOR * timeout)
+
+        async def read_until_stalled() -> list[Buffer]:
+            with TaskSet() as tasks:
+                read, reply_count = tasks.start_task(read_ranges()), None
+                while reply_count != self._read_timer.sample_count:
+                    reply_count = self._read_timer.sample_count
+                    if (await asyncio.wait([read], timeout=timeout))[0]:
+                        return read.result()
+            raise UnavailableError(
+                f"cannot read blob {ranges[0].blob}: timeout={timeout:g} s expired"
+            )
+
         blobs = frozenset(item.blob for item in ranges)
-        return await self._retry_transfer(partial(super().get_ranges, ranges, timeout), blobs)
+        return await self._retry_transfer(read_until_stalled, timeout, blobs)
 
     async def await_with_servers(
         self,
@@ -91,6 +108,7 @@ class RetryingBlobClient(BlobClient):
     async def _retry_transfer(
         self,
         transfer: Callable[[], Awaitable[Result]],
+        timeout: float,
         required_blobs: frozenset[Digest] = frozenset(),
     ) -> Result:
         async def attempt_transfer() -> Result:
@@ -105,7 +123,7 @@ class RetryingBlobClient(BlobClient):
                 raise
 
         try:
-            attempts = retry_unavailable(attempt_transfer, self._retry_timeout)
+            attempts = retry_unavailable(attempt_transfer, self._retry_timeout, timeout)
             result = await self.await_with_servers(attempts, required_blobs)
         except UnavailableError as error:
             if is_retryable(error):

@@ -44,18 +44,22 @@ Segments = Generator[Segment, None, None]
 
 async def _retry_put(blobs: BlobClient, put: Callable[[float], Awaitable[Digest]]) -> Digest:
     """A timeout while other puts complete is no outage: it expired in a slow link's send queue."""
+
+    async def retry_with_timeout(timeout: float) -> Digest:
+        return await retry_unavailable(partial(put, timeout), PUT_RETRY_SECONDS, timeout)
+
     window = blobs.import_window
     start_time, release_count = get_loop_time(), window.release_count
     if not window.is_congested:
         try:
-            return await retry_unavailable(partial(put, PUT_TIMEOUT), PUT_RETRY_SECONDS)
+            return await retry_with_timeout(PUT_TIMEOUT)
         except UnavailableError:
             has_timed_out = round(get_loop_time() - start_time) >= PUT_TIMEOUT
             has_progress = window.is_congested or window.release_count > release_count
             if not (has_timed_out and has_progress):
                 raise
             window.is_congested = True
-    return await retry_unavailable(partial(put, CONGESTED_PUT_TIMEOUT), PUT_RETRY_SECONDS)
+    return await retry_with_timeout(CONGESTED_PUT_TIMEOUT)
 
 
 async def write_partition(

@@ -20,6 +20,7 @@ class HedgeTimer:
     """
 
     def __init__(self, min_delay: float) -> None:
+        self.sample_count = 0
         self._min_delay = min_delay
         self._mean_latency = min_delay / HEDGE_LATENCY_FACTOR
 
@@ -28,6 +29,7 @@ class HedgeTimer:
         return max(self._min_delay, HEDGE_LATENCY_FACTOR * self._mean_latency)
 
     def record_latency(self, latency: float) -> None:
+        self.sample_count += 1
         # Clipping limits the effect of one outlier, such as a pause of this process.
         latency = min(latency, 2 * self.delay)
         self._mean_latency += LATENCY_SMOOTHING * (latency - self._mean_latency)

@@ -1,0 +1,73 @@
+"""Transfers that outlast their timeouts on a slow link, in virtual time."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from dualgap.client.blob_retries import RetryingBlobClient
+from dualgap.concurrency import get_loop_time
+from dualgap.errors import UnavailableError
+from dualgap.ingest import importer
+from dualgap.storage.blob_client import BlobClient
+from dualgap.storage.blob_messages import MAX_REPLY_SIZE, FindBlobs
+from dualgap.storage.digests import compute_digest
+from dualgap.storage.placement import ServerInfo, ServerSet
+from dualgap.transport.tcp import TcpNetwork
+from tests.storage.fakes import use_virtual_time
+
+SERVER_SET = ServerSet((ServerInfo("server-0", "host:0", ""),), 1)
+
+
+def create_client(monkeypatch, read_extent=None):
+    async def answer_request(network, address, request, timeout):
+        if isinstance(request, FindBlobs):
+            return request.digests
+        return [await read_extent(*request.extents[0])]
+
+    monkeypatch.setattr(TcpNetwork, "call", answer_request)
+    client = RetryingBlobClient(TcpNetwork(None), 15, mock.AsyncMock(return_value=SERVER_SET))
+    client.server_set = SERVER_SET
+    return client
+
+
+@pytest.mark.parametrize("on_workers", [False, True])
+@use_virtual_time
+async def test_slow_put_is_repeated_after_each_restart(monkeypatch, on_workers):
+    failure_delays = [40, 0, 0, 40, 0]
+
+    async def send_put(*_):
+        if failure_delays:
+            await asyncio.sleep(failure_delays.pop(0))
+            raise UnavailableError("stored on 1 of 2 required servers")
+        return "digest"
+
+    def put_blob(timeout):
+        return blobs.put_blob(b"content", 0, timeout)
+
+    monkeypatch.setattr(BlobClient, "send_put", send_put)
+    blobs = BlobClient(None) if on_workers else create_client(monkeypatch)
+    assert await importer._retry_put(blobs, put_blob) == "digest"
+
+    failure_delays, start_time = [0] * 1000, get_loop_time()
+    with pytest.raises(UnavailableError, match="1 of 2"):
+        await importer._retry_put(blobs, put_blob)
+    expected_seconds = importer.PUT_RETRY_SECONDS if on_workers else 15
+    assert get_loop_time() - start_time == pytest.approx(expected_seconds, abs=1)
+
+
+@use_virtual_time
+async def test_read_times_out_only_without_replies(monkeypatch):
+    content, reply_seconds = memoryview(bytes(4 * MAX_REPLY_SIZE + 1)), 40
+
+    async def read_extent(blob, offset, length):
+        await asyncio.sleep(reply_seconds)
+        return content[offset : offset + MAX_REPLY_SIZE]
+
+    blobs = create_client(monkeypatch, read_extent)
+    assert len(await blobs.get_blob(compute_digest(content), 60)) == len(content)
+
+    reply_seconds, start_time = 10_000, get_loop_time()
+    with pytest.raises(UnavailableError, match="timeout=60 s expired"):
+        await blobs.get_blob(compute_digest(content), 60)
+    assert get_loop_time() - start_time == pytest.approx(60, abs=1)
