@@ -19,6 +19,10 @@ columns=(
 run_log=$(dirname "$backup_file")/bids-runs.txt
 echo "bids-$run_id" >>"$run_log"
 
+# Runs share their datasets and models, so each waits until the running one has ended.
+exec 9>>"$run_log"
+flock 9
+
 later_job=$("${run_state[@]}" later-job "bids-$run_id" bids "$run_log")
 if [[ -n $later_job ]]; then
   echo "run $run_id is superseded by the released job $later_job; a new RUN_ID trains again" >&2

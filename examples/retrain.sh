@@ -8,6 +8,10 @@
 # Every step is idempotent, so a scheduler may repeat a run that failed or was killed.
 set -euo pipefail
 
+# Runs share their datasets and models, so each waits until the running one has ended.
+exec 9<"$1" || exit 2
+flock 9
+
 files=("$1"/*.tsv)
 window_size=${2:-24}
 min_auc=${3:-0.6}

@@ -1,0 +1,48 @@
+"""Runs of an example script share datasets and models, so they must not overlap."""
+
+import os
+import subprocess
+from contextlib import ExitStack, suppress
+
+import psutil
+import pytest
+
+from tests.cli.test_examples import EXAMPLES
+from tests.helpers import wait_until
+
+
+def is_waiting_for_lock(process):
+    with suppress(psutil.NoSuchProcess):
+        children = psutil.Process(process.pid).children()
+        return any((item.name(), item.status()) == ("flock", "sleeping") for item in children)
+    return False
+
+
+@pytest.mark.parametrize("command", ["pipeline.sh {} window holdout backup.npz", "retrain.sh . 1"])
+def test_second_run_waits_for_the_first(tmp_path, command):
+    # A run's first import lasts until its standard input is closed, and then fails.
+    for name, body in {"dualgap": "echo $1 >>calls; cat; exit 4", "python3": ""}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{body}\n")
+        (tmp_path / name).chmod(0o755)
+    for name in ("calls", "1.tsv", "2.tsv"):
+        (tmp_path / name).touch()
+    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+
+    def start_run(run_id):
+        script, *arguments = command.format(run_id).split()
+        process = subprocess.Popen(
+            [EXAMPLES / script, *arguments], cwd=tmp_path, env=environment, stdin=subprocess.PIPE
+        )
+        stack.callback(process.stdin.close)
+        return process
+
+    def count_imports():
+        return (tmp_path / "calls").read_text().count("import")
+
+    with ExitStack() as stack:
+        first = start_run(1)
+        wait_until(lambda: count_imports() == 1)
+        second = start_run(2)
+        wait_until(lambda: count_imports() == 2 or is_waiting_for_lock(second))
+        concurrent_count = count_imports()
+    assert (first.wait(), second.wait(), concurrent_count, count_imports()) == (4, 4, 1, 2)
