@@ -38,6 +38,7 @@ from dualgap.data.specification import (
     TargetColumns,
 )
 from dualgap.errors import InvalidInputError, NotFoundError
+from dualgap.fork_locks import delay_forks
 from dualgap.protocol import api
 from dualgap.protocol.duplicates import strip_compression
 from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, Version
@@ -184,7 +185,8 @@ class Client:
                 listed_identities = {part.identity for part in record.partitions}
             with suppress(SpecificationChangedError, StaleListingError):
                 if on_workers:
-                    from dualgap.client.worker_sources import open_worker_files
+                    with delay_forks():
+                        from dualgap.client.worker_sources import open_worker_files
 
                     opening = open_worker_files(self._connection, dataset, paths, options)
                     return run_import(*self._run_coroutine(opening))
@@ -206,7 +208,8 @@ class Client:
         offsets: Any = None,
     ) -> ImportResult:
         """Add a NumPy or SciPy matrix as the partition called name, unless dataset contains it."""
-        from dualgap.data.matrices import create_rows
+        with delay_forks():
+            from dualgap.data.matrices import create_rows
 
         rows = create_rows(matrix, labels, sample_weight, offsets)
         return self.import_rows(dataset, {name: rows}, np.shape(matrix)[1])
@@ -215,7 +218,8 @@ class Client:
         self, dataset: str, partitions: Mapping[str, "Rows"], feature_count: int
     ) -> ImportResult:
         """Add partitions, keyed by name, that are already in the internal row format."""
-        from dualgap.client.memory_sources import open_rows
+        with delay_forks():
+            from dualgap.client.memory_sources import open_rows
 
         sources = open_rows(self._connection.blobs, partitions, feature_count)
         return self._run_coroutine(import_sources(self._connection, dataset, sources, 1.0, None))
@@ -339,8 +343,9 @@ class Client:
 
     def upload_model(self, model: str, path: AnyPath) -> Version:
         """Publish an exported model.npz as the next version of model, without rows or duals."""
-        from dualgap.client.uploads import upload_model
-        from dualgap.data.model_file import load_model
+        with delay_forks():
+            from dualgap.client.uploads import upload_model
+            from dualgap.data.model_file import load_model
 
         return self._run_coroutine(upload_model(self._connection, model, load_model(Path(path))))
 
@@ -356,13 +361,15 @@ class Client:
 
     def read_trained_partitions(self, version: Version) -> tuple[Partition, ...]:
         """Return the partitions of a retained version that a job of this cluster has trained."""
-        from dualgap.client.downloads import read_trained_partitions
+        with delay_forks():
+            from dualgap.client.downloads import read_trained_partitions
 
         return self._run_coroutine(read_trained_partitions(self._connection, version))
 
     def export_model(self, model: str, path: AnyPath, version: int | str = "certified") -> Version:
         """Atomically write model.npz, or the nonzero weights if path ends with .parquet."""
-        from dualgap.data.model_file import encode_model, save_model
+        with delay_forks():
+            from dualgap.data.model_file import encode_model, save_model
 
         exported, downloaded = self._download_version(model, version)
         save_model(Path(path), encode_model(downloaded))
@@ -372,7 +379,8 @@ class Client:
         self, model: str, version: int | str = "latest", *, on_workers: bool = False
     ) -> "AuditReport":
         """Recompute a version and its gap from stored rows and duals, here or on the workers."""
-        from dualgap.client.audits import audit_version
+        with delay_forks():
+            from dualgap.client.audits import audit_version
 
         return self._run_coroutine(audit_version(self._connection, model, str(version), on_workers))
 
@@ -384,7 +392,8 @@ class Client:
         calibration_bins: int | None = None,
     ) -> dict[str, Any]:
         """Return the version's number and its metrics on dataset, which workers compute."""
-        from dualgap.client.evaluation import evaluate_version
+        with delay_forks():
+            from dualgap.client.evaluation import evaluate_version
 
         return self._run_coroutine(
             evaluate_version(self._connection, model, str(version), dataset, calibration_bins)
@@ -400,7 +409,8 @@ class Client:
         return self._run_coroutine(self._connection.send_write(request))
 
     def _download_version(self, model: str, version: int | str) -> tuple[Version, "Model"]:
-        from dualgap.client.downloads import download_model
+        with delay_forks():
+            from dualgap.client.downloads import download_model
 
         return self._run_coroutine(download_model(self._connection, model, str(version)))
 
@@ -429,7 +439,8 @@ class Client:
                     options, dataset_specification=self.get_dataset(name).specification
                 )
         if model is not None:
-            from dualgap.node.stored_models import read_weight_index
+            with delay_forks():
+                from dualgap.node.stored_models import read_weight_index
 
             with suppress(NotFoundError):
                 version = self.get_version(model)

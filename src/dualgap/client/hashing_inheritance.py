@@ -14,6 +14,7 @@ from dualgap.data.specification import (
     ReadOptions,
 )
 from dualgap.errors import DualgapError
+from dualgap.fork_locks import delay_forks
 from dualgap.protocol.api import ListDatasets, ListVersions
 from dualgap.protocol.records import Version
 from dualgap.storage.placement import GetServerSet
@@ -63,7 +64,8 @@ def _find_highest_version(
 
 
 async def _read_model_specifications(connection: Connection) -> list[FeatureSpecification]:
-    from dualgap.node.stored_models import read_weight_index  # Imports Numba.
+    with delay_forks():
+        from dualgap.node.stored_models import read_weight_index  # Imports Numba.
 
     async def read_specification(version: Version) -> FeatureSpecification:
         with suppress(DualgapError):  # An unreadable model must not prevent an import.

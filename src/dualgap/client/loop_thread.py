@@ -29,8 +29,15 @@ class LoopThread:
         self._lock = threading.Lock()
         self._futures: set[Future[Any]] = set()
         self._is_closed = False
+        self._creator_native_id = threading.get_native_id()
         self._thread = threading.Thread(target=self._run_loop, name="dualgap-client", daemon=True)
         self._thread.start()
+        if self._thread.native_id == self._creator_native_id:
+            self._loop.close()
+            raise DualgapError(
+                "dualgap needs native threads, but gevent or eventlet has patched threading; "
+                "use `gunicorn -k gthread`, or a process without monkey patching"
+            )
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         """Thread-safe. A KeyboardInterrupt in the caller cancels the coroutine."""
@@ -68,6 +75,8 @@ class LoopThread:
         return not self._is_closed and self._process_id == os.getpid() and self._thread.is_alive()
 
     def _run_loop(self) -> None:
+        if threading.get_native_id() == self._creator_native_id:
+            return  # In a greenlet, uvloop would block all others.
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._stop_event.wait())
             runner.run(self._release_resources())

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from dualgap.client.import_changes import ImportResult
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError
+from dualgap.fork_locks import delay_forks
 from dualgap.protocol.import_planning import ColumnChoice, SourceDescription
 from dualgap.protocol.records import Partition
 
@@ -119,8 +120,9 @@ def _reproduces_rows(
 
 
 def _has_same_rows(partition: Partition, specification: FeatureSpecification) -> bool:
-    from dualgap.data.readers import read_rows  # Other imports parse only in child processes.
-    from dualgap.data.row_digest import RowHasher
+    with delay_forks():
+        from dualgap.data.readers import read_rows  # Other imports parse only in child processes.
+        from dualgap.data.row_digest import RowHasher
 
     options = ReadOptions(
         feature_count=partition.feature_count or None,

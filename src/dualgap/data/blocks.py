@@ -14,6 +14,7 @@ stored as byte planes.
 
 import struct
 from collections.abc import Iterable, Iterator, Sequence
+from types import ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -22,6 +23,7 @@ from dualgap.data.byte_planes import compress_bytes, decompress_frames, merge_pl
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.rows import Rows, concatenate_rows, slice_rows
 from dualgap.errors import FormatVersionError, InvalidInputError
+from dualgap.fork_locks import delay_forks_during_first_call
 
 SIGNATURE = b"DGBK"
 FORMAT_VERSION = 3
@@ -52,9 +54,15 @@ class _Counts(NamedTuple):
         ]
 
 
-def encode_block(rows: Rows) -> bytes:
-    from dualgap.data.block_kernels import encode_frame  # It imports Numba.
+@delay_forks_during_first_call
+def _import_kernels() -> ModuleType:
+    from dualgap.data import block_kernels  # It imports Numba.
 
+    return block_kernels
+
+
+def encode_block(rows: Rows) -> bytes:
+    encode_frame = _import_kernels().encode_frame
     assert rows.row_count <= MAX_BLOCK_ROW_COUNT and rows.nonzero_count <= MAX_BLOCK_NONZERO_COUNT
     base_margins = np.empty(0) if rows.base_margins is None else rows.base_margins
     numbers = np.concatenate([rows.values, rows.labels, rows.weights, base_margins])
@@ -78,8 +86,7 @@ def decode_blocks(buffers: Sequence[bytes | memoryview]) -> Rows:
 
     Threads that decode small blocks wait for the GIL, so it is released only once per block.
     """
-    from dualgap.data.block_kernels import decode_frames
-
+    decode_frames = _import_kernels().decode_frames
     versions, counts, frames = zip(*map(_parse_block, buffers), strict=True)
     if versions == (1,):
         return _decode_version_1(counts[0], frames[0])

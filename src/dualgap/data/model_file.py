@@ -1,5 +1,6 @@
 """model.npz, which docs/model-file.md describes."""
 
+import encodings.cp437  # noqa: F401  # zipfile would import it on first use, possibly during a fork.
 import io
 import math
 from dataclasses import dataclass
