@@ -31,3 +31,19 @@ Between aba9e37 and b8ce960, the median time of both runs together was unchanged
 
 An earlier measurement, at 2b61750, included 2,000,000 quoted CSV rows of 15 columns. Their import took 2.25, 2.23 and 1.95 s, against 1.66, 1.79
 and 1.96 s at f43e12c.
+
+The same method for the fixes after b5d6df8: the check of old SQLite blobs, the gap of withheld models, probes of server links, earlier worker trials,
+reused import plans and the offset bins. The CSV rows are 16 files of 250,000 rows, with offsets and 8 numeric columns, imported with 4 workers.
+
+| Store | Step | b5d6df8 | ef3a711 |
+|---|---|---|---|
+| SQLite | Import | 2.33, 2.46, 2.36 | 2.36, 2.54, 2.30 |
+| | First job | 1.15, 1.01, 1.04 | 1.16, 0.95, 0.97 |
+| | Repeated job | 0.99, 0.94, 0.99 | 1.00, 0.92, 0.75 |
+| | CSV import | 1.85, 1.89, 1.96 | 2.14, 1.98, 1.95 |
+| | CSV import, `--on-workers --replace` | 2.65, 2.59, 2.55 | 2.72, 2.69, 2.58 |
+| etcd, 3 servers | Import | 2.66, 2.64, 2.71 | 2.80, 2.70, 2.38 |
+| | First job | 0.98, 0.96, 1.18 | 1.12, 1.05, 1.04 |
+| | Repeated job | 0.90, 0.90, 1.12 | 1.06, 1.00, 0.99 |
+
+The median time of a whole run was 20.8 s for both. Object stores were not measured.
