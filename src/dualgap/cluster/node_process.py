@@ -14,6 +14,7 @@ from dualgap.cluster.process_setup import (
     configure_allocator,
     freeze_new_objects,
     raise_open_file_limit,
+    set_thread_start_timeout,
 )
 from dualgap.cluster.settings import NodeSettings
 from dualgap.transport.calls import prepare_decoders
@@ -22,6 +23,7 @@ from dualgap.transport.event_loop import create_event_loop
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 10
+THREAD_START_TIMEOUT_SECONDS = 60
 MAX_REUSED_ARRAY_BYTES = 2**30
 MAX_FREE_HEAP_BYTES = 2**30
 RoleFunction = Callable[[NodeSettings, str, Callable[[], None]], Awaitable[None]]
@@ -50,6 +52,7 @@ def run_node(
 ) -> None:
     """Run one node on the main thread until SIGTERM or SIGINT."""
     raise_open_file_limit()
+    set_thread_start_timeout(THREAD_START_TIMEOUT_SECONDS)
     configure_allocator(MAX_REUSED_ARRAY_BYTES, MAX_FREE_HEAP_BYTES, arena_count=1)
     with open_data_directory(settings) as node_id:
         configure_logging(node_id, log_path)

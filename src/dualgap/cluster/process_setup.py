@@ -5,7 +5,9 @@ import ctypes
 import gc
 import os
 import resource
+import signal
 import sys
+import threading
 from collections.abc import Iterator
 from typing import TextIO
 
@@ -35,6 +37,24 @@ def raise_open_file_limit() -> None:
     soft_limit = 10_240 if hard_limit == resource.RLIM_INFINITY else hard_limit
     with contextlib.suppress(ValueError):  # The hard limit may exceed fs.nr_open.
         resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+
+
+def set_thread_start_timeout(timeout_seconds: int) -> None:
+    """Terminate the process with SIGALRM if a Thread.start call exceeds timeout_seconds.
+
+    CPython waits forever for a thread that gets a stack, but no memory for its first frame.
+    """
+    start_thread, lock = threading.Thread.start, threading.RLock()
+
+    def start_with_timeout(self: threading.Thread) -> None:
+        with lock:  # Concurrent calls would restore each other's alarms.
+            previous_seconds = signal.alarm(timeout_seconds)
+            try:
+                start_thread(self)
+            finally:
+                signal.alarm(previous_seconds)
+
+    threading.Thread.start = start_with_timeout  # type: ignore[method-assign]
 
 
 def discard_stream(stream: TextIO) -> None:
