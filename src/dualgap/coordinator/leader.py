@@ -26,6 +26,7 @@ from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.coordinator.weight_migration import migrate_weights
 from dualgap.errors import UnavailableError
 from dualgap.node.duplicate_nodes import require_stopped_process
+from dualgap.node.leader_link import WORKER_DISCOVERY_SECONDS
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import Heartbeat, HeartbeatReply
 from dualgap.protocol.membership import Member
@@ -116,6 +117,8 @@ class Leader:
             return await self._get_status()
         if isinstance(request, api.AnnounceBlocks):
             return self._preloader.queue_blocks(request)
+        if isinstance(request, api.DrainNode):
+            await self._wait_for_node(request.node_id)
         await self._term.confirm_leadership()
         match request:
             case api.GetJob():
@@ -147,6 +150,12 @@ class Leader:
             handler = functools.partial(handler, lost_identities=lost_identities)
         async with self._reservations.admit_change(request):
             return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
+
+    async def _wait_for_node(self, node_id: str) -> None:
+        """A worker that the previous leader did not register is unknown until its heartbeat."""
+        deadline = get_loop_time() + WORKER_DISCOVERY_SECONDS - self._membership.time
+        while get_loop_time() < deadline and node_id not in self._term.registry.list_known_nodes():
+            await asyncio.sleep(TICK_SECONDS)
 
     async def _run_clock(self) -> None:
         while not self._term.writer.is_fenced:

@@ -304,8 +304,12 @@ class WorkerPool:
         if membership.time < FAILOVER_SECONDS and not self._previous_owners <= self.workers.keys():
             return False
         start_time = membership.time - 3 * self._timing.get_deadline_seconds()
-        members = membership.list_members("worker")
-        recent = [member for member in members if member.last_heartbeat_time > start_time]
+        recent = [
+            member
+            for member in membership.list_members("worker")
+            if member.last_heartbeat_time > start_time
+            and member.identity.node_id not in membership.drained_nodes
+        ]
         return 2 * sum(map(membership.is_live, recent)) >= len(recent)
 
     def _start_loaders(self) -> None:
