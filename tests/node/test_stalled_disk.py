@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
-from dualgap.concurrency import run_disk_operation
+from dualgap.concurrency import get_loop_time, run_disk_operation
 from dualgap.consensus import witness
+from dualgap.consensus.witness_client import RAISE_TIMEOUT
 from dualgap.protocol import api
 from dualgap.storage import pack_store
 from tests.node.test_restored_history import Operator
@@ -59,3 +60,25 @@ def test_server_is_unwritable_while_its_disk_is_stalled(stalled_loops):
         assert await list_unwritable_ids() == []
 
     operator.run_steps(stall_disk)
+
+
+def test_unreplicated_commit_does_not_wait_for_the_stalled_disk_of_a_drained_server(stalled_loops):
+    operator = Operator(1, 2)
+    stalled = operator.servers[0]
+
+    async def drain_server():
+        await operator.start_machines(operator.machines)
+        stalled_loops.append(stalled.loop)
+        await operator.send_request(api.DrainNode(stalled.node_id))
+        await asyncio.sleep(90.0)
+        start_time = get_loop_time()
+        await operator.commit_drains(True, False, True)
+        assert get_loop_time() - start_time < RAISE_TIMEOUT
+
+        stalled_loops.clear()
+        await operator.send_request(api.DrainNode(stalled.node_id, is_draining=False))
+        await operator.stop_machines(operator.machines)
+        await operator.start_machines(operator.machines)
+        assert await operator.is_worker_drained() and not operator.refusals
+
+    operator.run_steps(drain_server)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -122,10 +122,13 @@ class RootRegister:
                 self._recovery_error = str(error)
                 raise
 
-    async def swap_pointer(self, expected: RootPointer, new: RootPointer) -> None:
+    async def swap_pointer(
+        self, expected: RootPointer, new: RootPointer, skipped_ids: Container[str] = ()
+    ) -> None:
         """Commit new if the pointer is expected.
 
         ConflictError means that new was not stored, UnavailableError that the outcome is unknown.
+        Without witnesses, the servers in skipped_ids receive no mark.
         """
         async with self._write_lock:
             base = self._marked_record
@@ -134,7 +137,7 @@ class RootRegister:
             while base.pointer == expected:
                 record = base.derive_record(new, base.witnesses)
                 record = replace(record, cluster_id=base.cluster_id or self._new_cluster_id)
-                if await self._commit_record(base, record):
+                if await self._commit_record(base, record, skipped_ids):
                     return
                 # A rollback or a change of witnesses fails the swap although the pointer is equal.
                 base = await self._recover_record()
@@ -253,7 +256,9 @@ class RootRegister:
         is_promised = base == self._last_proposal and self._marks.highest_ballot == base.ballot
         return self._has_marks and not is_promised
 
-    async def _commit_record(self, base: RootRecord, record: RootRecord) -> bool:
+    async def _commit_record(
+        self, base: RootRecord, record: RootRecord, skipped_ids: Container[str] = ()
+    ) -> bool:
         """Store and mark record. Return False if it certainly was not stored."""
         self._marked_record, ballot = None, base.ballot
         if self._needs_ballot(base):
@@ -269,7 +274,9 @@ class RootRegister:
         if stored != record and not is_retry:
             return False
         if stored == record and not self._has_marks:
-            node_ids, _ = await _retry_operation(lambda: self._marks.broadcast_mark(record))
+            node_ids, _ = await _retry_operation(
+                lambda: self._marks.broadcast_mark(record, skipped_ids)
+            )
             self.marked_server_ids = node_ids
             revisions = dict.fromkeys(node_ids, record.revision)
             await _retry_operation(lambda: update_mark_revisions(self._metadata, revisions))

@@ -1,7 +1,7 @@
 """Quorum operations on the witnesses."""
 
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
 from dualgap.concurrency import gather_results
 from dualgap.consensus.mark_chain import MarkChain
@@ -254,9 +254,13 @@ class WitnessClient:
             for address in marks
         )
 
-    async def broadcast_mark(self, record: RootRecord) -> list[str]:
+    async def broadcast_mark(self, record: RootRecord, skipped_ids: Container[str]) -> list[str]:
         """Store a committed record without witnesses on the live servers. Return those that did."""
-        addresses = [server.address for server in self._blobs.server_set.servers if server.is_live]
+        addresses = [
+            server.address
+            for server in self._blobs.server_set.servers
+            if server.is_live and server.node_id not in skipped_ids
+        ]
         if not (replies := await self.call_servers(addresses, RaiseMark(record), RAISE_TIMEOUT)):
             raise UnavailableError(f"no server stored the mark: start one of {addresses}")
         return [reply.node_id for reply in replies.values()]

@@ -32,6 +32,7 @@ class AwaitedServerCheck:
     def __init__(
         self, metadata: MetadataStore, blobs: BlobClient, drained_ids: Container[str]
     ) -> None:
+        self.skipped_ids: set[str] = set()  # Unwritable servers whose drain is complete.
         self._metadata = metadata
         self._blobs = blobs
         self._drained_ids = drained_ids
@@ -47,6 +48,11 @@ class AwaitedServerCheck:
         released_ids = await list_released_ids(self._metadata, DRAINED, LOST)
         servers = {server.node_id: server for server in self._blobs.server_set.servers}
         required_ids = servers.keys() - released_ids
+        self.skipped_ids = {
+            key
+            for key in servers.keys() & released_ids
+            if key in self._drained_ids and not servers[key].is_writable
+        }
         self._undrained_ids = {key for key in required_ids if key not in self._drained_ids}
         awaited_ids = self._stored_ids & self._undrained_ids or self._stored_ids & required_ids
         self._awaited = {key: servers[key] for key in sorted(awaited_ids)}

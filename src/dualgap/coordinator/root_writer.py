@@ -170,7 +170,7 @@ class RootWriter:
             await gather_results([blob_write, copy_write, server_check.prepare_swap()])
             pointer = RootPointer(root.sequence, encoded.digest)
             try:
-                await self.register.swap_pointer(self.pointer, pointer)
+                await self.register.swap_pointer(self.pointer, pointer, server_check.skipped_ids)
                 await server_check.confirm_swap(self.register.marked_server_ids)
                 if root.drained_nodes != self.root.drained_nodes:
                     self.drain_sequence = root.sequence
