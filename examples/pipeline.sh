@@ -35,16 +35,18 @@ dualgap import "$holdout" --dataset bids-holdout --replace "${columns[@]}"
 job_id=$("${run_state[@]}" job-id "bids-$run_id" bids bids-holdout)
 
 # The priority suspends experiments. Only the best candidate becomes a version of bids-staging.
-version=$(
+result=$(
   dualgap train --dataset bids --model bids-staging --job-id "$job_id" --priority 10 \
-    --warm-start --half-life 12 --l2 3/n,10/n,30/n --validation-dataset bids-holdout --json |
-    python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])'
+    --warm-start --half-life 12 --l2 3/n,10/n,30/n --validation-dataset bids-holdout --json
 )
+version=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])' <<<"$result")
 
 dualgap audit --model bids-staging --version "$version"
-dualgap evaluate "$holdout" --model bids-staging --version "$version" \
-  --group-by device --calibration-bins 10 --json |
-  python3 "$(dirname "$0")/release_gate.py" 0.6
+metrics=$(
+  dualgap evaluate "$holdout" --model bids-staging --version "$version" \
+    --group-by device --calibration-bins 10 --json
+)
+python3 "$(dirname "$0")/release_gate.py" 0.6 <<<"$metrics"
 
 # Releasing a job for the second time would undo a rollback.
 release=$("${run_state[@]}" release "$job_id" bids)

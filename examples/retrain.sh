@@ -32,15 +32,17 @@ dualgap import "$holdout" --dataset hourly-holdout --replace "${columns[@]}"
 job_id=$("${run_state[@]}" job-id "hourly-$(basename "$holdout" .tsv)" hourly-window)
 
 # The first run has no certified version to start from, and starts cold.
-version=$(
+result=$(
   dualgap train --dataset hourly-window --model hourly-staging --l2 10/n --warm-start \
-    --job-id "$job_id" --expected-partitions "$window_size" --json |
-    python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])'
+    --job-id "$job_id" --expected-partitions "$window_size" --json
 )
+version=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["version"])' <<<"$result")
 
-dualgap evaluate --dataset hourly-holdout --model hourly-staging --version "$version" \
-  --calibration-bins 10 --json |
-  python3 "$(dirname "$0")/release_gate.py" "$min_auc"
+metrics=$(
+  dualgap evaluate --dataset hourly-holdout --model hourly-staging --version "$version" \
+    --calibration-bins 10 --json
+)
+python3 "$(dirname "$0")/release_gate.py" "$min_auc" <<<"$metrics"
 
 # Releasing a job for the second time would undo a rollback.
 release=$("${run_state[@]}" release "$job_id" hourly)
