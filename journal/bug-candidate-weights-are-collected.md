@@ -15,3 +15,7 @@ commit](bug-commit-references-lost-blobs.md) would also have prevented the publi
 indices and candidates.
 
 **Cost.** One more small record per active job.
+
+**After an upgrade.** A tester saw this failure in a rolling upgrade that resumed its jobs while f43e12c still led. Of 36 selections
+that f43e12c suspended, one failed in this way without any upgrade. Of 36 that resumed after the upgrade, all were certified. The new leader counted
+the 32 indices that f43e12c had deleted in `missing_blobs`, and none once the jobs had ended.
