@@ -7,6 +7,7 @@
 **Cause.** Each read had 60 s, including its wait behind the concurrent reads.
 
 **Fix.** A client's read times out only after such an interval without a reply to any of its reads, or after 60 intervals. That covers downloads too.
+The audit then succeeded after 615 s.
 
 **Test.** `test_read_times_out_only_without_replies`.
 

@@ -3,7 +3,7 @@
 from dualgap.client.connection import Connection
 from dualgap.data.model_file import Model
 from dualgap.errors import CollectedError, UnavailableError
-from dualgap.node.committed_state import RECORD_TIMEOUT, ManifestVersion
+from dualgap.fork_locks import delay_forks
 from dualgap.node.retries import retry_unavailable
 from dualgap.node.stored_models import read_model, reject_retained_version
 from dualgap.protocol.api import GetVersion, ListVersions
@@ -40,6 +40,9 @@ async def read_trained_partitions(
 ) -> tuple[Partition, ...]:
     blobs = connection.blobs
     blobs.server_set = await connection.send_read(GetServerSet())
+    with delay_forks():  # It imports Numba, which a ModelReader does not need.
+        from dualgap.node.committed_state import RECORD_TIMEOUT, ManifestVersion
+
     manifest = await blobs.get_record(version.manifest, ManifestVersion, RECORD_TIMEOUT)
     # The plans of every release have the fields of a dataset.
     return (await blobs.get_record(manifest.plan, Dataset, RECORD_TIMEOUT)).partitions
