@@ -4,6 +4,7 @@ import math
 import sys
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
@@ -150,12 +151,14 @@ def summarize_rows(rows: "Rows") -> RowSummary:
 
 def scale_summary(summary: RowSummary, factor: float) -> RowSummary:
     """Return the summary of the rows with their weights multiplied by factor."""
+    if factor == 1:
+        return summary
     return msgspec.structs.replace(
         summary,
         max_weight=factor * summary.max_weight,
         label_weights=tuple((label, factor * weight) for label, weight in summary.label_weights),
         offset_bins=tuple(
-            item._replace(weight=factor * item.weight) for item in summary.offset_bins
+            OffsetBin(item.offset, item.label, factor * item.weight) for item in summary.offset_bins
         ),
         **{name: factor * getattr(summary, name) for name in _WEIGHTED_FIELDS},
     )
@@ -179,8 +182,10 @@ def merge_summaries(summaries: Iterable[RowSummary]) -> RowSummary:
         weights = [part.weight_sum for part in weighted]
         residuals = merge_residuals(list(map(get_residuals, weighted)), weights)
     if any(part.max_base_margin for part in weighted):
-        bins = sorted(item for part in weighted for item in get_offset_bins(part))
-        offset_bins = create_offset_bins(*np.array(bins).T)
+        # Sorting or converting all the tuples in one call would hold the GIL for seconds.
+        values = (chain.from_iterable(get_offset_bins(part)) for part in weighted)
+        bins = np.concatenate([np.fromiter(item, float) for item in values]).reshape(-1, 3).T
+        offset_bins = create_offset_bins(*bins[:, np.lexsort(bins[::-1])])
     return RowSummary(
         row_count=sum(part.row_count for part in parts),
         nonzero_count=sum(part.nonzero_count for part in parts),

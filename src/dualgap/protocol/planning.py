@@ -111,12 +111,13 @@ def compute_weight_sum(options: JobOptions, datasets: Mapping[str, Dataset]) -> 
     """Return the n of a penalty such as "10/n"."""
     _, partitions = _list_partitions(options, datasets)
     decays = _compute_decays(options, datasets, partitions)
-    return _summarize_partitions(partitions, decays, options)[0].weight_sum / max(decays)
+    summary, _ = _summarize_partitions(_remove_offset_bins(partitions), decays, options)
+    return summary.weight_sum / max(decays)
 
 
 def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> ClassLabels | None:
     """Return the class labels that the stored rows have, whatever a job does to their weights."""
-    summary = merge_summaries(partition.summary for partition in partitions)
+    summary = merge_summaries(partition.summary for partition in _remove_offset_bins(partitions))
     try:
         return find_class_labels(Objective(loss, 0.0, 0.0, True), summary)
     except InvalidInputError as error:
@@ -140,6 +141,11 @@ def find_class_mismatch(plan: Plan) -> str | None:
         f"the job used class_labels={plan.problem.class_labels}, but its rows have "
         f"{class_labels}; train the model again"
     )
+
+
+def _remove_offset_bins(partitions: Sequence[Partition]) -> list[Partition]:
+    """The bins dominate the duration of a merge, and only the constant model needs them."""
+    return [replace(part, summary=replace(part.summary, offset_bins=())) for part in partitions]
 
 
 def _has_obsolete_correction(plan: Plan) -> bool:
