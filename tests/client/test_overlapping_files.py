@@ -1,12 +1,17 @@
 """A job on files and datasets never counts the first rows of a log twice."""
 
+import asyncio
 from unittest import mock
 
 import pytest
 
 from dualgap import create_job_options
 from dualgap.client import imports
+from dualgap.coordinator.operations import Operations
+from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import InvalidInputError
+from dualgap.ingest import overlaps
+from dualgap.protocol.records import Dataset
 from tests.client.test_grown_files import LINES, write_lines
 from tests.client.worker_disks import write_rows
 from tests.coordinator.helpers import send_request
@@ -87,3 +92,12 @@ def test_datasets_with_logs_that_differ_after_their_first_rows_are_accepted(
         shared_client.import_files(name, path)
     shared_client.train_model(unique_name, datasets, l2=1.0)
     assert shared_client.download_model(unique_name).metadata.row_count == 1000
+
+
+def test_leader_searches_all_datasets_in_one_pass():
+    names = tuple(map(str, range(20)))
+    operations = Operations(term := mock.Mock())
+    term.reader.read_dataset = mock.AsyncMock(return_value=Dataset(FeatureSpecification(), ()))
+    with mock.patch.object(overlaps, "run_blocking", wraps=overlaps.run_blocking) as run_blocking:
+        asyncio.run(operations._refuse_overlaps(None, create_job_options("model", names)))
+    assert 0 < run_blocking.call_count < len(names)

@@ -16,7 +16,9 @@ async def refuse_overlapping_files(
     finder = OverlapFinder(connection.blobs)
     for name in datasets:
         dataset = await connection.send_read(GetDataset(name))
-        if overlap := await finder.describe_overlap(name, dataset, files):
+        partitions = {name: dataset.partitions, "": files}
+        if overlap := await finder.find_overlap(partitions, dataset.specification):
             raise InvalidInputError(
-                f"{overlap}; import the file into that dataset, and train on the dataset alone"
+                f"{overlap.format_message()}; import the file into that dataset, and train on the "
+                "dataset alone"
             )

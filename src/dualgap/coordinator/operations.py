@@ -5,13 +5,12 @@ import contextlib
 import functools
 import logging
 from collections.abc import Awaitable, Callable, Collection
-from itertools import combinations
 from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from dualgap.concurrency import start_shared_task
+from dualgap.concurrency import run_blocking, start_shared_task
 from dualgap.coordinator.disk_releases import add_awaited_server, require_disk
 from dualgap.coordinator.job_planning import write_initial_manifest
 from dualgap.coordinator.old_replacements import refuse_unproven_deletions
@@ -224,7 +223,8 @@ class Operations:
             specification = datasets[options.datasets[0]].specification
             holdout = await self._reader.read_dataset(root, name)
             validate_dataset(name, holdout, specification, options.loss)
-            candidates = list_candidates(options, compute_weight_sum(options, datasets))
+            weight_sum = await run_blocking(compute_weight_sum, options, datasets)
+            candidates = list_candidates(options, weight_sum)
             first_options = get_candidate_options(options, candidates[0])
             held_datasets = {key: root.datasets[key] for key in (*datasets, name)}
         with self._writer.hold_stamp() as stamp:
@@ -334,13 +334,13 @@ class Operations:
     async def _refuse_overlaps(self, root: Root, options: JobOptions) -> None:
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
         _refuse_partial_duplicates(datasets)
-        for name, other in combinations(datasets, 2):
-            files = datasets[other].partitions
-            if overlap := await self._overlaps.describe_overlap(name, datasets[name], files):
-                raise InvalidInputError(
-                    f"dataset {other!r}, {overlap}; delete the shorter partition, or import the "
-                    "longer file into both datasets"
-                )
+        partitions = {name: dataset.partitions for name, dataset in datasets.items()}
+        specification = datasets[options.datasets[0]].specification
+        if overlap := await self._overlaps.find_overlap(partitions, specification):
+            raise InvalidInputError(
+                f"dataset {overlap.file_dataset!r}, {overlap.format_message()}; delete the shorter "
+                "partition, or import the longer file into both datasets"
+            )
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:
         """Omit datasets that do not exist, such as the temporary one of an earlier submission."""
