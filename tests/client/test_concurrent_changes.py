@@ -51,11 +51,15 @@ def list_names(client, dataset):
 
 @contextlib.contextmanager
 def intercept_request(request_type, handle_request):
-    """Call handle_request(send) in place of sending the first request of request_type."""
+    """Call handle_request(send) in place of sending the first request of request_type.
+
+    Only a GetJob that waits for a submitted job counts, not the lookup before a submission.
+    """
     call_coordinators, requests = Connection._call_coordinators, []
 
     async def intercept_call(connection, request, *arguments):
-        if requests or not isinstance(request, request_type):
+        is_lookup = isinstance(request, api.GetJob) and not request.wait_seconds
+        if requests or is_lookup or not isinstance(request, request_type):
             return await call_coordinators(connection, request, *arguments)
         requests.append(request)
         return await handle_request(lambda: call_coordinators(connection, request, *arguments))
