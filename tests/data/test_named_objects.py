@@ -56,7 +56,8 @@ class ObjectHandler(BaseHTTPRequestHandler):
 
     def describe_object(self, name):
         size = len(self.server.objects[name])
-        return {"name": name, "bucket": "logs", "size": size, "generation": self.server.generation}
+        item = {"name": name, "bucket": "logs", "size": size, "generation": self.server.generation}
+        return item | ({"contentEncoding": "gzip"} if self.server.is_transcoding else {})
 
     def send_listing(self, query):
         if self.server.listing_status != 200:
@@ -96,7 +97,9 @@ class ObjectHandler(BaseHTTPRequestHandler):
         url = urlsplit(self.path)
         query = parse_qs(url.query)
         name = unquote(url.path).partition("/logs/")[2].removeprefix("o/")
-        if "prefix" in query or "directory" in query:
+        if query.get("prefix", [name])[0].startswith(self.server.unavailable_prefixes):
+            self.send_body(503, b"")
+        elif "prefix" in query or "directory" in query:
             self.send_listing(query)
         elif name not in self.server.objects:
             self.send_body(200 if url.path.rstrip("/").endswith("/logs") else 404, b"")
@@ -104,6 +107,8 @@ class ObjectHandler(BaseHTTPRequestHandler):
             self.send_body(200, json.dumps(self.describe_object(name)).encode())
         elif self.command == "HEAD":
             self.send_body(200, self.server.objects[name])
+        elif self.server.is_transcoding:
+            self.send_body(200, gzip.decompress(self.server.objects[name]))
         else:
             self.send_content(self.server.objects[name])
 
@@ -115,6 +120,7 @@ def start_server():
     server.address = f"127.0.0.1:{server.server_port}"
     server.objects, server.listing_status, server.download_count = FILES, 200, 0
     server.generation, server.client_ports = 1, set()
+    server.is_transcoding, server.unavailable_prefixes = False, ()
     server.first_failed_download = server.truncated_download = float("inf")
     threading.Thread(target=server.serve_forever, daemon=True).start()
     return server

@@ -1,5 +1,6 @@
 """Reads through URIs of the mock GCS, Azure and S3 endpoints on loopback."""
 
+import gzip
 import io
 import multiprocessing
 
@@ -129,3 +130,30 @@ def test_outage_while_opening_an_archive_is_not_invalid_input(server):
     server.first_failed_download, server.failure_status = 2, 503
     with pytest.raises(UnavailableError):
         count_rows(format_uri(server, "s3", "part.npz"))
+
+
+def test_transcoded_gcs_object_is_not_identified_by_its_first_bytes(server):
+    server.objects, server.is_transcoding = {"part": gzip.compress(CONTENT * 100)}, True
+    uri = format_uri(server, "gs", "part")
+    assert count_rows(uri) == [200]
+    with pytest.raises(InvalidInputError, match="Content-Encoding"):
+        describe_file(parse_location(uri), "part", ReadOptions())
+
+
+@pytest.mark.parametrize("scheme", ["s3", "gs"])
+def test_outage_does_not_hide_the_table_log_of_a_parent(server, scheme):
+    server.objects, server.listing_status = {"table/day=1/part": CONTENT}, 403
+    uri = format_uri(server, scheme, "table/day=1/part")
+    assert count_rows(uri) == [2]
+    server.unavailable_prefixes = ("table/_delta_log",)
+    with pytest.raises(UnavailableError):
+        list_partition_files([uri])
+
+
+def test_truncated_archive_is_not_reported_with_the_error_of_the_caller(tmp_path):
+    (path := tmp_path / "part.npz").write_bytes(create_archive(2)[:-30])
+    try:
+        (tmp_path / "absent").read_bytes()
+    except FileNotFoundError:
+        with pytest.raises(InvalidInputError, match=r"part\.npz: cannot decode"):
+            count_rows(path)

@@ -69,8 +69,11 @@ def find_files(
     check_directory = check_directory or _require_plain_directory
     files = list(walk_files(path, check_directory, check_child))
     for parent in path.resolve().parents:
-        with contextlib.suppress(OSError):  # Access may be limited to path.
+        try:
             check_directory(parent)
+        except OSError as error:  # Access may be limited to path.
+            if _is_outage(parent, error):
+                raise
     return files
 
 
@@ -122,6 +125,10 @@ def _require_plain_directory(directory: Location) -> None:
             )
 
 
+def _is_outage(path: Location, error: OSError) -> bool:
+    return not isinstance(path, Path) and bool(_OUTAGE_PATTERN.search(str(error)))
+
+
 @contextlib.contextmanager
 def translate_errors(path: Location) -> Iterator[None]:
     """Raise InvalidInputError with path for every error of reading or decoding it.
@@ -135,8 +142,7 @@ def translate_errors(path: Location) -> Iterator[None]:
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from error
     except OSError as error:
-        is_outage = not isinstance(path, Path) and _OUTAGE_PATTERN.search(str(error))
-        raise (UnavailableError if is_outage else InvalidInputError)(
+        raise (UnavailableError if _is_outage(path, error) else InvalidInputError)(
             f"{error.filename or path}: cannot read: {error.strerror or error}"
         ) from error
     except (

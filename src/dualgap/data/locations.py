@@ -117,7 +117,9 @@ class RemotePath:
                 yield type(self)(self.origin, self.path / name, self.query, info)
 
     def open(self, mode: str, buffering: int = REMOTE_BUFFER_BYTE_COUNT) -> io.BufferedReader:
-        return io.BufferedReader(RemoteFile(self.open_native()), buffering)
+        file, is_gcs = self.open_native(), self._locate()[0].type_name == "gcs"
+        is_transcoded = is_gcs and file.metadata().get("Content-Encoding") == b"gzip"
+        return io.BufferedReader(RemoteFile(file, is_transcoded), buffering)
 
     def open_native(self) -> Any:
         file_system, path = self._locate()

@@ -5,15 +5,18 @@ import io
 import os
 from typing import Any
 
+from dualgap.errors import InvalidInputError
+
 
 class RemoteFile(io.RawIOBase):
     """Defers each seek until a read needs it.
 
     On GCS, a seek starts a download, which the service refuses at the end of the object.
+    is_transcoded means that GCS decompresses the object, which allows only sequential reads.
     """
 
-    def __init__(self, native_file: Any) -> None:
-        self._native_file = native_file
+    def __init__(self, native_file: Any, is_transcoded: bool) -> None:
+        self._native_file, self._is_transcoded = native_file, is_transcoded
         self._position = self._native_position = 0
         self._byte_count: int = native_file.size()
 
@@ -27,11 +30,16 @@ class RemoteFile(io.RawIOBase):
         starts = {os.SEEK_SET: 0, os.SEEK_CUR: self._position, os.SEEK_END: self._byte_count}
         if (position := starts[whence] + offset) < 0:
             raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
+        if self._is_transcoded and (whence == os.SEEK_END or position not in (0, self._position)):
+            raise InvalidInputError(
+                "GCS provides neither the size nor ranges of an object with Content-Encoding: "
+                "gzip; upload it as a .gz file without that metadata"
+            )
         self._position = position
         return position
 
     def readinto(self, buffer: Any) -> int:
-        # A sequential read may exceed _byte_count, because GCS decodes Content-Encoding: gzip.
+        # A sequential read of a transcoded object may exceed _byte_count, its stored size.
         if self._position != self._native_position:
             if self._position >= self._byte_count:
                 return 0

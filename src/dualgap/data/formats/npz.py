@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import sys
 import zipfile
 from collections.abc import Iterator
 from typing import IO, Any
@@ -124,11 +125,13 @@ class NpzSource(IndexedSource):
     @contextlib.contextmanager
     def _open_archive(self) -> Iterator[tuple[zipfile.ZipFile, IO[bytes]]]:
         with self.request.path.open("rb", READ_BUFFER_BYTE_COUNT) as file:
+            caller_error = sys.exception()
             try:
                 archive = zipfile.ZipFile(file)
             except zipfile.BadZipFile as error:
-                if isinstance(error.__context__, OSError):  # zipfile replaces a read error.
-                    raise error.__context__ from None
+                cause = error.__context__  # zipfile replaces a read error.
+                if isinstance(cause, OSError) and cause is not caller_error:
+                    raise cause from None
                 raise
             with archive:
                 yield archive, file
