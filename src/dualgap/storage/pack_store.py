@@ -35,9 +35,12 @@ logger = logging.getLogger(__name__)
 
 LARGE_WRITE_SIZE = 1 << 20
 SHARED_PACK_SIZE = 4 << 20
+# Only this many of the newest packs can have an incomplete write. A start syncs and verifies them.
+RECENT_PACK_COUNT = 32
+PENDING_WRITE_POLL_SECONDS = 0.02
 PROBE_SIZE = 4096
 WRITE_STALL_SECONDS = 30.0
-PACK_NAME_PATTERN = re.compile(r"(\d+)\.pack")
+PACK_NAME_PATTERN = re.compile(r"\d+\.pack")
 # These errors say nothing about the stored data.
 RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 # For this long after a read error, a blob counts as unavailable instead of missing.
@@ -74,6 +77,10 @@ class _Pack:
         return not (has_copies or self.is_being_written)
 
 
+def _parse_pack_index(name: str) -> int:
+    return int(name.removesuffix(".pack"))
+
+
 class PackStore:
     """load_index must complete before any other call.
 
@@ -101,18 +108,31 @@ class PackStore:
         return get_loop_time() - start_time > WRITE_STALL_SECONDS
 
     def load_index(self) -> None:
-        """Read the headers of all pack files. Blocks."""
-        for name, size in sorted(self._disk.list_files().items()):
-            if not (match := PACK_NAME_PATTERN.fullmatch(name)):
-                continue
-            self._next_pack_index = int(match[1]) + 1
+        """Read the headers of all pack files, and sync and verify the recent ones. Blocks."""
+        files = self._disk.list_files().items()
+        packs = sorted(item for item in files if PACK_NAME_PATTERN.fullmatch(item[0]))
+        recent_names = {name for name, _ in packs[-RECENT_PACK_COUNT:]}
+        for name, size in packs:
+            self._next_pack_index = _parse_pack_index(name) + 1
+            if name in recent_names:
+                try:
+                    self._disk.sync_file(name)
+                except OSError as error:  # A read-only disk must still serve its blobs.
+                    logger.warning("pack_sync_failed file=%s error=%s", name, error)
             scanned, is_complete = self._scan_pack(name, size)
             entries = None if is_complete else {entry for _, entry in scanned}
             self._packs[name] = _Pack(size, scanned_entries=entries)
             for digest, entry in scanned:
-                # A duplicate that was never acknowledged may be torn.
-                if digest not in self.entries or self._read_verified(digest, entry) is not None:
-                    self._add_stored_copy(digest, entry)
+                self._load_entry(digest, entry, name in recent_names)
+
+    def _load_entry(self, digest: Digest, entry: PackEntry, is_recent: bool) -> None:
+        """A recent or duplicate copy may never have been acknowledged, so it may be torn."""
+        if digest not in self.entries:
+            self._add_stored_copy(digest, entry)
+            if is_recent and self._read_verified(digest, entry) is None:
+                self._demote_entry(digest)
+        elif self._read_verified(digest, entry) is not None:
+            self._add_stored_copy(digest, entry)
 
     def get_stamp(self, digest: Digest) -> int | None:
         """Return the highest stamp of the blob's copies, or None if there is no copy."""
@@ -134,6 +154,7 @@ class PackStore:
     async def write_blobs(self, blobs: Sequence[StampedBlob]) -> None:
         """Store blobs. A duplicate is written again, which also replaces a corrupt copy."""
         if sum(len(blob.content) for blob in blobs) >= LARGE_WRITE_SIZE:
+            await self._wait_for_old_writes()
             await self._write_pack(self._allocate_name(), blobs)
         elif blobs:
             await self._appends.submit_item(blobs)
@@ -267,9 +288,26 @@ class PackStore:
         self._next_pack_index += 1
         return f"{self._next_pack_index - 1:012d}.pack"
 
+    def _count_newer_packs(self, name: str) -> int:
+        """Includes the packs that have been deleted."""
+        return self._next_pack_index - 1 - _parse_pack_index(name)
+
+    async def _wait_for_old_writes(self) -> None:
+        """Wait until each pending write's pack would remain recent after a new pack and a probe."""
+        while any(
+            self._count_newer_packs(name) + 2 >= RECENT_PACK_COUNT
+            for name in self._write_start_times
+        ):
+            await asyncio.sleep(PENDING_WRITE_POLL_SECONDS)
+
     async def _append_batch(self, batch: list[Sequence[StampedBlob]]) -> None:
         pack = self._packs.get(self._shared_name)
-        if pack is None or not pack.is_appendable:
+        if (
+            pack is None
+            or not pack.is_appendable
+            or self._count_newer_packs(self._shared_name) >= RECENT_PACK_COUNT // 2
+        ):
+            await self._wait_for_old_writes()
             self._shared_name = self._allocate_name()
         await self._write_pack(self._shared_name, [blob for blobs in batch for blob in blobs])
 
