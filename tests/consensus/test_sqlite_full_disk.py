@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import errno
 import resource
+from unittest import mock
 
 import pytest
 
+from dualgap.consensus.sqlite_database import MAX_SMALL_VALUE_SIZE, SqliteDatabase
 from dualgap.consensus.sqlite_store import SqliteStore
 from dualgap.errors import UnavailableError
 
@@ -71,3 +74,24 @@ def test_small_values_fit_without_growth(tmp_path, operation):
             assert await store.list_values("small/") == values
 
     asyncio.run(write_values())
+
+
+def test_value_grows_within_its_page_without_free_pages(tmp_path):
+    value = bytes(MAX_SMALL_VALUE_SIZE + 100)
+    with contextlib.closing(SqliteDatabase(str(tmp_path / "metadata.sqlite3"))) as database:
+        database.put_value("copy", b"small")
+        previous_size = database._read_database_size()
+        with mock.patch("os.posix_fallocate", side_effect=OSError(errno.ENOSPC, "No space")):
+            database.put_value("copy", value)
+            with pytest.raises(OSError, match="No space"):
+                database.put_value("copy", bytes(VALUE_SIZE))
+        assert database.list_values("") == {"copy": value}
+        assert database._read_database_size() == previous_size
+
+
+def test_store_of_small_values_reserves_pages_for_a_large_one(tmp_path):
+    with contextlib.closing(SqliteDatabase(str(tmp_path / "metadata.sqlite3"))) as database:
+        database.put_value("copy", b"small")
+        with mock.patch("os.posix_fallocate", side_effect=OSError(errno.ENOSPC, "No space")):
+            database.put_value("copy", bytes(50_000))
+        assert database.list_values("") == {"copy": bytes(50_000)}

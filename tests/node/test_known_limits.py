@@ -72,7 +72,7 @@ def test_cluster_continues_after_the_loss_of_a_root_that_an_earlier_release_comm
         await operator.stop_machines([other_server])
         await operator.commit_drains(True)
         await operator.stop_machines(operator.machines)
-        for key in store.list_values(COPY_KEY_PREFIX):  # Earlier releases write no copy.
+        for key in store.list_values(COPY_KEY_PREFIX):  # An earlier release or full store has none.
             store.put_value(key, None)
         erase_disks(server)
         await operator.start_machines([item for item in operator.machines if item is not server])

@@ -14,9 +14,10 @@ import sys
 from collections.abc import Iterator
 
 BUSY_TIMEOUT = 0.1
-# A larger value that grows leaves MIN_FREE_PAGE_COUNT pages for small ones on a full disk.
+# A larger value that takes a page leaves MIN_FREE_PAGE_COUNT pages for small ones on a full disk.
 MAX_SMALL_VALUE_SIZE = 512
 MIN_FREE_PAGE_COUNT = 16
+RESERVED_PAGE_COUNT = 32  # Free pages that the file keeps while its disk has space.
 # In WAL mode readers do not block the writer, and synchronous=FULL syncs the log at each commit.
 SETUP_SCRIPT = """
     PRAGMA synchronous = FULL;
@@ -54,9 +55,12 @@ class SqliteDatabase:
         """Raises OSError, and changes nothing, if the database file cannot grow to hold value."""
         with self._begin_write() as connection:
             previous_size, previous_value = self._read_database_size(), self.read_value(key)
+            used_page_count = self._count_used_pages()
             connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
             if len(value) > max(MAX_SMALL_VALUE_SIZE, len(previous_value or b"")):
-                self._add_free_pages()
+                self._add_free_pages(is_required=self._count_used_pages() > used_page_count)
+            elif connection.execute("PRAGMA page_count").fetchall()[0][0] < RESERVED_PAGE_COUNT:
+                self._add_free_pages(is_required=False)
             if (size := self._read_database_size()) > previous_size:
                 self._reserve_space(size)
 
@@ -92,13 +96,25 @@ class SqliteDatabase:
         query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return int(self.open_connection().execute(query).fetchall()[0][0])
 
-    def _add_free_pages(self) -> None:
+    def _count_used_pages(self) -> int:
+        query = "SELECT page_count - freelist_count FROM pragma_page_count, pragma_freelist_count"
+        return int(self.open_connection().execute(query).fetchall()[0][0])
+
+    def _add_free_pages(self, is_required: bool) -> None:
         """SQLite keeps the pages of a deleted value in the file, and reuses them."""
         connection = self.open_connection()
-        if connection.execute("PRAGMA freelist_count").fetchall()[0][0] < MIN_FREE_PAGE_COUNT:
+        free_page_count = connection.execute("PRAGMA freelist_count").fetchall()[0][0]
+        if free_page_count < RESERVED_PAGE_COUNT:
             query = "INSERT INTO entries SELECT '', zeroblob(? * page_size) FROM pragma_page_size"
-            connection.execute(query, (MIN_FREE_PAGE_COUNT + 1,))
+            connection.execute("SAVEPOINT free_pages")
+            connection.execute(query, (RESERVED_PAGE_COUNT + 1,))
             connection.execute("DELETE FROM entries WHERE key = ''")
+            try:
+                self._reserve_space(self._read_database_size())
+            except OSError:
+                if is_required and free_page_count < MIN_FREE_PAGE_COUNT:
+                    raise
+                connection.execute("ROLLBACK TO free_pages")
 
     def _reserve_space(self, size: int) -> None:
         """A committed page that does not fit fails every checkpoint, so the log is never reused."""
