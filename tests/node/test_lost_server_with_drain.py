@@ -5,8 +5,10 @@ import asyncio
 import pytest
 
 from dualgap.coordinator import garbage_collector
+from dualgap.errors import UnavailableError
 from dualgap.protocol import api
-from tests.node.test_restored_history import Operator
+from tests.node.test_restored_history import Operator, copy_disks, erase_disks, restore_disks
+from tests.simulation.cluster import Machine
 from tests.simulation.runner import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -64,3 +66,56 @@ def test_report_is_void_if_a_server_is_removed_and_returns_during_a_scan(monkeyp
         assert await count_under_replicated_blobs() == 0
 
     operator.run_steps(remove_server_during_scan)
+
+
+async def commit_on_drained_survivor(operator):
+    """Return the store's revisions from directly after the declaration of loss."""
+    survivor, lost_server = operator.servers
+    await operator.start_machines(operator.machines)
+    await operator.send_request(api.DrainNode(survivor.node_id))
+    await asyncio.sleep(60.0)  # The drain completes.
+    await operator.stop_machines([lost_server])
+    await operator.send_request(api.DeclareServerLost(lost_server.node_id))
+    old_revisions = operator.cluster.metadata.revisions[-1:]
+    await operator.send_request(api.DrainNode("worker-0"), 30.0)
+    return old_revisions
+
+
+@pytest.mark.parametrize("idle_seconds", [0.0, 60.0])
+def test_drained_survivor_requires_its_disk_until_it_has_a_successor(idle_seconds):
+    operator = Operator(1, 2)
+    survivor = operator.servers[0]
+
+    async def restart_with_empty_disk():
+        await operator.stop_machines([survivor])
+        backup = copy_disks([survivor])
+        erase_disks(survivor)
+        await operator.start_machines([survivor])
+        return backup
+
+    async def replace_disk():
+        await commit_on_drained_survivor(operator)
+        await asyncio.sleep(idle_seconds)
+        restore_disks(await restart_with_empty_disk())
+        assert "mount that disk" in operator.refusals[survivor.node_id]
+        await operator.start_machines([survivor, Machine(operator.cluster, "server", 2)])
+        await asyncio.sleep(60.0)  # The drain completes again.
+        await restart_with_empty_disk()
+        assert not operator.refusals and await operator.is_worker_drained()
+
+    operator.run_steps(replace_disk)
+
+
+def test_old_store_waits_for_a_drained_survivor():
+    operator = Operator(1, 2)
+
+    async def start_with_old_store():
+        old_revisions = await commit_on_drained_survivor(operator)
+        await operator.stop_machines([item for item in operator.machines if item.node])
+        operator.cluster.metadata.revisions = old_revisions
+        machines = [item for item in operator.machines if item not in operator.servers]
+        await operator.start_machines(machines)
+        with pytest.raises(UnavailableError, match="server-0 has not confirmed"):
+            await operator.send_request(api.ListDatasets(), 20.0)
+
+    operator.run_steps(start_with_old_store)

@@ -14,7 +14,7 @@ from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_record import PeekMark
 from dualgap.consensus.witness_client import PEEK_TIMEOUT, WitnessClient
 from dualgap.errors import UnavailableError
-from dualgap.node.disk_registration import DRAINED, LOST, list_released_ids
+from dualgap.node.disk_registration import DRAINED, LOST, list_released_ids, revoke_drain_release
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.placement import ServerInfo
 
@@ -40,13 +40,22 @@ class AwaitedServerCheck:
         self._undrained_ids: set[str] = set()
         self._awaited: dict[str, ServerInfo] = {}
 
-    async def prepare_swap(self) -> None:
-        """Raise UnavailableError if only servers that are not awaited would receive the mark."""
+    async def prepare_swap(self, nonce: str) -> None:
+        """Raise UnavailableError if only servers that are not awaited would receive the mark.
+
+        If all servers are drained, the live ones store blobs, so nonce revokes their releases.
+        """
         if self._metadata.replica_count > 1:
             return
         self._stored_ids = await read_awaited_ids(self._metadata)
         released_ids = await list_released_ids(self._metadata, DRAINED, LOST)
         servers = {server.node_id: server for server in self._blobs.server_set.servers}
+        if all(key in self._drained_ids for key in servers):
+            self._drained_ids = {key for key in servers if not servers[key].is_live}
+            for key in sorted(servers.keys() & released_ids):
+                if servers[key].is_live:
+                    await revoke_drain_release(self._metadata, key, nonce)
+                    released_ids.remove(key)
         required_ids = servers.keys() - released_ids
         self.skipped_ids = {
             key

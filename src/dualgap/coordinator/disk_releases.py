@@ -17,9 +17,11 @@ from dualgap.node.disk_registration import (
 async def release_disks(term: Term) -> None:
     """The blobs of all drained servers must have moved."""
 
-    async def confirm_drained_ids() -> tuple[str, ...]:
+    async def confirm_drained_ids() -> set[str]:
         await term.confirm_leadership()
-        return term.writer.root.drained_nodes
+        drained_ids = set(term.writer.root.drained_nodes)
+        server_ids = {server.node_id for server in term.blobs.server_set.servers}
+        return drained_ids - server_ids if server_ids <= drained_ids else drained_ids
 
     node_ids = _select_servers_with_disk_ids(term, set(term.membership.drained_nodes))
     await release_drained_disks(term.context.metadata, node_ids, confirm_drained_ids)

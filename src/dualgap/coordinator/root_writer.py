@@ -167,7 +167,8 @@ class RootWriter:
             )
             server_check = AwaitedServerCheck(self._metadata, self._blobs, self.root.drained_nodes)
             blob_write = self._store_new_blobs(root, [encoded, *records])
-            await gather_results([blob_write, copy_write, server_check.prepare_swap()])
+            preparation = server_check.prepare_swap(nonce=encoded.digest)
+            await gather_results([blob_write, copy_write, preparation])
             pointer = RootPointer(root.sequence, encoded.digest)
             try:
                 await self.register.swap_pointer(self.pointer, pointer, server_check.skipped_ids)

@@ -131,8 +131,11 @@ async def require_current_store(metadata: MetadataStore, blobs: BlobClient) -> N
         return
     # A server answers only after it has compared its mark with the store.
     running_ids = {reply.node_id for reply in replies.values()}
+    released_ids = await list_released_ids(metadata, DRAINED, LOST)
+    if all(server.node_id in released_ids for server in servers):
+        released_ids = await list_released_ids(metadata, LOST)  # Drained servers receive commits.
     for node_id in (server.node_id for server in servers):
-        if node_id in running_ids or not await _is_disk_required(metadata, node_id):
+        if node_id in running_ids or node_id in released_ids:
             continue
         # Earlier releases record a drain only in the root. An undrained server has the next commit.
         drained_ids = await _read_drained_ids(metadata, blobs)
