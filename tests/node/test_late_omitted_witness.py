@@ -39,3 +39,26 @@ def test_restore_that_omits_the_etcd_leader_and_a_late_witness_is_not_undone(dec
         assert await operator.is_worker_drained() == (decision == "restore")
 
     operator.run_steps(restore_backup)
+
+
+def test_running_witnesses_discard_a_refused_record_once_etcd_is_restored():
+    operator = Operator(3, 3)
+    store = operator.cluster.metadata
+    other_machines = [item for item in operator.machines if item not in operator.servers]
+
+    async def restore_backup():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True)
+        backup, store_backup = copy_disks(operator.servers), store.revisions[-1:]
+        await operator.commit_drains(False, True, False, True, False)
+        await operator.stop_machines(operator.machines)
+        restore_disks(backup)
+        await operator.start_machines(operator.machines)
+        with pytest.raises(UnavailableError, match="have lost commits"):
+            await operator.send_request(api.ListDatasets(), 20.0)
+        await operator.stop_machines(other_machines)
+        store.revisions = store_backup
+        await operator.start_machines(other_machines)
+        assert await operator.is_worker_drained()
+
+    operator.run_steps(restore_backup)

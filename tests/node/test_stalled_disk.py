@@ -1,4 +1,4 @@
-"""A server whose disk operations do not return."""
+"""A server whose disk operations are slow or do not return."""
 
 import asyncio
 
@@ -7,8 +7,10 @@ import pytest
 from dualgap.concurrency import get_loop_time, run_disk_operation
 from dualgap.consensus import witness
 from dualgap.consensus.witness_client import RAISE_TIMEOUT
+from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from dualgap.storage import pack_store
+from dualgap.storage.blob_messages import CheckDisk
 from tests.node.test_restored_history import Operator
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -82,3 +84,39 @@ def test_unreplicated_commit_does_not_wait_for_the_stalled_disk_of_a_drained_ser
         assert await operator.is_worker_drained() and not operator.refusals
 
     operator.run_steps(drain_server)
+
+
+def test_server_is_not_ready_while_its_disk_is_stalled(stalled_loops):
+    operator = Operator(3, 3)
+    server = operator.servers[0]
+
+    async def stall_disk():
+        await operator.start_machines(operator.machines)
+        stalled_loops.append(server.loop)
+        await asyncio.sleep(90.0)
+        with pytest.raises(UnavailableError, match="a write has taken over 30 s"):
+            await server.node._blob_service._check_disk(CheckDisk())
+        stalled_loops.clear()
+        await asyncio.sleep(5.0)
+        await server.node._blob_service._check_disk(CheckDisk())
+
+    operator.run_steps(stall_disk)
+
+
+@pytest.mark.parametrize("write_seconds", [3.5, 8.0])
+def test_unreplicated_commit_waits_for_a_slow_mark_write(monkeypatch, write_seconds):
+    operator = Operator(1, 1)
+
+    async def run_after_delay(*arguments):
+        await asyncio.sleep(write_seconds)
+        return await run_disk_operation(*arguments)
+
+    async def commit_drain():
+        await operator.start_machines(operator.machines)
+        await asyncio.sleep(60.0)  # The last horizon is committed.
+        monkeypatch.setattr(witness, "run_disk_operation", run_after_delay)
+        timeout = 1.5 * write_seconds
+        await operator._network.call("coordinator-0", api.DrainNode("worker-0"), timeout)
+        assert await operator.is_worker_drained()
+
+    operator.run_steps(commit_drain)

@@ -32,6 +32,7 @@ logger = logging.getLogger(__name__)
 ROOT_KEY = "root"
 RETRY_TIMEOUT = 5.0
 RETRY_INTERVAL = 0.05
+MARK_WRITE_TIMEOUT = 10.0  # A disk may take as long for a mark as for the root's blob.
 # A read does not wait for an earlier one that busy witnesses delay.
 READ_OVERLAP_SECONDS = 0.01
 Prefetch = Callable[[RootPointer], object]
@@ -46,9 +47,11 @@ async def read_root_record(metadata: MetadataStore) -> RootRecord:
     return _decode_value(await metadata.read_value(ROOT_KEY))
 
 
-async def _retry_operation(operation: Callable[[], Awaitable[Result]]) -> tuple[Result, bool]:
+async def _retry_operation(
+    operation: Callable[[], Awaitable[Result]], timeout: float | None = None
+) -> tuple[Result, bool]:
     """Return the result of operation, and whether an earlier attempt had an unknown outcome."""
-    deadline = get_loop_time() + RETRY_TIMEOUT
+    deadline = get_loop_time() + (timeout or RETRY_TIMEOUT)
     is_retry = False
     while True:
         try:
@@ -275,7 +278,7 @@ class RootRegister:
             return False
         if stored == record and not self._has_marks:
             node_ids, _ = await _retry_operation(
-                lambda: self._marks.broadcast_mark(record, skipped_ids)
+                lambda: self._marks.broadcast_mark(record, skipped_ids), MARK_WRITE_TIMEOUT
             )
             self.marked_server_ids = node_ids
             revisions = dict.fromkeys(node_ids, record.revision)

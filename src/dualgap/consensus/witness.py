@@ -5,7 +5,7 @@ import contextlib
 import logging
 from collections.abc import Iterable
 
-from dualgap.concurrency import run_disk_operation
+from dualgap.concurrency import gather_results, run_disk_operation
 from dualgap.consensus.known_record import KnownRecordReader
 from dualgap.consensus.mark_conflicts import (
     MarkConflictError,
@@ -211,7 +211,8 @@ class WitnessService:
         records, promised_ballot = [self._state.mark], NO_BALLOT
         queried: list[str] = []
         replies: dict[str, MarkReply] = {}
-        requested, all_replies = self._last_requested, [self._create_reply()]
+        requested_records = self._last_requested, self._newest_requested
+        all_replies = [self._create_reply()]
         while True:
             # Stored marks precede the requested record, which may be a fork of equal revision.
             newest = select_newest([*records, self._newest_requested])
@@ -229,7 +230,7 @@ class WitnessService:
             replies = await self._client.call_servers(addresses, request, PEEK_TIMEOUT)
             all_replies += replies.values()
             await self._require_consistent_marks(all_replies)
-            require_stored_parent(all_replies, requested)
+            self._require_stored_parents(all_replies, requested_records)
             for reply in replies.values():
                 records.append(reply.mark)
                 promised_ballot = max(promised_ballot, reply.promised_ballot)
@@ -245,6 +246,17 @@ class WitnessService:
                 )
             if awaited != silent:
                 records.append(await read_root_record(self._metadata))
+
+    def _require_stored_parents(
+        self, replies: list[MarkReply], records: Iterable[RootRecord]
+    ) -> None:
+        """Like require_stored_parent. A conflict discards all requests but the last one."""
+        try:
+            for record in records:
+                require_stored_parent(replies, record)
+        except MarkConflictError:
+            self._newest_requested = self._last_requested
+            raise
 
     async def _require_consistent_marks(self, replies: list[MarkReply]) -> None:
         """Like require_consistent_marks, but reads the store only if the last request conflicts."""
@@ -297,8 +309,8 @@ class WitnessService:
             promised = max(promised, mark.ballot, change.promised_ballot)
         if (state := WitnessState(mark, promised, self._generations)) != self._state:
             try:
-                for file in (self._file, *self._copies):
-                    await run_disk_operation(file.save_state, state)
+                files = self._file, *self._copies
+                await gather_results(run_disk_operation(file.save_state, state) for file in files)
             except OSError as error:
                 raise UnavailableError(f"{self._node_id} cannot store its mark: {error}") from error
         self._state, self._is_vote = state, is_vote

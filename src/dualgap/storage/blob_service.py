@@ -27,7 +27,7 @@ from dualgap.storage.blob_messages import (
 )
 from dualgap.storage.digests import Buffer, Digest, compute_digest
 from dualgap.storage.disk import Disk
-from dualgap.storage.pack_store import LARGE_WRITE_SIZE, PackStore, StampedBlob
+from dualgap.storage.pack_store import LARGE_WRITE_SIZE, WRITE_STALL_SECONDS, PackStore, StampedBlob
 from dualgap.storage.range_stream import create_whole_range, stream_ranges
 from dualgap.storage.weights import HEADER_SIZE, is_weight_blob
 from dualgap.transport.calls import Access, AnyRequest, Router
@@ -140,6 +140,11 @@ class BlobService:
                     await store.probe_disk()
 
     async def _check_disk(self, request: CheckDisk) -> None:
+        if self._store.has_stalled_write:
+            raise UnavailableError(
+                f"server {self._node_id} cannot write to its disk: a write has taken over "
+                f"{WRITE_STALL_SECONDS:g} s"
+            )
         if self._store.write_error is not None and self._has_free_space:
             raise UnavailableError(
                 f"server {self._node_id} cannot write to its disk: {self._store.write_error}"
