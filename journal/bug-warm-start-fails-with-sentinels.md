@@ -8,12 +8,13 @@ one worker, one pass per round and 1,500 rounds. At 9201cd6, the L2 job and the 
 **Cause.** Not the warm start itself: on such rows the outcome changes with any perturbation (`bug-hinge-loss-with-sentinels.md`).
 At b5d6df8, 12 of 59 seeds failed only warm within 10,000 rounds, and 15 failed only cold within 1,500. Of those 12, 10 stalled.
 
-**Fix.** A warm start that stalls continues as a cold start, once, with the same rows, objective and target gap. So does one that is above
-ten times its target after 80% of at least 5,000 rounds, as the other 2 were. On a local cluster, 95 injected stalls gave no false gap or failed audit, 38 of them under faults.
+**Fix.** A warm start that stalls continues as a cold start, once, with the same rows, objective and target gap.
+On a local cluster, 95 injected stalls gave no false gap or failed audit, 38 of them under faults.
 
 | Rejected | Result |
 |---|---|
 | Restart when the fallback begins, near round 470 | 6 seeds certify only later, and not cold |
+| Restart above ten times the target after 80% of the rounds | Other jobs fail (`bug-slow-warm-start-restarts-before-it-certifies.md`) |
 | No fallback | 3 of 10 failing cold jobs certify within 1,200 rounds |
 | Forget the gap's progress when the metric first adapts | 1 of those 10 |
 
@@ -22,5 +23,5 @@ ten times its target after 80% of at least 5,000 rounds, as the other 2 were. On
 **Cost.** A warm start whose gap is unreachable takes about twice as many rounds to fail. After the restart, `latest` begins again at the constant
 model, so a job that still ends uncertified can end with a worse model.
 
-**Open.** With `max_rounds` below 5,000 or a timeout, a slow warm start can use the whole limit. The restart also visits the rows in another order,
+**Open.** A warm start that is slow without stalling can use all its rounds or its timeout. The restart also visits the rows in another order,
 so it is only as likely to certify as a cold job. `tests/solver/test_known_issues.py` has an expected-failure test.

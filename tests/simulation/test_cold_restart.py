@@ -2,7 +2,8 @@
 
 import pytest
 
-from dualgap.coordinator import cold_restart, job_runner
+from dualgap.coordinator import job_runner
+from dualgap.coordinator.cold_restart import restart_job_cold
 from dualgap.protocol import api
 from dualgap.protocol.manifest import Manifest
 from dualgap.protocol.records import JobOptions
@@ -11,24 +12,50 @@ from dualgap.solver.steps import decide_step
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
+STALL_REASON = "injected stall"
 
-def run_warm_start(monkeypatch, **options):
+
+def inject_stall(monkeypatch, does_cold_start_stall=False):
+    def stall_third_step(problem, state, *arguments):
+        is_affected = problem.objective.l1 and (problem.is_warm or does_cold_start_stall)
+        if is_affected and state.controller.safeguard.step_count == 2:
+            raise StalledJobError(STALL_REASON)
+        return decide_step(problem, state, *arguments)
+
+    monkeypatch.setattr(job_runner, "decide_step", stall_third_step)
+
+
+def run_warm_start(monkeypatch, cancels_after_restart=False, **options):
     """Return the warm start, which alone has L1, and the rounds at which it restarted."""
     simulation, restart_rounds = Simulation(Scenario(0, activities=())), []
     history, check_round = simulation.history, simulation.history.rounds.check_round
+    check_job_result = history._check_job_result
 
     def check_round_or_restart(base, head):
         if (manifest := history.replicas.get_record(head, Manifest)).base:
             return check_round(base, head)
         return restart_rounds.append(manifest.round)
 
+    def check_result_or_injected_stall(job, latest):
+        if (job.options.job_id, job.state, job.reason) != ("second", "failed", STALL_REASON):
+            check_job_result(job, latest)
+
+    async def restart_and_wait_for_cancellation(*arguments):
+        await restart_job_cold(*arguments)
+        await wait_until(lambda: not history.states[-1].find_job("second").is_active)
+
     # The history still audits every version, and compares its bounds with the optimum.
     monkeypatch.setattr(history.rounds, "check_round", check_round_or_restart)
-    monkeypatch.setattr(history, "_check_job_result", lambda job, latest: None)
+    monkeypatch.setattr(history, "_check_job_result", check_result_or_injected_stall)
+    if cancels_after_restart:
+        monkeypatch.setattr(job_runner, "restart_job_cold", restart_and_wait_for_cancellation)
 
     async def run_job(job_id, **options):
         options = JobOptions(job_id, "model", ("window",), **options)
         await simulation.client.send_change(api.SubmitJob(options))
+        if cancels_after_restart and job_id == "second":
+            await wait_until(lambda: restart_rounds)
+            await simulation.client.send_change(api.CancelJob(job_id))
         await wait_until(lambda: not history.states[-1].find_job(job_id).is_active)
         return history.states[-1].find_job(job_id)
 
@@ -50,27 +77,15 @@ def run_warm_start(monkeypatch, **options):
 def test_stalled_warm_start_restarts_cold(
     monkeypatch, does_cold_start_stall, max_rounds, expected_state, restart_count
 ):
-    def stall_third_step(problem, state, *arguments):
-        is_affected = problem.objective.l1 and (problem.is_warm or does_cold_start_stall)
-        if is_affected and state.controller.safeguard.step_count == 2:
-            raise StalledJobError("injected stall")
-        return decide_step(problem, state, *arguments)
-
-    monkeypatch.setattr(job_runner, "decide_step", stall_third_step)
+    inject_stall(monkeypatch, does_cold_start_stall)
     job, restart_rounds = run_warm_start(monkeypatch, gap=1e-6, max_rounds=max_rounds)
     assert (job.state, len(restart_rounds)) == (expected_state, restart_count), job.reason
+    assert job.state == "certified" or job.reason == STALL_REASON
 
 
-@pytest.mark.parametrize(
-    ("method", "max_gap_ratio", "expected_rounds"),
-    [("anchored", 10, [4]), ("anchored", 1e9, []), ("cocoa+", 10, [])],
-)
-def test_slow_warm_start_leaves_the_reserved_rounds_to_a_cold_start(
-    monkeypatch, method, max_gap_ratio, expected_rounds
-):
-    monkeypatch.setattr(cold_restart, "_RESERVED_SHARE", 124 / 128)
-    monkeypatch.setattr(cold_restart, "_MIN_RESERVED_ROUND_COUNT", 100)
-    monkeypatch.setattr(cold_restart, "_MAX_GAP_RATIO", max_gap_ratio)
-    job, restart_rounds = run_warm_start(monkeypatch, gap=1e-8, max_rounds=128, method=method)
-    assert restart_rounds == expected_rounds
-    assert job.state == "certified" or method == "cocoa+"
+def test_job_cancelled_after_its_restart_reports_its_last_evaluated_version(monkeypatch):
+    inject_stall(monkeypatch)
+    job, restart_rounds = run_warm_start(monkeypatch, cancels_after_restart=True, gap=1e-6)
+    assert (job.state, restart_rounds) == ("cancelled", [job.round_count])
+    assert job.evaluated_version.job == "second"
+    assert job.get_last_gap() > job.target_gap

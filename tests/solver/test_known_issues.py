@@ -19,15 +19,14 @@ def train_to_certificate(job, rows):
 
 @mark_known_issue("warm-start-fails-with-sentinels")
 def test_warm_start_with_a_sentinel_certifies_if_the_cold_job_does():
-    """A stall does not count, because a cluster would continue that job as a cold start."""
-    for seed in (44, 40, 16, 47, 7, 34, *range(60, 100)):
+    """A stall counts too, because the cold restart that follows it in a cluster can also fail."""
+    for seed in (44, 18, 16, 1, 20, 40, 47, 7, 34, *range(60, 100)):
         case = Case("999999999 in one class", "hinge", "l2", False, worker_count=1, seed=seed)
         previous_job, rows = create_case_job(case)
         cold_job, _ = create_case_job(case._replace(penalty="l1"))
         if train_to_certificate(previous_job, rows) and train_to_certificate(cold_job, rows):
             warm_job = create_job([rows], cold_job.problem.objective, 1, previous=previous_job)
-            is_certified = train_to_certificate(warm_job, rows)
-            if not is_certified and warm_job._round_count > MAX_ROUND_COUNT:
+            if not train_to_certificate(warm_job, rows):
                 raise KnownIssueError(f"only the warm start with seed={seed} did not certify")
 
 

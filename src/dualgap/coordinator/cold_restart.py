@@ -16,24 +16,10 @@ logger = logging.getLogger(__name__)
 
 # With fewer rounds left, a cold start is likely to end with a worse model than the stalled one.
 _MIN_COLD_ROUND_COUNT = 200
-# A warm start that has not stalled leaves this share of max_rounds to a cold start, if that is at
-# least _MIN_RESERVED_ROUND_COUNT and its gap still exceeds this multiple of the target.
-_RESERVED_SHARE, _MIN_RESERVED_ROUND_COUNT, _MAX_GAP_RATIO = 0.2, 1000, 10.0
 
 
 def can_restart_cold(job: Job, problem: Problem, round_number: int) -> bool:
     return problem.is_warm and job.options.max_rounds - round_number >= _MIN_COLD_ROUND_COUNT
-
-
-def is_too_slow(job: Job, problem: Problem, round_number: int) -> bool:
-    """Textbook CoCoA+ is exempt, because it is slow from any start."""
-    reserved_count, version = int(_RESERVED_SHARE * job.options.max_rounds), job.evaluated_version
-    return (
-        problem.is_warm
-        and problem.method == "anchored"
-        and job.options.max_rounds - round_number == reserved_count >= _MIN_RESERVED_ROUND_COUNT
-        and (version is None or (version.gap or 0.0) > _MAX_GAP_RATIO * problem.target_gap)
-    )
 
 
 async def restart_job_cold(term: Term, job: Job, plan: Plan, round_number: int) -> None:
@@ -60,7 +46,7 @@ async def restart_job_cold(term: Term, job: Job, plan: Plan, round_number: int) 
         def replace_head(root: Root) -> Root:
             current = transitions.get_job_at(root, job_id, job.head)
             return transitions.replace_job(
-                root, replace(current, head=head, evaluated_version=None)
+                root, replace(current, head=head, is_dual_bound_stale=True)
             )
 
         await term.writer.commit_change(replace_head, stamp)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from dualgap.concurrency import Result, run_blocking
 from dualgap.coordinator.attempt_runner import AttemptRunner
-from dualgap.coordinator.cold_restart import can_restart_cold, is_too_slow, restart_job_cold
+from dualgap.coordinator.cold_restart import can_restart_cold, restart_job_cold
 from dualgap.coordinator.job_planning import recompute_job_sums, restart_job
 from dualgap.coordinator.shard_pool import ShardPool
 from dualgap.coordinator.term import Term
@@ -163,8 +163,6 @@ class JobRunner:
         if reason := self._evaluation.find_failure_reason():
             return await self._finish_job(bounds, reason)
         if attempt is not None and not self._is_certified(bounds):
-            if is_too_slow(self.job, self._problem, base.round):
-                raise StalledJobError(f"the warm start is far from its gap at round {base.round}")
             try:
                 manifest = await self._aggregate_updates(attempt, stamp, timer)
             except StalledJobError as error:
@@ -209,7 +207,7 @@ class JobRunner:
         return attempt
 
     def _is_certified(self, bounds: Bounds | None) -> bool:
-        version, target_gap = self.job.evaluated_version, self._problem.target_gap
+        version, target_gap = self.job.get_dual_bound_version(), self._problem.target_gap
         return bounds is not None and transitions.compute_gap(bounds, version) <= target_gap
 
     async def _evaluate_head(self, stamp: int, parameters: StepParameters) -> Bounds:

@@ -208,6 +208,7 @@ class Job(msgspec.Struct, frozen=True):
     partition_digests hashes the partitions that each of its datasets had at submission.
     round_sequence is that of the root before its last round, and orders jobs without a clock.
     withheld_gap is that of the last evaluated model, if that has diverged and so has no version.
+    is_dual_bound_stale means that evaluated_version precedes a cold restart, and has another plan.
 
     A job with candidates trains them in turn, and publishes only best_version, at its end. Until
     then it holds its datasets. is_validating means that head is a certified candidate.
@@ -234,6 +235,11 @@ class Job(msgspec.Struct, frozen=True):
     partition_digests: dict[str, str] = {}
     round_sequence: int = 0
     withheld_gap: float | None = None
+    is_dual_bound_stale: bool = False
+
+    def get_dual_bound_version(self) -> Version | None:
+        """Return the version that has the best dual bound of the plan of head."""
+        return None if self.is_dual_bound_stale else self.evaluated_version
 
     def get_last_gap(self) -> float | None:
         return self.withheld_gap or (self.evaluated_version.gap if self.evaluated_version else None)

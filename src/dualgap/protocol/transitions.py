@@ -257,12 +257,14 @@ def record_evaluation(
     record = job.recent_rounds[-1]
     record = replace(record, phase_seconds={**record.phase_seconds, "commit": commit_seconds})
     if bounds is not None and record.version is not None and record.version.manifest == head:
-        version = _add_bounds(record.version, bounds, job.evaluated_version)
+        version = _add_bounds(record.version, bounds, job.get_dual_bound_version())
         record = replace(record, version=version)
         if is_head_withheld(job):
             job = replace(job, withheld_gap=version.gap)
         else:
-            job = replace(job, withheld_gap=None, evaluated_version=version)
+            job = replace(
+                job, withheld_gap=None, evaluated_version=version, is_dual_bound_stale=False
+            )
         root = _store_version(root, version)
     return replace_job(root, replace(job, recent_rounds=(*job.recent_rounds[:-1], record)))
 
