@@ -10,7 +10,7 @@ scrub pass while the replica still counted.
 **Fix.** A failed read is repeated. If that fails too, the copy leaves the index, so repair replaces it, but its file is
 kept as a fallback. Each read of the blob, and a retry every 30 s, can index it again. The file is deleted only when the
 blob is garbage, has been written again, or has all its replicas verified elsewhere. A pack whose headers could not be
-read at a start is kept, and scanned again. For 120 s after a read error, readers are told that the blob is unavailable,
+read at a start is kept, and scanned again. For 120 s after a read error ([now without a limit](bug-read-error-makes-records-lost.md)), readers are told that the blob is unavailable,
 not missing, so jobs wait. Every error except a lack of descriptors or memory is treated alike, and the scrub continues
 with the next pack.
 

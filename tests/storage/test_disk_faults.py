@@ -8,11 +8,13 @@ import pytest
 
 from dualgap.consensus.root_record import RootPointer
 from dualgap.errors import DiskFullError, MissingBlobError, UnavailableError
+from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE, SCRUB_PASS_INTERVAL
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.pack_format import HEADER_SIZE, encode_header
 from dualgap.storage.pack_store import LARGE_WRITE_SIZE
 from dualgap.storage.record_files import read_record_file, write_record_file
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.disk import File
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 from tests.storage.test_blobs import create_content
@@ -69,11 +71,33 @@ async def test_only_copy_survives_a_period_of_read_errors(restarts_during_errors
         await client.put_blob(b"garbage", 1, 5.0)
         assert (await maintain_blobs(client, [digest], 2)).missing_count == 1
         await asyncio.sleep(200)
-        with pytest.raises(MissingBlobError):
+        with pytest.raises(UnavailableError, match="disk of s0 for read errors"):
             await client.get_blob(digest, 5.0)
     await asyncio.sleep(60)
     assert (await maintain_blobs(client, [digest], 2)).missing_count == 0
     assert await client.get_blob(digest, 5.0) == content
+
+
+@use_virtual_time
+async def test_blob_is_missing_once_its_unreadable_pages_are_zeroed():
+    cluster, client, digest = await create_single_server(b"content")
+    disk = cluster.disks["s0"]
+    with inject_errors(disk, "read_file"), pytest.raises(UnavailableError):
+        await client.get_blob(digest, 5.0)
+    disk.write_file(FIRST_PACK, HEADER_SIZE, [bytes(7)])
+    cluster.start_server("s0", disk)
+    with pytest.raises(MissingBlobError):
+        await client.get_blob(digest, 5.0)
+
+
+@mark_known_issue("read-error-at-a-start-fails-jobs")
+@use_virtual_time
+async def test_query_of_an_old_client_finds_a_blob_in_an_unreadable_pack():
+    cluster, _, digest = await create_single_server(b"content")
+    with inject_errors(cluster.disks["s0"], "read_file"):
+        cluster.start_server("s0", cluster.disks["s0"])
+        if not await cluster.call("s0", FindBlobs([digest]), 5.0):
+            raise KnownIssueError("a client of release 0.2.0 reports the blob as missing")
 
 
 @use_virtual_time

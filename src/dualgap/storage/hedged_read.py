@@ -64,6 +64,7 @@ class HedgedRead:
         self._contents: dict[Digest, Buffer] = {}
         self._candidates: dict[Digest, list[ServerInfo]] = {}
         self._absent_blobs: set[Digest] = set()
+        self._holder_ids: dict[Digest, set[str]] = {}
 
     async def read_available_ranges(self, ranges: Sequence[BlobRange]) -> list[Buffer | None]:
         await self._read_until_timeout(ranges)
@@ -86,6 +87,8 @@ class HedgedRead:
             servers = self._server_set.servers
             if silent := [one.node_id for one in servers if not self._health.is_responsive(one)]:
                 cause += f"; start the servers that do not answer ({', '.join(silent)})"
+            elif holder_ids := ", ".join(sorted(self._holder_ids.get(item.blob, ()))):
+                cause += f"; check the disk of {holder_ids} for read errors"
             raise UnavailableError(f"cannot read blob {item.blob}: {cause}")
         return [self._contents[item.digest] for item in ranges]
 
@@ -170,7 +173,8 @@ class HedgedRead:
         """Query every server for the blobs of ranges, and read those that are found."""
         if is_hedge:
             await asyncio.sleep(min(LOCATE_DELAY_FACTOR * self._timer.delay, self._timeout / 4))
-        request = FindBlobs(list(dict.fromkeys(item.blob for item in ranges)))
+        blobs = list(dict.fromkeys(item.blob for item in ranges))
+        request = FindBlobs(blobs, includes_recoverable=True)  # A read error is not an absence.
         servers = self._server_set.servers
         absent_counts = dict.fromkeys(request.digests, 0)
 
@@ -180,6 +184,7 @@ class HedgedRead:
                 for blob in request.digests:
                     if blob in found:
                         self._candidates[blob].append(server)
+                        self._holder_ids.setdefault(blob, set()).add(server.node_id)
                     else:
                         absent_counts[blob] += 1
 

@@ -43,7 +43,7 @@ WRITE_STALL_SECONDS = 30.0
 PACK_NAME_PATTERN = re.compile(r"\d+\.pack")
 # These errors say nothing about the stored data.
 RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
-# For this long after a read error, a blob counts as unavailable instead of missing.
+# For this long after a read error, FindBlobs reports a blob even without includes_recoverable.
 TRANSIENT_ERROR_SECONDS = 120.0
 
 Extent = tuple[Digest, int, int]  # blob, offset, length

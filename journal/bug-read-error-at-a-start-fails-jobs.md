@@ -1,0 +1,13 @@
+# A read error during a server's start failed jobs and audits
+
+**Found by** an independent model tester of the cluster.
+
+**Symptom.** For 30 s after the errors had ended, jobs failed, `--warm-start` and `evaluate` exited with status 2, and `audit` with 1. Nothing was lost.
+
+**Cause, fix and cost.** Those of [the lost records](bug-read-error-makes-records-lost.md). Commands now wait, or exit with status 4.
+
+**Test.** `test_only_copy_survives_a_period_of_read_errors`.
+
+**Open for clients of 0.2.0.** Their `audit` and `evaluate` still report a missing blob, since their `FindBlobs` lacks `includes_recoverable`:
+`test_query_of_an_old_client_finds_a_blob_in_an_unreadable_pack`. Making that the default was not tried. Workers erase cached rows,
+and commits select the sources of copies, with the same query, and both would have to opt out.
