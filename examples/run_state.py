@@ -55,6 +55,7 @@ def has_current_rows(client: Client, job: Job, datasets: dict[str, Dataset]) -> 
         collect_identities(client.read_trained_partitions(item)) == collect_identities(distinct)
         for item in client.list_versions()
         if item.certified and (item.model, item.job) == (job.options.model, job.options.job_id)
+        if item.manifest  # A loaded version has none.
     )
 
 

@@ -105,3 +105,19 @@ def test_related_paths_include_every_rotation():
             assert RelatedPaths([former]).is_related(name)
     assert not RelatedPaths(["a/part-1.csv"]).is_related("a/part-2.csv")
     assert not RelatedPaths(["a/part-1.csv"]).is_related("b/part-1.csv")
+
+
+@pytest.mark.parametrize("name", ["extra", "logs/hour-2"])
+def test_replacement_on_workers_deletes_a_concurrent_local_import(
+    shared_client, shared_import_directory, unique_name, tmp_path, name
+):
+    def replace_window():
+        shared_client.import_files(unique_name, unique_name, on_workers=True, replace=True)
+
+    write_rows(shared_import_directory / unique_name / "logs/hour-1", 1)
+    replace_window()
+    write_rows(shared_import_directory / unique_name / "logs/hour-2", 2)
+    path = write_rows(tmp_path / unique_name / name, 5)
+    with run_before(AddPartitions, lambda: shared_client.import_files(unique_name, path)):
+        replace_window()
+    assert list_row_counts(shared_client.get_dataset(unique_name).partitions) == [1, 2]

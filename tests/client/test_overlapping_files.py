@@ -1,11 +1,12 @@
 """A job on files and datasets never counts the first rows of a log twice."""
 
 import asyncio
+from contextlib import suppress
 from unittest import mock
 
 import pytest
 
-from dualgap import create_job_options
+from dualgap import ReadOptions, create_job_options
 from dualgap.client import imports
 from dualgap.coordinator.operations import Operations
 from dualgap.data.specification import FeatureSpecification
@@ -15,6 +16,7 @@ from dualgap.protocol.records import Dataset
 from tests.client.test_grown_files import LINES, write_lines
 from tests.client.worker_disks import write_rows
 from tests.coordinator.helpers import send_request
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 @pytest.fixture
@@ -101,3 +103,43 @@ def test_leader_searches_all_datasets_in_one_pass():
     with mock.patch.object(overlaps, "run_blocking", wraps=overlaps.run_blocking) as run_blocking:
         asyncio.run(operations._refuse_overlaps(None, create_job_options("model", names)))
     assert 0 < run_blocking.call_count < len(names)
+
+
+def test_refusal_does_not_advise_an_import_that_keeps_both_versions(
+    shared_client, tmp_path, unique_name
+):
+    datasets = [unique_name, f"{unique_name}-grown"]
+    shared_client.import_files(datasets[0], write_rows(tmp_path / "other", 5))
+    result = shared_client.import_files(datasets[0], write_lines(tmp_path / "log-20260101", 600))
+    shared_client.import_files(datasets[1], write_lines(tmp_path / "log", 900))
+    with pytest.raises(InvalidInputError, match=r"delete the shorter partition$"):
+        shared_client.train_model(unique_name, datasets, l2=1.0)
+    shared_client.delete_dataset(datasets[0], [result.added[0].identity])
+    shared_client.train_model(unique_name, datasets, l2=1.0)
+    assert shared_client.download_model(unique_name).metadata.row_count == 905
+
+
+@mark_known_issue("partial-partition-counts-twice")
+def test_rows_kept_under_a_small_feature_count_count_once(shared_client, tmp_path, unique_name):
+    lines = [f"{row % 2} 0:{row + 1} {500 if row % 5 else 1}:1\n" for row in range(900)]
+    (path := tmp_path / "log").write_text("".join(lines[:500]))
+    shared_client.import_files(
+        unique_name, path, ReadOptions(feature_count=100, max_invalid_rows=400)
+    )
+    path.write_text("".join(lines))
+    with suppress(InvalidInputError):
+        shared_client.import_files(unique_name, path, ReadOptions(feature_count=1000))
+    partitions = shared_client.get_dataset(unique_name).partitions
+    if (row_counts := [part.summary.row_count for part in partitions]) == [100, 900]:
+        raise KnownIssueError("100 rows count twice")
+    assert row_counts in ([100], [900])
+
+
+@mark_known_issue("advised-import-counts-rows-twice")
+def test_log_counts_once_beside_its_dated_copy(shared_client, tmp_path, unique_name):
+    shared_client.import_files(unique_name, write_lines(tmp_path / "log-20260101", 600))
+    shared_client.import_files(unique_name, write_lines(tmp_path / "log", 900))
+    partitions = shared_client.get_dataset(unique_name).partitions
+    if (row_counts := [part.summary.row_count for part in partitions]) == [600, 900]:
+        raise KnownIssueError("600 rows count twice")
+    assert row_counts == [900]

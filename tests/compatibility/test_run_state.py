@@ -44,3 +44,18 @@ def test_job_of_an_earlier_release_is_obsolete_after_that_release_replaced_its_r
         old_client.call_method("delete_dataset", "rows")
         old_client.call_method("import_files", "rows", path)
         assert get_job_id(cluster) == "finished-cold+2"
+
+
+def test_job_of_an_earlier_release_is_reused_after_its_export_was_loaded(tmp_path):
+    with start_copy(FIXTURE_DIRECTORY, tmp_path) as cluster, Client(cluster.urls) as client:
+        (model,) = (
+            job.options.model for job in client.list_jobs() if job.options.job_id == "finished-cold"
+        )
+        versions = {
+            (item.model, item.job): item.version
+            for item in client.list_versions()
+            if item.certified
+        }
+        client.export_model(model, tmp_path / "model.npz", versions[model, "finished-cold"])
+        client.upload_model(model, tmp_path / "model.npz")
+        assert get_job_id(cluster) == "finished-cold"

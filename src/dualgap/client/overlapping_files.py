@@ -19,6 +19,6 @@ async def refuse_overlapping_files(
         partitions = {name: dataset.partitions, "": files}
         if overlap := await finder.find_overlap(partitions, dataset.specification):
             raise InvalidInputError(
-                f"{overlap.format_message()}; import the file into that dataset, and train on the "
-                "dataset alone"
+                f"{overlap.format_message()}; import the file into that dataset, delete the "
+                "shorter partition if both remain, and train on the dataset alone"
             )

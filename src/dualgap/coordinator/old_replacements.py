@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from dualgap.concurrency import gather_results
 from dualgap.coordinator.term import Term
-from dualgap.errors import InvalidInputError, LostRecordError
+from dualgap.errors import InvalidInputError, LostRecordError, UnavailableError
 from dualgap.node.worker_calls import create_operation_id, run_operation
 from dualgap.protocol.api import AddPartitions
 from dualgap.protocol.records import Dataset, Partition
@@ -25,11 +25,17 @@ async def find_lost_identities(term: Term, request: AddPartitions) -> set[str]:
     volumes = dataset.listing_history.volumes if dataset.listing_history else {}
     deleted = _list_checked_deletions(dataset, request)
     origins = {part.identity: dataset.origins.get(part.identity, ()) for part in deleted}
+    required_workers = set(filter(volumes.get, root.file_workers)) - set(root.drained_nodes)
     assigned = defaultdict(list)
     for origin in (origin for files in origins.values() for origin in files):
         for node_id in origin.workers:
             if node_id in members and term.membership.is_live(members[node_id]):
                 assigned[node_id].append(origin)
+        absent = required_workers.intersection(origin.workers)
+        if absent and assigned.keys().isdisjoint(origin.workers):
+            raise UnavailableError(
+                f"--replace needs worker {min(absent)!r} to confirm the removal of {origin.name}"
+            )
 
     async def check_files(node_id: str) -> FileListing:
         listing = ListWorkerFiles(

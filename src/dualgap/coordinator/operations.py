@@ -339,7 +339,7 @@ class Operations:
         if overlap := await self._overlaps.find_overlap(partitions, specification):
             raise InvalidInputError(
                 f"dataset {overlap.file_dataset!r}, {overlap.format_message()}; delete the shorter "
-                "partition, or import the longer file into both datasets"
+                "partition"
             )
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:

@@ -1,0 +1,8 @@
+# A delayed addition of a 0.2.0 client fails after the retry that it waited for
+
+**Found by** an independent model tester of imports, who counted 15 refusals in 257 additions, and 6 in 319 at b5d6df8.
+
+**Cause.** Since f260952 the leader delays an old addition behind a new client's retry. If that retry deletes or supersedes a partition, the
+addition conflicts with it, and exits with the documented status 2. No rows are lost.
+
+**Open.** No fix was attempted, and there is no test. Removing the delay would let old clients starve an import again.
