@@ -119,3 +119,25 @@ def test_old_store_waits_for_a_drained_survivor():
             await operator.send_request(api.ListDatasets(), 20.0)
 
     operator.run_steps(start_with_old_store)
+
+
+def test_new_leader_keeps_the_release_of_a_stopped_server_beside_a_drained_survivor():
+    operator = Operator(1, 3)
+    survivor, erased_server, lost_server = operator.servers
+    other_machines = [item for item in operator.machines if item not in operator.servers]
+
+    async def replace_disk():
+        await operator.start_machines(operator.machines)
+        for server in survivor, erased_server:
+            await operator.send_request(api.DrainNode(server.node_id))
+        await asyncio.sleep(60.0)  # The drains complete.
+        await operator.stop_machines([erased_server, lost_server])
+        erase_disks(erased_server)
+        await operator.stop_machines(other_machines)
+        await operator.start_machines(other_machines)
+        await operator.send_request(api.DeclareServerLost(lost_server.node_id))
+        await operator.send_request(api.DrainNode("worker-0"), 30.0)
+        await operator.start_machines([erased_server])
+        assert not operator.refusals
+
+    operator.run_steps(replace_disk)

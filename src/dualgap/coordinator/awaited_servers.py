@@ -37,25 +37,20 @@ class AwaitedServerCheck:
         self._blobs = blobs
         self._drained_ids = drained_ids
         self._stored_ids: set[str] = set()
+        self._reused_ids: set[str] = set()  # Released servers, if all servers are drained.
         self._undrained_ids: set[str] = set()
         self._awaited: dict[str, ServerInfo] = {}
 
-    async def prepare_swap(self, nonce: str) -> None:
-        """Raise UnavailableError if only servers that are not awaited would receive the mark.
-
-        If all servers are drained, the live ones store blobs, so nonce revokes their releases.
-        """
+    async def prepare_swap(self) -> None:
+        """Raise UnavailableError if only servers that are not awaited would receive the mark."""
         if self._metadata.replica_count > 1:
             return
         self._stored_ids = await read_awaited_ids(self._metadata)
         released_ids = await list_released_ids(self._metadata, DRAINED, LOST)
         servers = {server.node_id: server for server in self._blobs.server_set.servers}
         if all(key in self._drained_ids for key in servers):
-            self._drained_ids = {key for key in servers if not servers[key].is_live}
-            for key in sorted(servers.keys() & released_ids):
-                if servers[key].is_live:
-                    await revoke_drain_release(self._metadata, key, nonce)
-                    released_ids.remove(key)
+            self._drained_ids = ()  # They store blobs again.
+            self._reused_ids = servers.keys() & released_ids
         required_ids = servers.keys() - released_ids
         self.skipped_ids = {
             key
@@ -69,8 +64,14 @@ class AwaitedServerCheck:
         if servers.keys() != awaited_ids:
             await self._require_running_server()
 
-    async def confirm_swap(self, marked_ids: Collection[str]) -> None:
-        """Raise like prepare_swap. marked_ids are the servers that have stored the mark."""
+    async def confirm_swap(self, marked_ids: Collection[str], nonce: str) -> None:
+        """Raise like prepare_swap. marked_ids are the servers that have stored the mark.
+
+        If all servers are drained, nonce revokes the releases of marked_ids.
+        """
+        for node_id in sorted(self._reused_ids.intersection(marked_ids)):
+            await revoke_drain_release(self._metadata, node_id, nonce)
+            self._undrained_ids.add(node_id)
         if self._awaited and self._awaited.keys().isdisjoint(marked_ids):
             await self._require_running_server()
         else:

@@ -167,12 +167,11 @@ class RootWriter:
             )
             server_check = AwaitedServerCheck(self._metadata, self._blobs, self.root.drained_nodes)
             blob_write = self._store_new_blobs(root, [encoded, *records])
-            preparation = server_check.prepare_swap(nonce=encoded.digest)
-            await gather_results([blob_write, copy_write, preparation])
+            await gather_results([blob_write, copy_write, server_check.prepare_swap()])
             pointer = RootPointer(root.sequence, encoded.digest)
             try:
                 await self.register.swap_pointer(self.pointer, pointer, server_check.skipped_ids)
-                await server_check.confirm_swap(self.register.marked_server_ids)
+                await server_check.confirm_swap(self.register.marked_server_ids, encoded.digest)
                 if root.drained_nodes != self.root.drained_nodes:
                     self.drain_sequence = root.sequence
                 self.pointer, self.root = pointer, root
