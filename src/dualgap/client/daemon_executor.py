@@ -4,10 +4,10 @@ ThreadPoolExecutor then refuses all calls, although the process's other threads 
 """
 
 import threading
+from _queue import SimpleQueue  # gevent replaces queue.SimpleQueue with one for greenlets.
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from functools import partial
-from queue import SimpleQueue
 from typing import Any
 
 
