@@ -21,6 +21,7 @@ with Client(url) as client:
     client.audit_version(name)
     client.evaluate_version(name, name)
     client.export_model(name, f"{directory}/model.npz")
+    client.export_model(name, f"{directory}/model.parquet")
     client.upload_model(name, f"{directory}/model.npz")
 """
 

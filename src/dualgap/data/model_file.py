@@ -17,6 +17,7 @@ from dualgap.data.output_files import open_output
 from dualgap.data.rows import Rows, compute_margins
 from dualgap.data.specification import DEFAULT_VECTOR_COLUMN, FeatureSpecification
 from dualgap.errors import FormatVersionError, InvalidInputError
+from dualgap.fork_locks import delay_forks_during_first_call
 
 FORMAT_VERSIONS = 1, 2, 3
 
@@ -127,6 +128,7 @@ def save_model(path: Path | str, content: bytes | memoryview) -> None:
             stream.write(content)
 
 
+@delay_forks_during_first_call
 def _write_sparse_parquet(stream: BinaryIO, model: Model) -> None:
     import pyarrow.parquet
 
