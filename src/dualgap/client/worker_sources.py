@@ -57,7 +57,7 @@ async def open_worker_files(
             # A drained worker that has stopped is listed until its heartbeat expires.
             if any(worker.is_draining for worker in listed):
                 listed = await _list_workers(connection)
-            if len(listed) >= len(assigned):
+            if {worker.node_id for worker in listed}.issuperset(assigned):
                 raise
     volumes = WorkerVolumes(dataset_record, assigned, listings, history)
     locations = defaultdict(list)
