@@ -51,20 +51,20 @@ def locate_path(root: Any, name: str) -> Location:
 def create_listing(directory: Location, request: ListWorkerFiles, incarnation: str) -> FileListing:
     """A file that is renamed after its directory was read appears to be removed.
 
-    A listing with a removal is therefore repeated until it finds no new name. The import fails if
-    a listed file changes after its inspection, so each is inspected once.
+    A listing with a removal is therefore repeated until it finds no new name or removal. The import
+    fails if a listed file changes after its inspection, so each is inspected once.
     """
     root = directory.resolve()
     inspector = _FileInspector(root)
-    listing = _list_files(root, inspector, request, incarnation)
+    previous = listing = _list_files(root, inspector, request, incarnation)
     for _ in range(MAX_RELISTING_COUNT):
         if not listing.removed_files:
             break
-        previous_files = set(listing.files)
-        listing = _list_files(root, inspector, request, incarnation)
-        if previous_files.issuperset(listing.files):
+        previous, listing = listing, _list_files(root, inspector, request, incarnation)
+        if {*listing.files, *listing.removed_files} <= {*previous.files, *previous.removed_files}:
             break
-    return listing
+    confirmed_removals = set(listing.removed_files).intersection(previous.removed_files)
+    return replace(listing, removed_files=tuple(sorted(confirmed_removals)))
 
 
 def _list_files(
