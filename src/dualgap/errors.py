@@ -88,6 +88,10 @@ class ForeignClusterError(UnavailableError):
     """The node at an address belongs to another cluster than the caller, and did nothing."""
 
 
+class DiskFailureError(UnavailableError):
+    """A server answered with an I/O error other than a full disk."""
+
+
 class DiskFullError(UnavailableError):
     """A server has no space for a write."""
 

@@ -7,10 +7,10 @@ import pytest
 
 from dualgap.client.blob_retries import RetryingBlobClient
 from dualgap.concurrency import get_loop_time
-from dualgap.errors import UnavailableError
+from dualgap.errors import DiskFailureError, UnavailableError
 from dualgap.ingest import importer
 from dualgap.storage.blob_client import BlobClient
-from dualgap.storage.blob_messages import MAX_REPLY_SIZE, FindBlobs
+from dualgap.storage.blob_messages import MAX_REPLY_SIZE, FindBlobs, PutBlob
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.placement import ServerInfo, ServerSet
 from dualgap.transport.tcp import TcpNetwork
@@ -71,3 +71,35 @@ async def test_read_times_out_only_without_replies(monkeypatch):
     with pytest.raises(UnavailableError, match="timeout=60 s expired"):
         await blobs.get_blob(compute_digest(content), 60)
     assert get_loop_time() - start_time == pytest.approx(60, abs=1)
+
+
+@pytest.mark.parametrize("on_workers", [False, True])
+@use_virtual_time
+async def test_put_that_keeps_failing_slowly_ends_at_its_retry_timeout(monkeypatch, on_workers):
+    async def send_put(*_):
+        await asyncio.sleep(5)
+        blobs.import_window.release_count += 1
+        raise UnavailableError("stored on 1 of 2 required servers")
+
+    monkeypatch.setattr(BlobClient, "send_put", send_put)
+    blobs = BlobClient(None) if on_workers else create_client(monkeypatch)
+    start_time = get_loop_time()
+    with pytest.raises(UnavailableError, match="1 of 2"):
+        await importer._retry_put(blobs, lambda timeout: blobs.put_blob(b"content", 0, timeout))
+    expected_seconds = importer.PUT_RETRY_SECONDS if on_workers else 15
+    assert get_loop_time() - start_time == pytest.approx(expected_seconds, abs=1)
+
+
+@use_virtual_time
+async def test_slow_put_to_failed_disks_is_not_repeated(monkeypatch):
+    async def answer_request(network, address, request, timeout):
+        if not isinstance(request, PutBlob):
+            return []
+        await asyncio.sleep(30)
+        raise DiskFailureError("PutBlob failed on disk")
+
+    blobs, start_time = create_client(monkeypatch), get_loop_time()
+    monkeypatch.setattr(TcpNetwork, "call", answer_request)
+    with pytest.raises(UnavailableError, match="failed on disk"):
+        await blobs.put_blob(b"content", 0, importer.PUT_TIMEOUT)
+    assert get_loop_time() - start_time == pytest.approx(30, abs=1)

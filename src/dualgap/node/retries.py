@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from dualgap.concurrency import get_loop_time
 from dualgap.errors import (
+    DiskFailureError,
     DiskFullError,
     ExpiredStampError,
     LostRecordError,
@@ -17,6 +18,8 @@ Result = TypeVar("Result")
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 0.3
 TIMER_TOLERANCE_SECONDS = 0.5  # A timeout can expire slightly early.
+SLOW_ATTEMPT_SECONDS = 1.0
+MAX_SLOW_RETRY_COUNT = 2  # A rolling restart of three replicas can fail two attempts.
 
 
 def is_retryable(error: BaseException | None) -> bool:
@@ -32,18 +35,22 @@ async def retry_unavailable(
 ) -> Result:
     """Raises the first error that occurs after timeout seconds, or that is not retryable.
 
-    For transfer_timeout seconds, only the time between attempts counts, because a transfer over a
-    slow link can outlast timeout before a server fails.
+    For transfer_timeout seconds, slow attempts do not count, because a transfer over a slow link
+    can outlast timeout before a server restarts. That allows MAX_SLOW_RETRY_COUNT slow failures.
     """
-    deadline = get_loop_time() + timeout
+    deadline = min_deadline = get_loop_time() + timeout
     max_deadline = max(deadline, get_loop_time() + transfer_timeout - TIMER_TOLERANCE_SECONDS)
-    backoff_seconds = MIN_BACKOFF_SECONDS
+    backoff_seconds, slow_attempt_count = MIN_BACKOFF_SECONDS, 0
     while True:
         start_time = get_loop_time()
         try:
             return await operation()
         except UnavailableError as error:
-            deadline = min(deadline + get_loop_time() - start_time, max_deadline)
+            if (attempt_seconds := get_loop_time() - start_time) >= SLOW_ATTEMPT_SECONDS:
+                slow_attempt_count += 1
+                deadline = min(deadline + attempt_seconds, max_deadline)
+            if slow_attempt_count > MAX_SLOW_RETRY_COUNT or isinstance(error, DiskFailureError):
+                deadline = min_deadline
             if not is_retryable(error) or get_loop_time() >= deadline:
                 raise
         await asyncio.sleep(backoff_seconds)

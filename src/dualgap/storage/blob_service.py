@@ -8,7 +8,13 @@ from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time, run_disk_operation
-from dualgap.errors import DiskFullError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dualgap.errors import (
+    DiskFailureError,
+    DiskFullError,
+    InvalidInputError,
+    PermissionDeniedError,
+    UnavailableError,
+)
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import (
     MAX_REPLY_SIZE,
@@ -162,7 +168,7 @@ class BlobService:
                 return await handler(request)
             except OSError as error:
                 is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
-                error_type = DiskFullError if is_full else UnavailableError
+                error_type = DiskFullError if is_full else DiskFailureError
                 raise error_type(f"{request_type.__name__} failed on disk: {error}") from error
 
         self._router.add_handler(request_type, handle_request, access)

@@ -3,7 +3,7 @@
 import asyncio
 
 from dualgap.concurrency import get_loop_time
-from dualgap.errors import DiskFullError, UnavailableError
+from dualgap.errors import DiskFailureError, DiskFullError, UnavailableError
 from dualgap.storage.blob_messages import PutBlob
 from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
 from dualgap.storage.server_health import HedgeTimer, ServerHealth
@@ -103,7 +103,9 @@ class QuorumWrite:
     def _create_error(self, errors: list[UnavailableError]) -> UnavailableError:
         disk_errors = [error for error in errors if isinstance(error, DiskFullError)]
         cause = (disk_errors or errors or ["too few servers"])[-1]
-        return (DiskFullError if disk_errors else UnavailableError)(
+        are_disks_failing = set(map(type, errors)) == {DiskFailureError}
+        error_type = DiskFailureError if are_disks_failing else UnavailableError
+        return (DiskFullError if disk_errors else error_type)(
             f"blob {self._request.digest} was stored on {len(self._acknowledged)} of "
             f"{self._server_set.majority_count} required servers: {cause}"
         )
