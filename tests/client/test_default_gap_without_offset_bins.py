@@ -1,6 +1,7 @@
 """The default gap on partitions of release 0.2.0, whose summaries have no offset_bins."""
 
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -83,3 +84,22 @@ def test_sample_follows_the_weights_of_a_half_life(monkeypatch, unique_name, sha
     summaries = client._run_coroutine(offset_sampling.estimate_missing_offset_bins(term, plan))
     (newest,) = (item for item in plan.partitions if item.name == "day14")
     assert {round(item.offset) for item in summaries[newest.identity].offset_bins} == {-7, 5}
+
+
+def test_sample_of_small_blocks_is_bounded(monkeypatch, unique_name, shared_client):
+    client, name, (labels, offsets) = shared_client, unique_name, generate_labels_and_offsets()
+    monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+    monkeypatch.setattr(offset_sampling, "MAX_SAMPLE_BLOCK_COUNT", 3)
+    for factor in range(1, 9):
+        client.import_matrix(name, np.eye(100, 2) * factor, labels[:100], offsets=offsets[:100])
+    client.submit_job(create_job_options(name, name, name))
+    job, blobs = client.wait_for_job(name), client._connection.blobs
+    _, plan = client._run_coroutine(read_manifest(blobs, job.head))
+    plan = structs.replace(plan, partitions=client.get_dataset(name).partitions)
+    term = SimpleNamespace(blobs=blobs, read_block_table=BlockTableCache(blobs).read_table)
+    decode_block = mock.Mock(wraps=offset_sampling.decode_block)
+    monkeypatch.setattr(offset_sampling, "decode_block", decode_block)
+    summaries = client._run_coroutine(offset_sampling.estimate_missing_offset_bins(term, plan))
+    assert (len(decode_block.call_args_list), len(summaries)) == (3, 8)
+    for summary in summaries.values():
+        assert {round(item.offset) for item in summary.offset_bins} == {-7, 5}

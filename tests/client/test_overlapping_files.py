@@ -143,3 +143,21 @@ def test_log_counts_once_beside_its_dated_copy(shared_client, tmp_path, unique_n
     if (row_counts := [part.summary.row_count for part in partitions]) == [600, 900]:
         raise KnownIssueError("600 rows count twice")
     assert row_counts == [900]
+
+
+def test_sorted_files_are_not_compared_in_pairs(shared_client, tmp_path, unique_name):
+    def import_lines(index, lines):
+        (path := tmp_path / "export").write_bytes(b"".join([LINES[0]] * 20_000 + lines))
+        return shared_client.import_files(f"{unique_name}-{index}", path).added
+
+    def find_overlap():
+        finder = overlaps.OverlapFinder(shared_client._connection.blobs)
+        return shared_client._run_coroutine(finder.find_overlap(datasets, FeatureSpecification()))
+
+    datasets = {str(day): import_lines(day, [LINES[day]] * 20_000) for day in range(1, 7)}
+    with mock.patch.object(overlaps.RowComparator, "match_prefix", side_effect=AssertionError):
+        assert find_overlap() is None
+    for row_count in 2**15, 2**15 + 1, 70_000:
+        datasets["other"] = import_lines(row_count, [LINES[3]] * (row_count - 20_000))
+        overlap = find_overlap()
+        assert (overlap.dataset, overlap.file_dataset) == ("3", "other")

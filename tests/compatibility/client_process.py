@@ -1,12 +1,16 @@
 """A Client and a ModelReader of an earlier release, in a process that runs this file."""
 
+import asyncio
 import json
 import subprocess
 import sys
+from pathlib import Path
+from unittest import mock
 
 import msgspec
 
 from dualgap import Client, ModelReader, create_job_options, errors
+from dualgap.protocol.api import AddPartitions
 
 RETRY_TIMEOUT = 120
 
@@ -41,6 +45,20 @@ class ServingClient(Client):
 
     def queue_job(self, model, dataset, **options):
         self.submit_job(create_job_options(model, dataset, model, **options))
+
+    def import_matrix_with_barrier(self, barrier_path, *arguments):
+        """Create barrier_path after planning, and send the change when it has been deleted."""
+        call_coordinators, path = self._connection._call_coordinators, Path(barrier_path)
+
+        async def send_after_barrier(request, *call_arguments):
+            if isinstance(request, AddPartitions):
+                await asyncio.to_thread(path.touch)
+            while await asyncio.to_thread(path.exists):
+                await asyncio.sleep(0.02)
+            return await call_coordinators(request, *call_arguments)
+
+        with mock.patch.object(self._connection, "_call_coordinators", send_after_barrier):
+            return self.import_matrix(*arguments)
 
     def is_audit_match(self, model):
         return self.audit_version(model).is_match

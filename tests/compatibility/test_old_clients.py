@@ -19,6 +19,7 @@ from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
 from tests.compatibility.mixed_cluster import MixedCluster, wait_until_ready
 from tests.compatibility.releases import extract_release
 from tests.compatibility.test_rolling_upgrade import write_rows
+from tests.helpers import wait_until
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 
@@ -165,6 +166,42 @@ def test_addition_of_an_old_client_waits_for_a_retry(tmp_path, python_command, m
         client.import_matrix("logs", [[1.0], [0.0]], [0, 1])
         assert all(future.result()["added"] for future in futures)
         assert len(client.get_dataset("logs").partitions) == 1 + len(futures)
+
+
+@mark_known_issue("reservation-fails-old-additions")
+def test_delayed_addition_succeeds_after_a_retry_that_supersedes_a_log(
+    tmp_path, python_command, monkeypatch
+):
+    call_coordinators, futures = Connection._call_coordinators, []
+
+    async def start_addition_first(connection, request, *arguments):
+        """The first addition causes a conflict. The second is planned before the retry commits."""
+        if isinstance(request, AddPartitions) and not futures:
+            call = "import_matrix", "logs", [[2.0], [3.0]], [0, 1]
+            await asyncio.to_thread(old_client.call_method, *call)
+            call = "import_matrix_with_barrier", barrier_path, "logs", [[4.0], [5.0]], [0, 1]
+            futures.append(executor.submit(old_client.call_method, *call))
+            await asyncio.to_thread(wait_until, barrier_path.exists)
+        return await call_coordinators(connection, request, *arguments)
+
+    barrier_path = tmp_path / "barrier"
+    with (
+        LocalCluster.start(tmp_path / "cluster", 1) as cluster,
+        ThreadPoolExecutor(1) as executor,
+        ClientProcess(python_command, cluster.urls) as old_client,
+        Client(cluster.urls, retry_timeout=RETRY_TIMEOUT) as client,
+    ):
+        client.import_files("logs", write_lines(tmp_path / "log", 600))
+        monkeypatch.setattr(Connection, "_call_coordinators", start_addition_first)
+        assert client.import_files("logs", write_lines(tmp_path / "log", 900)).added
+        barrier_path.unlink()
+        error = futures[0].exception()
+        row_counts = sorted(
+            part.summary.row_count for part in client.get_dataset("logs").partitions
+        )
+    if "was changed after this request began" in str(error) and row_counts == [2, 900]:
+        raise KnownIssueError(str(error))
+    assert (error, row_counts) == (None, [2, 2, 900])
 
 
 @pytest.fixture

@@ -19,6 +19,8 @@ from dualgap.protocol.records import BlockReference, Partition
 
 # The sample has about this many rows plus nonzeros, but at least this many blocks.
 MAX_SAMPLE_SIZE, MIN_SAMPLE_BLOCK_COUNT = 2**25, 16
+# Each block takes milliseconds of a submission, however few rows it has.
+MAX_SAMPLE_BLOCK_COUNT = 512
 _CONCURRENT_READ_COUNT = 4
 
 
@@ -35,6 +37,7 @@ async def estimate_missing_offset_bins(term: Term, plan: Plan) -> dict[str, RowS
     block_ids = np.flatnonzero(np.isin(table.partition_indices, indices))
     size = int((table.row_counts + table.nonzero_counts)[block_ids].sum())
     count = max(MIN_SAMPLE_BLOCK_COUNT, len(block_ids) * MAX_SAMPLE_SIZE // size)
+    count = min(count, MAX_SAMPLE_BLOCK_COUNT)
     samples: dict[int, list[OffsetBin]] = defaultdict(list)
 
     def summarize_block(content: bytes | memoryview) -> tuple[OffsetBin, ...]:

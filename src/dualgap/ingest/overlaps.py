@@ -1,6 +1,6 @@
 """Finds two versions of one log among the partitions of a job, whose common rows count twice."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from posixpath import basename
 from typing import NamedTuple
@@ -8,7 +8,7 @@ from typing import NamedTuple
 from dualgap.concurrency import map_concurrently, run_blocking
 from dualgap.data.specification import FeatureSpecification
 from dualgap.ingest.rotated_names import RotationIndex, strip_rotation
-from dualgap.ingest.stored_rows import PrefixMatch, RowComparator
+from dualgap.ingest.stored_rows import MAX_HASHED_ROW_COUNT, PrefixMatch, RowComparator
 from dualgap.protocol.duplicates import is_distinctive, list_digests, strip_compression
 from dualgap.protocol.records import Partition
 from dualgap.storage.blob_client import BlobClient
@@ -56,9 +56,7 @@ class OverlapFinder:
             return None
         candidates = await run_blocking(_select_candidates, datasets)
         partitions = [candidate.partition for candidate in candidates]
-        row_digests = await map_concurrently(
-            self._comparator.hash_first_rows, partitions, CONCURRENT_READ_COUNT
-        )
+        row_digests = await self._hash_partitions(partitions, specification)
         for overlap in await run_blocking(_pair_candidates, candidates, row_digests):
             pair = overlap.partition, overlap.file
             shorter, longer = sorted(pair, key=lambda item: item.summary.row_count)
@@ -69,6 +67,23 @@ class OverlapFinder:
             if match != PrefixMatch.NONE:
                 return overlap
         return None
+
+    async def _hash_partitions(
+        self, partitions: Sequence[Partition], specification: FeatureSpecification
+    ) -> list[list[str]]:
+        """Hash more rows where more than two partitions start equally, as sorted files do."""
+        row_digests = await map_concurrently(
+            self._comparator.hash_first_rows, partitions, CONCURRENT_READ_COUNT
+        )
+        partition_counts = Counter(map(tuple, row_digests))
+
+        async def extend_digests(index: int) -> list[str]:
+            digests = row_digests[index]
+            if len(digests) < MAX_HASHED_ROW_COUNT or partition_counts[tuple(digests)] <= 2:
+                return digests
+            return digests + await self._comparator.hash_prefixes(partitions[index], specification)
+
+        return await map_concurrently(extend_digests, range(len(partitions)), CONCURRENT_READ_COUNT)
 
 
 def _select_candidates(datasets: Mapping[str, Sequence[Partition]]) -> list[_Candidate]:
