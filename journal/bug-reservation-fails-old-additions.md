@@ -5,4 +5,6 @@
 **Cause.** Since f260952 the leader delays an old addition behind a new client's retry. If that retry deletes or supersedes a partition, the
 addition conflicts with it, and exits with the documented status 2. No rows are lost.
 
-**Open.** No fix was attempted, and there is no test. Removing the delay would let old clients starve an import again.
+**Open.** No fix was attempted. Removing the delay would let old clients starve an import again.
+
+**Test.** `test_delayed_addition_succeeds_after_a_retry_that_supersedes_a_log` is expected to fail. A barrier in the old client forces the order that the delay gives.

@@ -6,8 +6,7 @@
 
 **Cause.** The replacement kept every partition that was added after its listing, although one that a client has read needs no listing.
 
-**Fix.** Both a new plan and a reused one delete such a partition, as they do if its import ends first.
+**Open.** af857cb deleted such partitions, which [lost acknowledged rows](bug-worker-replacement-deletes-a-concurrent-import.md), so that was undone.
+Left to try: list the workers' files again after such a conflict.
 
-**Test.** `test_replacement_on_workers_deletes_a_concurrent_local_import`.
-
-**Cost.** None. The partitions of a concurrent import on workers still stay, because their files may be newer than the listing.
+**Test.** `test_replacement_on_workers_deletes_a_concurrent_local_import` is expected to fail.

@@ -11,6 +11,7 @@ from dualgap.protocol.api import AddPartitions
 from tests.client.test_concurrent_changes import run_before
 from tests.client.test_grown_files import write_lines
 from tests.client.worker_disks import write_rows
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 def is_planned_again(run_import, run_concurrent_change):
@@ -107,6 +108,7 @@ def test_related_paths_include_every_rotation():
     assert not RelatedPaths(["a/part-1.csv"]).is_related("b/part-1.csv")
 
 
+@mark_known_issue("worker-replacement-keeps-a-concurrent-local-import")
 @pytest.mark.parametrize("name", ["extra", "logs/hour-2"])
 def test_replacement_on_workers_deletes_a_concurrent_local_import(
     shared_client, shared_import_directory, unique_name, tmp_path, name
@@ -120,4 +122,20 @@ def test_replacement_on_workers_deletes_a_concurrent_local_import(
     path = write_rows(tmp_path / unique_name / name, 5)
     with run_before(AddPartitions, lambda: shared_client.import_files(unique_name, path)):
         replace_window()
-    assert list_row_counts(shared_client.get_dataset(unique_name).partitions) == [1, 2]
+    row_counts = list_row_counts(shared_client.get_dataset(unique_name).partitions)
+    if 5 in row_counts:
+        raise KnownIssueError("the partition of the local import remains")
+    assert row_counts == [1, 2]
+
+
+def test_replacement_on_workers_keeps_a_local_import_of_a_file_newer_than_its_listing(
+    shared_client, shared_import_directory, unique_name
+):
+    def import_new_file():
+        shared_client.import_files(unique_name, write_rows(directory / "hour-2", 2))
+
+    directory = shared_import_directory / unique_name
+    write_rows(directory / "hour-1", 1)
+    with run_before(AddPartitions, import_new_file):
+        shared_client.import_files(unique_name, unique_name, on_workers=True, replace=True)
+    assert sorted(list_row_counts(shared_client.get_dataset(unique_name).partitions)) == [1, 2]

@@ -25,13 +25,12 @@ class ImportPlan:
 
 
 class PlanRebaser:
-    """With replaces_others, the import deletes the partitions that other imports add.
+    """With deletes_additions, the import replaces the partitions that other imports add."""
 
-    An import on workers keeps those from workers, whose files may be newer than its listing.
-    """
-
-    def __init__(self, plan: ImportPlan, sources: Sequence[Source], replaces_others: bool) -> None:
-        self._plan, self._replaces_others = plan, replaces_others
+    def __init__(
+        self, plan: ImportPlan, sources: Sequence[Source], deletes_additions: bool
+    ) -> None:
+        self._plan, self._deletes_additions = plan, deletes_additions
         self._stored = {part.identity: part for part in plan.dataset.partitions}
         origins = [origin for source in sources for origin in source.origins]
         names = {source.description.name for source in sources if source.is_file}
@@ -59,17 +58,13 @@ class PlanRebaser:
             return None
         others = tuple(part for part in result.others if part.identity in current) + added
         deleted = tuple(part for part in result.deleted if part.identity in current)
-        deleted += tuple(part for part in added if self._is_replaced(part, dataset))
+        deleted += added if self._deletes_additions else ()
         return replace(
             plan,
             dataset=dataset,
             result=replace(result, others=others, deleted=deleted),
             origins=None if plan.origins is None else dataset.origins | plan.origins,
         )
-
-    def _is_replaced(self, partition: Partition, dataset: Dataset) -> bool:
-        is_from_client = partition.volume_id is None and not dataset.origins.get(partition.identity)
-        return self._replaces_others and (self._plan.origins is None or is_from_client)
 
     def _is_modified(self, partition: Partition, dataset: Dataset) -> bool:
         identity = partition.identity

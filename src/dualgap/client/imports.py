@@ -162,8 +162,9 @@ async def import_sources(
 
     async def plan_import(lease: ImportLease, cache: dict[object, Any]) -> AddPartitions | None:
         if stale_plan := cache.pop(ImportPlan, None):
+            deletes_additions = replaces_others and not volumes
             cache[PlanRebaser] = await run_blocking(
-                PlanRebaser, stale_plan, sources, replaces_others
+                PlanRebaser, stale_plan, sources, deletes_additions
             )
             return None
         record = await find_dataset(connection, dataset)

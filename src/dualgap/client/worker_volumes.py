@@ -160,15 +160,12 @@ class WorkerVolumes:
             return origin in self._removed and truncated.isdisjoint(keys)
 
         def is_replaceable(partition: Partition) -> bool:
-            files = origins.get(partition.identity)
-            if not files and partition.volume_id is None:  # A client read its rows.
-                return True
             if partition not in self._listed_partitions:  # It is from a concurrent import.
                 return False
             if not partition.summary.row_count:
                 return True
-            if not files:
-                return False
+            if not (files := origins.get(partition.identity)):
+                return partition.volume_id is None  # A client read its rows.
             return any(map(self.has_file, files)) or all(map(is_removed, files))
 
         return list(filter(is_replaceable, partitions))
