@@ -95,3 +95,13 @@ def test_store_of_small_values_reserves_pages_for_a_large_one(tmp_path):
         with mock.patch("os.posix_fallocate", side_effect=OSError(errno.ENOSPC, "No space")):
             database.put_value("copy", bytes(50_000))
         assert database.list_values("") == {"copy": bytes(50_000)}
+
+
+def test_refused_page_reserve_adds_nothing_to_the_log(tmp_path):
+    log_path = tmp_path / "metadata.sqlite3-wal"
+    with contextlib.closing(SqliteDatabase(str(tmp_path / "metadata.sqlite3"))) as database:
+        database.put_value("copy", b"small")
+        previous_size = log_path.stat().st_size
+        with mock.patch("os.posix_fallocate", side_effect=OSError(errno.ENOSPC, "No space")):
+            database.put_value("copy", bytes(12_000))
+        assert log_path.stat().st_size - previous_size < 10 * 4096

@@ -18,6 +18,7 @@ BUSY_TIMEOUT = 0.1
 MAX_SMALL_VALUE_SIZE = 512
 MIN_FREE_PAGE_COUNT = 16
 RESERVED_PAGE_COUNT = 32  # Free pages that the file keeps while its disk has space.
+MAX_SPLIT_PAGE_COUNT = 8  # Further pages that adding the reserve may take, as for B-tree splits.
 # In WAL mode readers do not block the writer, and synchronous=FULL syncs the log at each commit.
 SETUP_SCRIPT = """
     PRAGMA synchronous = FULL;
@@ -105,16 +106,18 @@ class SqliteDatabase:
         connection = self.open_connection()
         free_page_count = connection.execute("PRAGMA freelist_count").fetchall()[0][0]
         if free_page_count < RESERVED_PAGE_COUNT:
-            query = "INSERT INTO entries SELECT '', zeroblob(? * page_size) FROM pragma_page_size"
-            connection.execute("SAVEPOINT free_pages")
-            connection.execute(query, (RESERVED_PAGE_COUNT + 1,))
-            connection.execute("DELETE FROM entries WHERE key = ''")
+            # The space is reserved first, because rolled back pages would still fill the log.
+            page_size = connection.execute("PRAGMA page_size").fetchall()[0][0]
+            added_size = (RESERVED_PAGE_COUNT + MAX_SPLIT_PAGE_COUNT - free_page_count) * page_size
             try:
-                self._reserve_space(self._read_database_size())
+                self._reserve_space(self._read_database_size() + added_size)
             except OSError:
                 if is_required and free_page_count < MIN_FREE_PAGE_COUNT:
                     raise
-                connection.execute("ROLLBACK TO free_pages")
+                return
+            query = "INSERT INTO entries SELECT '', zeroblob(?)"
+            connection.execute(query, ((RESERVED_PAGE_COUNT + 1) * page_size,))
+            connection.execute("DELETE FROM entries WHERE key = ''")
 
     def _reserve_space(self, size: int) -> None:
         """A committed page that does not fit fails every checkpoint, so the log is never reused."""
