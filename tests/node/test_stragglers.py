@@ -138,9 +138,15 @@ def is_straggler_interrupted(factor, seed=0):
     return outcomes[0]
 
 
-def test_certificate_does_not_wait_for_a_straggler():
-    """The durations are random: in about one of eight seeds, the straggler is not interrupted."""
-    assert sum(is_straggler_interrupted(60, seed) for seed in range(48)) >= 36
+def test_certificate_does_not_wait_for_a_straggler(monkeypatch):
+    def draw_at_least_lower_quartile(loop):
+        """A slow worker's duration is uniform from 0, and a short one precedes the time limit."""
+        quartile_seconds = loop._scheduler.blocking_seconds * loop.slowdown_factor / 4
+        return max(draw_seconds(loop), quartile_seconds if loop.slowdown_factor > 1 else 0)
+
+    draw_seconds = ProcessLoop._draw_blocking_seconds
+    monkeypatch.setattr(ProcessLoop, "_draw_blocking_seconds", draw_at_least_lower_quartile)
+    assert [seed for seed in range(48) if not is_straggler_interrupted(60, seed)] == []
 
 
 @pytest.mark.xfail(
