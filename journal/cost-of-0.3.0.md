@@ -47,3 +47,18 @@ reused import plans and the offset bins. The CSV rows are 16 files of 250,000 ro
 | | Repeated job | 0.90, 0.90, 1.12 | 1.06, 1.00, 0.99 |
 
 The median time of a whole run was 20.8 s for both. Object stores were not measured.
+
+All corrections up to 7318ebf, which adds concurrent mark writes, the rotation of the shared pack and the repeated worker listing:
+
+| Store | Step | f43e12c | 7318ebf |
+|---|---|---|---|
+| SQLite | Import | 2.35, 2.30, 2.65 | 2.30, 2.89, 2.26 |
+| | First job | 1.16, 0.99, 1.14 | 1.00, 1.07, 0.95 |
+| | Repeated job | 1.00, 0.91, 0.99 | 0.94, 0.99, 0.82 |
+| | CSV import | 2.16, 1.92, 1.73 | 2.43, 2.02, 1.94 |
+| | CSV import, `--on-workers --replace` | 2.82, 2.83, 2.65 | 2.76, 2.95, 2.61 |
+| etcd, 3 servers | Import | 2.71, 2.67, 2.79 | 2.85, 2.86, 2.53 |
+| | First job | 1.11, 1.04, 1.22 | 1.07, 1.15, 0.85 |
+| | Repeated job | 1.06, 0.95, 1.15 | 1.04, 1.11, 1.08 |
+
+The ranges overlap in every row, unlike the imports of the earlier measurements. No file was removed, so no worker listed its files twice.
