@@ -105,3 +105,16 @@ def test_refused_page_reserve_adds_nothing_to_the_log(tmp_path):
         with mock.patch("os.posix_fallocate", side_effect=OSError(errno.ENOSPC, "No space")):
             database.put_value("copy", bytes(12_000))
         assert log_path.stat().st_size - previous_size < 10 * 4096
+
+
+def test_value_is_rewritten_at_the_end_of_a_log_that_cannot_grow(tmp_path):
+    async def write_values():
+        async with open_store(tmp_path / "metadata.sqlite3") as store:
+            for index in range(10):
+                await store.put_value("rewritten", bytes([index]) * VALUE_SIZE)
+            limit = (tmp_path / "metadata.sqlite3-wal").stat().st_size
+            resource.prlimit(store._writer._process.pid, resource.RLIMIT_FSIZE, (limit, limit))
+            await rewrite_value(store)
+            assert await store.read_value("rewritten") == bytes([99]) * VALUE_SIZE
+
+    asyncio.run(write_values())

@@ -54,6 +54,17 @@ class SqliteDatabase:
 
     def put_value(self, key: str, value: bytes) -> None:
         """Raises OSError, and changes nothing, if the database file cannot grow to hold value."""
+        try:
+            self._write_value(key, value)
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode not in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE):
+                raise
+            # The log cannot grow, but the first write after a checkpoint reuses it.
+            with self._hold_lock_file():
+                self.open_connection().execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+            self._write_value(key, value)
+
+    def _write_value(self, key: str, value: bytes) -> None:
         with self._begin_write() as connection:
             previous_size, previous_value = self._read_database_size(), self.read_value(key)
             used_page_count = self._count_used_pages()
@@ -126,15 +137,20 @@ class SqliteDatabase:
         os.posix_fallocate(self._descriptor, 0, size)
 
     @contextlib.contextmanager
-    def _begin_write(self) -> Iterator[sqlite3.Connection]:
+    def _hold_lock_file(self) -> Iterator[None]:
         """Unlike SQLite's write lock, the lock file also covers the checkpoint after a commit.
 
         Up to SQLite 3.51.2, a commit during another connection's checkpoint can be lost (the
         "WAL-reset bug").
         """
-        connection = self.open_connection()
-        with open(f"{self._path}-lock", "ab") as lock_file, connection:
+        with open(f"{self._path}-lock", "ab") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            yield
+
+    @contextlib.contextmanager
+    def _begin_write(self) -> Iterator[sqlite3.Connection]:
+        connection = self.open_connection()
+        with self._hold_lock_file(), connection:
             connection.execute("BEGIN IMMEDIATE")
             yield connection
 
