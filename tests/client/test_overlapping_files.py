@@ -161,3 +161,23 @@ def test_sorted_files_are_not_compared_in_pairs(shared_client, tmp_path, unique_
         datasets["other"] = import_lines(row_count, [LINES[3]] * (row_count - 20_000))
         overlap = find_overlap()
         assert (overlap.dataset, overlap.file_dataset) == ("3", "other")
+
+
+@mark_known_issue("sorted-files-delay-a-submission")
+@pytest.mark.parametrize("common_row_count", [10, 20_000])
+def test_sorted_files_are_read_once_and_only_until_they_differ(
+    shared_client, tmp_path, unique_name, common_row_count
+):
+    def import_day(day):
+        lines = [LINES[0]] * common_row_count + [LINES[day]] * (30_000 - common_row_count)
+        (path := tmp_path / "export").write_bytes(b"".join(lines))
+        return shared_client.import_files(f"{unique_name}-{day}", path).added
+
+    datasets = {str(day): import_day(day) for day in range(1, 7)}
+    finder = overlaps.OverlapFinder(shared_client._connection.blobs)
+    assert not shared_client._run_coroutine(finder.find_overlap(datasets, FeatureSpecification()))
+    if len(finder._comparator._matches) > len(datasets):
+        raise KnownIssueError("the files were compared in pairs")
+    digest_count = max(map(len, finder._comparator._prefix_digests.values()))
+    if overlaps.MAX_HASHED_ROW_COUNT * 2**digest_count > 100 * common_row_count:
+        raise KnownIssueError("the files were hashed far beyond their first difference")
