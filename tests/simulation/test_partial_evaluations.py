@@ -1,7 +1,11 @@
 """Versions of a job in which every pass leaves some rows unevaluated."""
 
+import asyncio
+
+import pytest
 from msgspec.structs import replace
 
+from dualgap.coordinator.job_runner import JobRunner
 from dualgap.protocol import api
 from dualgap.protocol.attempt import Attempt
 from dualgap.protocol.records import JobOptions
@@ -9,8 +13,27 @@ from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 
 
-def test_every_fifth_model_is_evaluated_and_published(monkeypatch):
-    accept_report = Attempt.accept_report
+async def restart_leader(simulation):
+    (machine,) = simulation.cluster.list_leaders()
+    machine.begin_outage(loses_power=False)
+    machine.end_outage()
+
+
+async def run_higher_priority_job(simulation):
+    options = JobOptions("urgent", "other", ("window",), gap=0.1, priority=1)
+    await simulation.client.send_change(api.SubmitJob(options))
+
+
+@pytest.mark.parametrize("interrupt_job", [None, restart_leader, run_higher_priority_job])
+def test_every_fifth_model_is_evaluated_and_published(monkeypatch, interrupt_job):
+    """interrupt_job replaces the runner after round 4, which follows two unevaluated models."""
+    accept_report, run_round, blocked_runners = Attempt.accept_report, JobRunner._run_round, []
+
+    async def block_first_runner(runner, *arguments):
+        if interrupt_job and runner.job.round_count == 4 and not blocked_runners:
+            blocked_runners.append(runner)
+            await asyncio.Event().wait()
+        await run_round(runner, *arguments)
 
     def accept_partial_report(attempt, worker_id, result):
         if attempt.request.phase == "pass" and worker_id == min(attempt.groups):
@@ -18,6 +41,7 @@ def test_every_fifth_model_is_evaluated_and_published(monkeypatch):
         return accept_report(attempt, worker_id, result)
 
     monkeypatch.setattr(Attempt, "accept_report", accept_partial_report)
+    monkeypatch.setattr(JobRunner, "_run_round", block_first_runner)
     simulation = Simulation(Scenario(0, activities=()))
     states, client = simulation.history.states, simulation.client
 
@@ -25,6 +49,9 @@ def test_every_fifth_model_is_evaluated_and_published(monkeypatch):
         await wait_until(lambda: states[-1].datasets)
         options = JobOptions("job", "model", ("window",), gap=1e-12, max_rounds=13)
         await client.send_change(api.SubmitJob(options))
+        if interrupt_job:
+            await wait_until(lambda: blocked_runners)
+            await interrupt_job(simulation)
         await wait_until(lambda: not states[-1].find_job("job").is_active)
         status = await client.send_request(api.GetJob("job"))
         versions = [record.version for record in status.rounds if record.version.version]

@@ -91,7 +91,7 @@ class JobRunner:
         self._shards = ShardPool(term, self._timing, plan.problem)
         self._attempts = AttemptRunner(term, self.workers, self._shards, self._timing)
         self._byte_count_offset = job.sent_byte_count - term.membership.sent_byte_count
-        self._commit_seconds, self._unevaluated_model_count = 0.0, 0
+        self._commit_seconds = 0.0
         term.get_elapsed_seconds(job)  # Starts this term's clock for the job.
         self._retired_ids = range(table.current_count, len(table))
         self._start_from(manifest)
@@ -156,7 +156,7 @@ class JobRunner:
                 bounds = self._evaluation.compute_bounds()
                 if bounds is None and self._evaluation.is_probably_certified():
                     bounds = await self._evaluate_head(stamp, parameters)
-                elif self._unevaluated_model_count >= MAX_UNEVALUATED_MODEL_COUNT:
+                elif self.job.unevaluated_model_count >= MAX_UNEVALUATED_MODEL_COUNT:
                     bounds = await self._evaluate_owned_blocks(stamp, parameters)
         timer.end_phase("workers")
         timer.split_phase("workers", "assign", attempt.wait_seconds if attempt else 0.0)
@@ -342,8 +342,6 @@ class JobRunner:
             return transitions.commit_round(root, options.job_id, base, head, record)
 
         root = await self._term.writer.commit_change(add_round, stamp, records)
-        is_unevaluated = transitions.is_head_withheld(self.job) and record.unevaluated_block_count
-        self._unevaluated_model_count = self._unevaluated_model_count + 1 if is_unevaluated else 0
         self.job = transitions.get_job_at(root, options.job_id, head)
         timer.end_phase("commit")
         self._commit_seconds = timer.phase_seconds["commit"]

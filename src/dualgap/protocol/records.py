@@ -209,6 +209,7 @@ class Job(msgspec.Struct, frozen=True):
     round_sequence is that of the root before its last round, and orders jobs without a clock.
     withheld_gap is that of the last evaluated model, if that has diverged and so has no version.
     is_dual_bound_stale means that evaluated_version precedes a cold restart, and has another plan.
+    unevaluated_model_count counts the consecutive partly evaluated models that precede head.
 
     A job with candidates trains them in turn, and publishes only best_version, at its end. Until
     then it holds its datasets. is_validating means that head is a certified candidate.
@@ -236,6 +237,7 @@ class Job(msgspec.Struct, frozen=True):
     round_sequence: int = 0
     withheld_gap: float | None = None
     is_dual_bound_stale: bool = False
+    unevaluated_model_count: int = 0
 
     def get_dual_bound_version(self) -> Version | None:
         """Return the version that has the best dual bound of the plan of head."""

@@ -283,6 +283,7 @@ def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: Ro
         record = replace(record, round=job.round_count + 1, version=version)
     if record.version is not None:
         root = _store_version(root, record.version)
+    is_base_unevaluated = is_head_withheld(job) and record.unevaluated_block_count
     job = replace(
         job,
         state="running",
@@ -292,6 +293,7 @@ def commit_round(root: Root, job_id: str, base: Digest, head: Digest, record: Ro
         elapsed_seconds=record.elapsed_seconds,
         sent_byte_count=record.sent_byte_count,
         recent_rounds=(*job.recent_rounds, record),
+        unevaluated_model_count=job.unevaluated_model_count + 1 if is_base_unevaluated else 0,
     )
     return replace_job(root, job)
 
