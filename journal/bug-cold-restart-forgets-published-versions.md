@@ -7,8 +7,8 @@ error said that no version has a gap, although `latest` was this job's evaluated
 
 **Cause.** `Job.evaluated_version` is both the reported version and the source of the best dual bound. The restart cleared it to discard the bound.
 
-**Fix.** The restart keeps the version and sets `Job.is_dual_bound_stale`, which the next evaluated version clears. A job of f43e12c whose sums
-are recomputed still clears the version, because its bounds are not verified.
+**Fix.** The restart keeps the version and sets `Job.is_dual_bound_stale`, which the next evaluated version clears.
+[Recomputed sums](bug-upgraded-job-forgets-published-versions.md) do the same.
 
 **Test.** `test_job_cancelled_after_its_restart_reports_its_last_evaluated_version` in `tests/simulation/test_cold_restart.py`.
 

@@ -124,6 +124,31 @@ def test_upgrade_keeps_data_jobs_and_clients(
         wait_until(lambda: client.get_status().under_replicated_blob_count == 0, "replication")
 
 
+def test_job_cancelled_during_the_upgrade_reports_its_last_evaluated_version(tmp_path, cache):
+    """The old worker keeps the job between the restart of its statistics and its next round."""
+    python_command = extract_release("0.2.0", cache)
+    with (
+        MixedCluster(tmp_path, {"server": 1, "coordinator": 1, "worker": 1}) as cluster,
+        ClientProcess(python_command, cluster.urls) as old_client,
+        Client(cluster.urls, retry_timeout=RETRY_TIMEOUT) as client,
+    ):
+        for node in cluster.nodes:
+            cluster.start_node(node, python_command)
+        wait_until(lambda: len(old_client.call_method("get_status")["nodes"]) == 3)
+        old_client.call_method("import_files", "rows", write_rows(tmp_path, 0))
+        old_client.call_method("queue_job", "endless", "rows", **ENDLESS_OPTIONS)
+        wait_for_rounds(client, "endless")
+        for node in cluster.nodes[:2]:
+            cluster.upgrade_nodes([node])
+        wait_until(lambda: "release 0.2.0" in (client.get_job("endless").last_error or ""))
+        client.cancel_job("endless")
+        status = client.get_job("endless")
+        versions = [record.version for record in status.rounds if record.version]
+        evaluated_versions = [version for version in versions if version.gap is not None]
+        assert status.job.evaluated_version == evaluated_versions[-1]
+        assert status.job.get_dual_bound_version() is None
+
+
 @pytest.mark.parametrize("metadata_count", [0, 3])
 def test_new_coordinator_leads_only_after_the_last_old_one(tmp_path, cache, metadata_count):
     """An old coordinator cannot serve reads from a root that a new leader has written."""

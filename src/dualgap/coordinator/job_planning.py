@@ -144,7 +144,7 @@ async def recompute_job_sums(term: Term, job: Job, manifest: Manifest, plan: Pla
 
         def replace_head(root: Root) -> Root:
             current = replace(transitions.get_job_at(root, job_id, job.head), head=head)
-            return transitions.replace_job(root, replace(current, evaluated_version=None))
+            return transitions.replace_job(root, replace(current, is_dual_bound_stale=True))
 
         root = await term.writer.commit_change(replace_head, stamp)
     return transitions.get_job_at(root, job_id, head)

@@ -208,7 +208,7 @@ class Job(msgspec.Struct, frozen=True):
     partition_digests hashes the partitions that each of its datasets had at submission.
     round_sequence is that of the root before its last round, and orders jobs without a clock.
     withheld_gap is that of the last evaluated model, if that has diverged and so has no version.
-    is_dual_bound_stale means that evaluated_version precedes a cold restart, and has another plan.
+    is_dual_bound_stale means that evaluated_version precedes a cold restart or recomputed sums.
     unevaluated_model_count counts the consecutive partly evaluated models that precede head.
 
     A job with candidates trains them in turn, and publishes only best_version, at its end. Until
