@@ -20,8 +20,8 @@ run_log=$(dirname "$backup_file")/bids-runs.txt
 echo "bids-$run_id" >>"$run_log"
 
 # Runs share their datasets and models, so each waits until the running one has ended.
-exec 9>>"$run_log"
-flock 9
+exec {lock_descriptor}>>"$run_log"
+flock "$lock_descriptor"
 
 later_job=$("${run_state[@]}" later-job "bids-$run_id" bids "$run_log")
 if [[ -n $later_job ]]; then

@@ -9,8 +9,14 @@
 set -euo pipefail
 
 # Runs share their datasets and models, so each waits until the running one has ended.
-exec 9<"$1" || exit 2
-flock 9
+# The caller may hold a lock on LOG_DIRECTORY itself, which may also be read-only.
+lock_directory=$1/.dualgap-retrain-lock
+if ! mkdir "$lock_directory" 2>/dev/null && [[ ! -d $lock_directory ]]; then
+  lock_directory=${TMPDIR:-/tmp}/dualgap-retrain-lock
+  mkdir -p "$lock_directory"
+fi
+exec {lock_descriptor}<"$lock_directory"
+flock "$lock_descriptor"
 
 files=("$1"/*.tsv)
 window_size=${2:-24}

@@ -13,3 +13,5 @@
 **Test.** `tests/cli/test_overlapping_example_runs.py`. The tester's scenario, which resumes the first run after the second has ended, can no longer occur.
 
 **Cost.** A paused run delays the next until it ends or is killed. Runs on different machines need a file system that shares these locks.
+
+The lock on the log directory caused [a deadlock](bug-retrain-deadlocks-under-flock.md), and is now on a subdirectory.

@@ -1,6 +1,7 @@
 """Runs of an example script share datasets and models, so they must not overlap."""
 
 import os
+import shutil
 import subprocess
 from contextlib import ExitStack, suppress
 
@@ -10,6 +11,8 @@ import pytest
 from tests.cli.test_examples import EXAMPLES
 from tests.helpers import wait_until
 
+COMMANDS = ["pipeline.sh {} window holdout backup.npz", "retrain.sh . 1"]
+
 
 def is_waiting_for_lock(process):
     with suppress(psutil.NoSuchProcess):
@@ -18,15 +21,22 @@ def is_waiting_for_lock(process):
     return False
 
 
-@pytest.mark.parametrize("command", ["pipeline.sh {} window holdout backup.npz", "retrain.sh . 1"])
-def test_second_run_waits_for_the_first(tmp_path, command):
+@pytest.fixture
+def environment(tmp_path):
     # A run's first import lasts until its standard input is closed, and then fails.
     for name, body in {"dualgap": "echo $1 >>calls; cat; exit 4", "python3": ""}.items():
         (tmp_path / name).write_text(f"#!/bin/sh\n{body}\n")
         (tmp_path / name).chmod(0o755)
     for name in ("calls", "1.tsv", "2.tsv"):
         (tmp_path / name).touch()
-    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    return os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}", "TMPDIR": str(tmp_path)}
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize("can_create_lock", [True, False])
+def test_second_run_waits_for_the_first(tmp_path, environment, command, can_create_lock):
+    if not can_create_lock:  # Unlike a read-only mode, this also stops root's mkdir.
+        (tmp_path / ".dualgap-retrain-lock").touch()
 
     def start_run(run_id):
         script, *arguments = command.format(run_id).split()
@@ -46,3 +56,17 @@ def test_second_run_waits_for_the_first(tmp_path, command):
         wait_until(lambda: count_imports() == 2 or is_waiting_for_lock(second))
         concurrent_count = count_imports()
     assert (first.wait(), second.wait(), concurrent_count, count_imports()) == (4, 4, 1, 2)
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize("locked_name", [".", "script"])
+def test_run_does_not_wait_for_the_lock_of_its_caller(tmp_path, environment, command, locked_name):
+    name, *arguments = command.format(1).split()
+    script = shutil.copy(EXAMPLES / name, tmp_path / "script")
+    result = subprocess.run(
+        ["timeout", "30", "flock", locked_name, script, *arguments],
+        cwd=tmp_path,
+        env=environment,
+        stdin=subprocess.DEVNULL,
+    )
+    assert result.returncode == 4
