@@ -3,6 +3,9 @@
 import gzip
 import io
 import multiprocessing
+import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -18,7 +21,6 @@ from dualgap.worker.file_listing import create_listing
 from tests.cli.test_remote_input import Bucket
 from tests.data.test_named_objects import CONTENT, FILES, count_rows
 from tests.data.test_named_objects import server_manager as server_manager
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 URIS = {
     "s3": "s3://logs/{name}?scheme=http&endpoint_override={address}&region=us-east-1",
@@ -107,10 +109,7 @@ def test_scoring_refuses_an_object_that_is_replaced_meanwhile(server, tmp_path, 
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
-@pytest.mark.parametrize(
-    "scheme",
-    ["s3", "gs", pytest.param("abfs", marks=mark_known_issue("fork-shares-store-connection"))],
-)
+@pytest.mark.parametrize("scheme", ["s3", "gs"])
 def test_forked_child_opens_its_own_connection(server, scheme):
     uri = format_uri(server, scheme, "part")
     parse_location(uri).stat()
@@ -120,8 +119,42 @@ def test_forked_child_opens_its_own_connection(server, scheme):
     child.join()
     assert child.exitcode == 0
     assert server.client_ports
-    if shared_ports := server.client_ports & parent_ports:
-        raise KnownIssueError(f"the child used its parent's connections from ports {shared_ports}")
+    assert not server.client_ports & parent_ports
+
+
+def require_fork_refusal(uri):
+    for _ in range(2):
+        with pytest.raises(InvalidInputError, match=r"forked .* 'spawn'"):
+            count_rows(uri)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_child_refuses_the_azure_connections_of_its_parent(server):
+    uri = format_uri(server, "abfs", "part")
+    assert count_rows(uri) == [2]
+    server.client_ports = set()
+    child = multiprocessing.get_context("fork").Process(target=require_fork_refusal, args=[uri])
+    child.start()
+    child.join()
+    assert (child.exitcode, server.client_ports) == (0, set())
+    assert count_rows(uri) == [2]
+
+
+def test_forked_child_reads_from_azure_if_its_parent_has_not(server):
+    program = """
+import os, sys
+from tests.data.test_named_objects import count_rows
+assert count_rows(sys.argv[1]) == [2]
+if process_id := os.fork():
+    assert os.waitpid(process_id, 0)[1] == 0
+assert count_rows(sys.argv[2]) == [2]
+if not process_id:
+    os._exit(0)
+"""
+    uris = [format_uri(server, scheme, "part") for scheme in ("gs", "abfs")]
+    subprocess.run(
+        [sys.executable, "-c", program, *uris], cwd=Path(__file__).parents[2], check=True
+    )
 
 
 def test_outage_while_opening_an_archive_is_not_invalid_input(server):
@@ -157,3 +190,19 @@ def test_truncated_archive_is_not_reported_with_the_error_of_the_caller(tmp_path
     except FileNotFoundError:
         with pytest.raises(InvalidInputError, match=r"part\.npz: cannot decode"):
             count_rows(path)
+
+
+@pytest.mark.parametrize("name", ["day", "day/x"])
+@pytest.mark.parametrize("has_child", [False, True])
+def test_gcs_object_beside_its_directory_marker_is_read(server, name, has_child):
+    children = {"day/x/y": CONTENT * 2} if has_child else {}
+    server.objects = {"day/x": CONTENT, "day/x/": b""} | children
+    assert count_rows(format_uri(server, "gs", name)) == [2, 4][: 1 + has_child]
+
+
+@pytest.mark.parametrize("name", ["part.parquet", "part.npz"])
+def test_transcoded_gcs_binary_file_is_refused_with_its_cause(server, name):
+    content = (FILES | {"part.npz": create_archive(2)})[name]
+    server.objects, server.is_transcoding = {name: gzip.compress(content)}, True
+    with pytest.raises(InvalidInputError, match="Content-Encoding"):
+        count_rows(format_uri(server, "gs", name))

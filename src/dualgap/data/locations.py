@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import quote, unquote, urlsplit
 
 from dualgap.data.caching import cache_property
-from dualgap.data.remote_file import RemoteFile
+from dualgap.data.remote_file import TRANSCODING_MESSAGE, RemoteFile
 from dualgap.errors import InvalidInputError, UnavailableError
 
 Item = TypeVar("Item")
@@ -24,6 +24,8 @@ REMOTE_BUFFER_BYTE_COUNT = 2**22
 NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 # pyarrow sets no errno for these errors of S3 and Azure.
 ACCESS_DENIED = re.compile(r"AWS Error ACCESS_DENIED|Azure Error: \[\w*\] 40[13]")
+# This process, if it has opened an Azure file system, or the ancestor that did so before a fork.
+_AZURE_PROCESS_IDS: set[int] = set()
 
 
 class RemoteStatus(NamedTuple):
@@ -117,9 +119,15 @@ class RemotePath:
                 yield type(self)(self.origin, self.path / name, self.query, info)
 
     def open(self, mode: str, buffering: int = REMOTE_BUFFER_BYTE_COUNT) -> io.BufferedReader:
-        file, is_gcs = self.open_native(), self._locate()[0].type_name == "gcs"
-        is_transcoded = is_gcs and file.metadata().get("Content-Encoding") == b"gzip"
-        return io.BufferedReader(RemoteFile(file, is_transcoded), buffering)
+        file = self.open_native()
+        return io.BufferedReader(RemoteFile(file, self._is_transcoded(file)), buffering)
+
+    def open_seekable(self) -> Any:
+        """Like open_native, for a reader that needs the size and ranges of the object."""
+        if self._is_transcoded(file := self.open_native()):
+            file.close()
+            raise InvalidInputError(TRANSCODING_MESSAGE)
+        return file
 
     def open_native(self) -> Any:
         file_system, path = self._locate()
@@ -128,6 +136,10 @@ class RemotePath:
             file_system.open_input_stream(path, compression=None).close()  # Raises the error.
             raise UnavailableError(f"{self}: cannot read: the download failed temporarily")
         return file
+
+    def _is_transcoded(self, native_file: Any) -> bool:
+        is_gcs = self._locate()[0].type_name == "gcs"
+        return bool(is_gcs and native_file.metadata().get("Content-Encoding") == b"gzip")
 
     @cache_property
     def _info(self) -> Any:
@@ -157,7 +169,9 @@ class RemotePath:
         for info in file_system.get_file_info(FileSelector(path, allow_not_found, recursive=True)):
             name, separator, _ = info.path[len(prefix) :].partition("/")
             child = FileInfo(prefix + name, FileType.Directory) if separator else info
-            children[child.path, child.is_file] = child
+            # pyarrow refuses to list a directory that has only a marker if an object has its name.
+            if separator or info.is_file or (info.path, True) not in children:
+                children[child.path, child.is_file] = child
         return list(children.values())
 
     def _locate(self) -> tuple[Any, str]:
@@ -242,4 +256,13 @@ def _open_file_system(
         file_system, root = FileSystem.from_uri(f"{origin}/{query}")
     except ValueError as error:  # pyarrow quotes the URI.
         raise InvalidInputError(str(error).replace(query, "")) from None
+    if file_system.type_name == "abfs":
+        # The Azure SDK has one connection pool for all file systems, and pyarrow cannot reset it.
+        if _AZURE_PROCESS_IDS - {process_id}:
+            raise InvalidInputError(
+                "this process was forked after its parent had read from Azure, so it shares the "
+                "parent's connections and could receive another process's data; use the start "
+                "method 'spawn', or first read from Azure after the fork"
+            )
+        _AZURE_PROCESS_IDS.add(process_id)
     return file_system, root

@@ -7,6 +7,11 @@ from typing import Any
 
 from dualgap.errors import InvalidInputError
 
+TRANSCODING_MESSAGE = (
+    "GCS provides neither the size nor ranges of an object with Content-Encoding: gzip; upload it "
+    "without that metadata, as a .gz file if it is text and otherwise uncompressed"
+)
+
 
 class RemoteFile(io.RawIOBase):
     """Defers each seek until a read needs it.
@@ -31,10 +36,7 @@ class RemoteFile(io.RawIOBase):
         if (position := starts[whence] + offset) < 0:
             raise OSError(errno.EINVAL, os.strerror(errno.EINVAL))
         if self._is_transcoded and (whence == os.SEEK_END or position not in (0, self._position)):
-            raise InvalidInputError(
-                "GCS provides neither the size nor ranges of an object with Content-Encoding: "
-                "gzip; upload it as a .gz file without that metadata"
-            )
+            raise InvalidInputError(TRANSCODING_MESSAGE)
         self._position = position
         return position
 

@@ -97,7 +97,7 @@ def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0)
     """A ParquetFile is not shared between threads. A buffer_size of 0 reads whole columns."""
     path = request.path
     is_remote = isinstance(path, RemotePath)
-    stream = path.open_native() if isinstance(path, RemotePath) else pa.OSFile(os.fsencode(path))
+    stream = path.open_seekable() if isinstance(path, RemotePath) else pa.OSFile(os.fsencode(path))
     with stream:
         yield pq.ParquetFile(
             stream,
