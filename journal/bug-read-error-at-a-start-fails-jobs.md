@@ -8,6 +8,7 @@
 
 **Test.** `test_only_copy_survives_a_period_of_read_errors`.
 
-**Open for clients of 0.2.0.** Their `audit` and `evaluate` still report a missing blob, since their `FindBlobs` lacks `includes_recoverable`:
-`test_query_of_an_old_client_finds_a_blob_in_an_unreadable_pack`. Making that the default was not tried. Workers erase cached rows,
-and commits select the sources of copies, with the same query, and both would have to opt out.
+**Clients of 0.2.0.** Their `audit` and `evaluate` still reported a missing blob, since their `FindBlobs` lacks `includes_recoverable`. That is now
+the default, and cache expiry, commits and client probes opt out. On real processes, a 0.2.0 client exited with 1 and 2 before, and with 4 after.
+`test_query_of_an_old_client_finds_a_blob_in_an_unreadable_pack` shows it. The cost is that a 0.2.0 worker keeps its cached copies of deleted rows
+while an upgraded server has an unreadable header.

@@ -15,5 +15,5 @@ would otherwise leave that range. Verifying all packs would delay each start by 
 **Test.** `tests/storage/test_unsynced_packs.py`.
 
 **Cost.** Each start syncs and reads up to 32 packs. One stalled write blocks a server's other writes after 30 more packs. No format changes.
-If the sync at a start fails, that is logged, and the verified copies still count, since a read-only disk must serve its blobs.
+A failed sync or read at a start is [a bug of its own](bug-unchecked-copy-counts-as-a-replica.md).
 Release 0.2.0 did not limit the age of its shared pack, so the first start after its crash may leave that pack to the scrub.

@@ -4,17 +4,17 @@ import asyncio
 import contextlib
 import errno
 
+import msgspec
 import pytest
 
 from dualgap.consensus.root_record import RootPointer
 from dualgap.errors import DiskFullError, MissingBlobError, UnavailableError
-from dualgap.storage.blob_messages import FindBlobs
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE, SCRUB_PASS_INTERVAL
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.pack_format import HEADER_SIZE, encode_header
 from dualgap.storage.pack_store import LARGE_WRITE_SIZE
 from dualgap.storage.record_files import read_record_file, write_record_file
-from tests.known_issues import KnownIssueError, mark_known_issue
+from dualgap.transport.calls import Access
 from tests.simulation.disk import File
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 from tests.storage.test_blobs import create_content
@@ -90,14 +90,13 @@ async def test_blob_is_missing_once_its_unreadable_pages_are_zeroed():
         await client.get_blob(digest, 5.0)
 
 
-@mark_known_issue("read-error-at-a-start-fails-jobs")
 @use_virtual_time
 async def test_query_of_an_old_client_finds_a_blob_in_an_unreadable_pack():
     cluster, _, digest = await create_single_server(b"content")
     with inject_errors(cluster.disks["s0"], "read_file"):
         cluster.start_server("s0", cluster.disks["s0"])
-        if not await cluster.call("s0", FindBlobs([digest]), 5.0):
-            raise KnownIssueError("a client of release 0.2.0 reports the blob as missing")
+        body = msgspec.msgpack.encode({"digests": [digest]})  # The fields of release 0.2.0.
+        assert await cluster.routers["s0"].dispatch_request("FindBlobs", body, Access.READER)
 
 
 @use_virtual_time

@@ -1,16 +1,24 @@
 """After a start, a copy counts as a replica only if it is intact and durable."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from dualgap.storage import pack_store
+from dualgap.storage.blob_messages import FindBlobs, ProtectedStamps
+from dualgap.storage.blob_service import PURGE_INTERVAL
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.pack_format import encode_header
 from dualgap.storage.pack_store import LARGE_WRITE_SIZE
 from tests.simulation.disk import File
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
-from tests.storage.test_disk_faults import FIRST_PACK, create_single_server, inject_errors
+from tests.storage.test_disk_faults import (
+    FIRST_PACK,
+    SECOND_PACK,
+    create_single_server,
+    inject_errors,
+)
 from tests.storage.test_pack_store import assert_blobs_stored, create_blob, open_store
 
 
@@ -72,3 +80,84 @@ async def test_pack_with_a_pending_write_remains_recent(monkeypatch):
         assert FIRST_PACK in sorted(disk.files)[-pack_count:]
         await writes
     await assert_blobs_stored(disk, blobs)
+
+
+async def start_drain_with_interrupted_copy(stack, is_torn, method_name, is_failing):
+    """Start the target s1 with an unsynced copy, and with errors until stack is closed."""
+    cluster, disk = MemoryCluster(1, 1), MemoryDisk()
+    client, blob = cluster.create_client(), create_blob(0, LARGE_WRITE_SIZE)
+    await client.put_blob(blob.content, blob.stamp, 5.0)
+    stored = blob.content[:-4096] + bytes(4096) if is_torn else blob.content
+    disk.files[FIRST_PACK] = File(encode_header(blob.digest, blob.stamp, len(stored)) + stored)
+    stack.enter_context(inject_errors(disk, method_name, is_failing))
+    cluster.start_server("s1", disk)
+    cluster.update_server("s0", is_draining=True)
+    await asyncio.sleep(1.0)
+    return cluster, client, blob
+
+
+@pytest.mark.parametrize(
+    ("is_torn", "method_name", "is_failing", "error_seconds"),
+    [
+        (False, "sync_file", lambda name: name == FIRST_PACK, 0.0),
+        (False, "sync_file", lambda name: True, 0.0),
+        (True, "read_file", lambda name, offset, length: offset > 0, 0.0),
+        (True, "read_file", lambda name, offset, length: True, PURGE_INTERVAL),
+    ],
+    ids=["one_sync", "all_syncs", "content_read", "header_read"],
+)
+@use_virtual_time
+async def test_drain_counts_no_copy_that_a_start_could_not_check(
+    monkeypatch, is_torn, method_name, is_failing, error_seconds
+):
+    monkeypatch.setattr(pack_store.PackStore, "list_packs", lambda _: [])  # Disables the scrub.
+    with contextlib.ExitStack() as stack:
+        arguments = stack, is_torn, method_name, is_failing
+        cluster, client, blob = await start_drain_with_interrupted_copy(*arguments)
+    await asyncio.sleep(error_seconds)
+    for _ in range(10):
+        if not (await maintain_blobs(client, [blob.digest], 2)).under_replicated_count:
+            break
+        await asyncio.sleep(10.0)
+    else:
+        pytest.fail("the drain does not complete")
+    cluster.stop_server("s0")
+    cluster.start_server("s1")
+    assert await client.get_blob(blob.digest, 5.0) == blob.content
+
+
+@use_virtual_time
+async def test_unsynced_copy_is_a_source_but_no_replica():
+    cluster, client, digest = await create_single_server(b"content")
+    with inject_errors(cluster.disks["s0"], "sync_file"):
+        cluster.start_server("s0", cluster.disks["s0"])
+        assert not await cluster.call("s0", FindBlobs([digest], ProtectedStamps(0)), 5.0)
+        report = await maintain_blobs(client, [digest], 2)
+        assert (report.under_replicated_count, report.missing_count) == (1, 0)
+        cluster.start_server("s1", MemoryDisk())
+        for horizon in 2, 3:
+            assert (await maintain_blobs(client, [digest], horizon)).under_replicated_count == 0
+        assert list(await cluster.list_stamps(digest)) == ["s1"]
+
+
+@use_virtual_time
+async def test_unreadable_duplicate_leaves_the_verified_copy_in_the_index():
+    disk, blob = MemoryDisk(), create_blob(0, LARGE_WRITE_SIZE)
+    await open_store(disk).write_blobs([blob])
+    disk.files[SECOND_PACK] = File(disk.files[FIRST_PACK].content[:-4096] + bytes(4096))
+    with inject_errors(disk, "read_file", lambda name, offset, _: name == SECOND_PACK and offset):
+        assert open_store(disk).entries[blob.digest].file_name == FIRST_PACK
+
+
+@use_virtual_time
+async def test_unverified_copy_is_recoverable_until_it_is_found_corrupt():
+    disk, blobs = MemoryDisk(), [create_blob(seed, LARGE_WRITE_SIZE) for seed in range(2)]
+    for blob in blobs:
+        await open_store(disk).write_blobs([blob])
+    disk.corrupt_byte(SECOND_PACK, 1000)
+    with inject_errors(disk, "read_file", lambda name, offset, length: offset > 0):
+        store = open_store(disk)
+        await store.retry_failed_reads()
+        assert not store.entries and all(store.may_have_blob(blob.digest) for blob in blobs)
+    await store.retry_failed_reads()
+    assert list(store.entries) == [blobs[0].digest] and not store.may_have_blob(blobs[1].digest)

@@ -137,7 +137,8 @@ class RetryingBlobClient(BlobClient):
     ) -> _ProbeResult:
         network = TcpNetwork(self._tls)  # On a slow link, a call would wait behind the transfers.
         network.cluster_tag = self.network.cluster_tag
-        request, silent_ids, found_blobs = FindBlobs(sorted(blobs)), [], set[Digest]()
+        request = FindBlobs(sorted(blobs), includes_recoverable=False)
+        silent_ids, found_blobs = [], set[Digest]()
 
         async def probe_server(server: ServerInfo) -> None:
             try:

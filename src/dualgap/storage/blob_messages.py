@@ -74,13 +74,14 @@ class ReadExtents(Request[list[memoryview | None]], frozen=True):
 class FindBlobs(Request[list[Digest]], frozen=True):
     """Return those of digests that the server stores.
 
-    With protected_stamps, return only those that are readable and have one of these stamps.
-    With includes_recoverable, repeat failed reads, and add the blobs that a read error may hide.
+    With protected_stamps, return only those that are readable, synced and have one of these stamps.
+    Otherwise includes_recoverable repeats failed reads, and adds the blobs that a read error may
+    hide. Release 0.2.0 omits that field, and reports every blob that is not returned as missing.
     """
 
     digests: list[Digest]
     protected_stamps: ProtectedStamps | None = None
-    includes_recoverable: bool = False
+    includes_recoverable: bool = True
 
 
 class CheckDisk(Request[None], frozen=True):
@@ -96,9 +97,9 @@ class VerifyBlob(Request[None], frozen=True):
 class ListBlobs(Request[list[tuple[Digest, int, int]]], frozen=True):
     """Return (digest, stamp, length) of every stored blob.
 
-    includes_unreadable adds the blobs without an intact copy, with UNREADABLE_LENGTH. With
-    awaits_drain, the server answers only once it refuses new blobs. From this listing on, it
-    refuses the deletions of scans before scan_id.
+    includes_unreadable adds the blobs without an intact, synced copy, with UNREADABLE_LENGTH, so an
+    intact, unsynced one is listed twice. With awaits_drain, the server answers only once it refuses
+    new blobs. From this listing on, it refuses the deletions of scans before scan_id.
     """
 
     includes_unreadable: bool = False

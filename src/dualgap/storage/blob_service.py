@@ -130,6 +130,8 @@ class BlobService:
         while True:
             with _log_disk_error("read_retry_failed"):
                 await self._store.retry_failed_reads()
+            with _log_disk_error("rewrite_failed"):
+                await self._store.rewrite_unsynced_packs()
             await asyncio.sleep(PURGE_INTERVAL)
             with _log_disk_error("compaction_failed"):
                 await self._store.reclaim_space(min_garbage_share=0)
@@ -246,15 +248,15 @@ class BlobService:
         return await self._read_extents(ReadExtents(extents))
 
     async def _find_blobs(self, request: FindBlobs) -> list[Digest]:
-        if request.includes_recoverable:
+        entries, stamps = self._store.entries, request.protected_stamps
+        if request.includes_recoverable and stamps is None:
             await self._store.recover_blobs(request.digests)
             return list(filter(self._store.may_have_blob, request.digests))
-        entries, stamps = self._store.entries, request.protected_stamps
 
         def is_stored(digest: Digest) -> bool:
             if stamps is None:
                 return digest in entries or self._store.has_recent_read_error(digest)
-            return digest in entries and entries[digest].stamp in stamps
+            return self._store.is_blob_durable(digest) and entries[digest].stamp in stamps
 
         return list(filter(is_stored, request.digests))
 
@@ -270,8 +272,9 @@ class BlobService:
             await asyncio.sleep(DRAIN_POLL_SECONDS)
         store, self._scan_id = self._store, max(self._scan_id, request.scan_id)
         listing = [(digest, entry.stamp, entry.length) for digest, entry in store.entries.items()]
-        for digest in store.list_unreadable_blobs() if request.includes_unreadable else ():
-            listing.append((digest, store.get_stamp(digest) or 0, UNREADABLE_LENGTH))
+        if request.includes_unreadable:
+            for digest in store.list_unreadable_blobs() + store.list_unsynced_blobs():
+                listing.append((digest, store.get_stamp(digest) or 0, UNREADABLE_LENGTH))
         return listing
 
     async def _delete_blobs(self, request: DeleteBlobs) -> int:

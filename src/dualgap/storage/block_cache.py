@@ -99,7 +99,7 @@ class BlockCache:
             raise UnavailableError("all replicas of a segment may be on absent servers")
         for address in addresses:
             if segments:
-                request = FindBlobs(sorted(segments))
+                request = FindBlobs(sorted(segments), includes_recoverable=False)
                 segments -= set(await self._blobs.network.call(address, request, EXPIRY_SECONDS))
         return segments
 

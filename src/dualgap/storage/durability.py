@@ -108,7 +108,7 @@ class DurabilityCheck:
         stamps: ProtectedStamps | None,
     ) -> None:
         """Fill holders until each blob has holder_count, or no further answer is due."""
-        request = FindBlobs(list(holders), stamps)
+        request = FindBlobs(list(holders), stamps, includes_recoverable=False)
 
         async def query_server(server: ServerInfo) -> None:
             with contextlib.suppress(UnavailableError):

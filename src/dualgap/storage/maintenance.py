@@ -124,6 +124,7 @@ class _MaintenancePass:
         self._writable_zones: set[str] = set()
         self._has_all_listings = True
         self._unreadable: dict[Digest, list[str]] = {}  # The addresses of such copies.
+        self._unsynced: dict[Digest, list[str]] = {}  # Also in _unreadable and _replicas.
         self._copies: dict[str, dict[_CopyGroup, list[BlobRange]]] = {}  # by target
         self._copy_sizes: Counter[str] = Counter()
         self._unconfirmed_garbage: dict[str, list[tuple[Digest, int, int]]] = {}  # by address
@@ -186,6 +187,8 @@ class _MaintenancePass:
                     continue
             if length == UNREADABLE_LENGTH:
                 self._unreadable.setdefault(digest, []).append(server.address)
+                if digest in self._replicas and server.address in self._replicas[digest].stamps:
+                    self._unsynced.setdefault(digest, []).append(server.address)
                 continue
             if digest not in self._replicas:
                 self._replicas[digest] = _Replicas(length)
@@ -207,8 +210,10 @@ class _MaintenancePass:
             self._stored_byte_count -= sum(lengths.values())
 
     def _list_holders(self, digest: Digest) -> list[ServerInfo]:
-        stamps = self._replicas[digest].stamps
-        return [self._servers[address] for address in stamps if address in self._servers]
+        """An unsynced copy can be the source of another one, but is no replica."""
+        excluded = self._unsynced.get(digest, ())
+        addresses = (item for item in self._replicas[digest].stamps if item not in excluded)
+        return [self._servers[address] for address in addresses if address in self._servers]
 
     def _count_required_copies(self, digest: Digest) -> int:
         """Return how many more replicas give replica_count, in as many zones as possible."""

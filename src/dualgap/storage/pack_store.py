@@ -57,11 +57,15 @@ class StampedBlob(NamedTuple):
 
 @dataclass
 class _Pack:
-    """scanned_entries is None unless read errors may have hidden other entries from the scan."""
+    """scanned_entries is None unless read errors may have hidden other entries from the scan.
+
+    is_synced is false after a failed sync at the start. No later sync makes such a pack durable.
+    """
 
     size: int = 0
     live_size: int = 0
     is_sealed: bool = False
+    is_synced: bool = True
     is_being_written: bool = False
     live_digests: dict[Digest, None] = field(default_factory=dict)
     fallback_count: int = 0
@@ -114,25 +118,29 @@ class PackStore:
         recent_names = {name for name, _ in packs[-RECENT_PACK_COUNT:]}
         for name, size in packs:
             self._next_pack_index = _parse_pack_index(name) + 1
+            pack = self._packs[name] = _Pack(size)
             if name in recent_names:
                 try:
                     self._disk.sync_file(name)
                 except OSError as error:  # A read-only disk must still serve its blobs.
                     logger.warning("pack_sync_failed file=%s error=%s", name, error)
+                    pack.is_synced = False
             scanned, is_complete = self._scan_pack(name, size)
-            entries = None if is_complete else {entry for _, entry in scanned}
-            self._packs[name] = _Pack(size, scanned_entries=entries)
+            pack.scanned_entries = None if is_complete else {entry for _, entry in scanned}
             for digest, entry in scanned:
-                self._load_entry(digest, entry, name in recent_names)
+                if name in recent_names or digest in self.entries:
+                    self._load_entry(digest, entry, self._read_verified(digest, entry))
+                else:
+                    self._add_stored_copy(digest, entry)
 
-    def _load_entry(self, digest: Digest, entry: PackEntry, is_recent: bool) -> None:
-        """A recent or duplicate copy may never have been acknowledged, so it may be torn."""
-        if digest not in self.entries:
+    def _load_entry(self, digest: Digest, entry: PackEntry, result: bytes | OSError | None) -> None:
+        """Add a copy that may be torn. result is that of _read_verified."""
+        if isinstance(result, bytes):
             self._add_stored_copy(digest, entry)
-            if is_recent and self._read_verified(digest, entry) is None:
-                self._demote_entry(digest)
-        elif self._read_verified(digest, entry) is not None:
-            self._add_stored_copy(digest, entry)
+        elif result is not None or digest not in self.entries:
+            self._add_fallback(digest, entry)
+            if result is not None:
+                self._read_error_times.setdefault(digest, -math.inf)
 
     def get_stamp(self, digest: Digest) -> int | None:
         """Return the highest stamp of the blob's copies, or None if there is no copy."""
@@ -140,6 +148,14 @@ class PackStore:
 
     def list_unreadable_blobs(self) -> list[Digest]:
         return [digest for digest in self._fallbacks if digest not in self.entries]
+
+    def list_unsynced_blobs(self) -> list[Digest]:
+        """Return the indexed blobs that are readable, but may not survive a power loss."""
+        packs = (pack for pack in self._packs.values() if not pack.is_synced)
+        return [digest for pack in packs for digest in pack.live_digests]
+
+    def is_blob_durable(self, digest: Digest) -> bool:
+        return digest in self.entries and self._packs[self.entries[digest].file_name].is_synced
 
     def has_recent_read_error(self, digest: Digest) -> bool:
         error_time = self._read_error_times.get(digest, -math.inf)
@@ -207,11 +223,16 @@ class PackStore:
                 scanned, is_complete = await run_disk_operation(self._scan_pack, name, pack.size)
                 for digest, entry in scanned:
                     if entry not in pack.scanned_entries:
+                        result = await run_disk_operation(self._read_verified, digest, entry)
                         pack.scanned_entries.add(entry)
-                        self._add_stored_copy(digest, entry)
+                        self._load_entry(digest, entry, result)
                 if is_complete:
                     pack.scanned_entries = None
         await self.recover_blobs(self.list_unreadable_blobs())
+
+    async def rewrite_unsynced_packs(self) -> None:
+        for pack in [pack for pack in self._packs.values() if not pack.is_synced]:
+            await self.write_blobs(await self.read_blobs(pack.live_digests))
 
     def remove_blob(self, digest: Digest) -> None:
         """Forget every copy of a blob. Their space is freed with their pack files."""
@@ -384,7 +405,9 @@ class PackStore:
 
     def _demote_entry(self, digest: Digest) -> None:
         """Turn the indexed copy into a fallback."""
-        entry = self._pop_entry(digest)
+        self._add_fallback(digest, self._pop_entry(digest))
+
+    def _add_fallback(self, digest: Digest, entry: PackEntry) -> None:
         self._fallbacks.setdefault(digest, []).append(entry)
         self._packs[entry.file_name].fallback_count += 1
 
@@ -411,6 +434,7 @@ class PackStore:
     async def _read_any_copy(self, digest: Digest) -> StampedBlob | None:
         """Try each copy once, and leave the first intact one in the index."""
         tried: set[PackEntry] = set()
+        has_read_error = False
         while entry := next((one for one in self._list_copies(digest) if one not in tried), None):
             tried.add(entry)
             result = await run_disk_operation(self._read_verified, digest, entry)
@@ -418,6 +442,7 @@ class PackStore:
                 if digest not in self.entries and entry in self._list_copies(digest):
                     self._promote_fallback(digest, entry)
                 return StampedBlob(digest, entry.stamp, result)
+            has_read_error |= result is not None
             if self.entries.get(digest) == entry:
                 logger.warning(
                     "corrupt_blob_removed digest=%s file=%s error=%s",
@@ -429,6 +454,8 @@ class PackStore:
                 self._demote_entry(digest)
                 if result is not None:
                     self._read_error_times[digest] = get_loop_time()
+        if not has_read_error:
+            self._read_error_times.pop(digest, None)
         return None
 
     def _scan_pack(self, name: str, size: int) -> tuple[list[tuple[Digest, PackEntry]], bool]:
