@@ -1,18 +1,25 @@
 """A worker's listing while files are renamed or added."""
 
 import itertools
+import time
 
 import pytest
 
+from dualgap.data import snapshots
+from dualgap.data.locations import parse_location
+from dualgap.ingest.parser_pool import ListFiles, ParserPool
 from dualgap.protocol.worker_operations import ListWorkerFiles
 from dualgap.worker import file_listing
 from tests.client.worker_disks import write_rows
+from tests.data.test_named_objects import server_manager as server_manager
+from tests.data.test_object_store_reads import format_uri
+from tests.data.test_object_store_reads import server as server
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 
-def create_request(directory):
-    origins = file_listing.create_listing(directory, ListWorkerFiles("", ("logs",)), "").origins
-    return ListWorkerFiles("", ("logs",), None, origins)
+def create_request(directory, path="logs"):
+    origins = file_listing.create_listing(directory, ListWorkerFiles("", (path,)), "").origins
+    return ListWorkerFiles("", (path,), None, origins)
 
 
 def call_after_directory_reads(monkeypatch, callback):
@@ -83,7 +90,106 @@ def test_move_during_any_walk_is_no_removal(tmp_path, monkeypatch, move_index):
     assert list_files_during_moves(tmp_path, monkeypatch, [move_index])
 
 
-@mark_known_issue("move-during-a-repeated-listing")
-def test_moves_during_consecutive_walks_are_no_removal(tmp_path, monkeypatch):
-    if not list_files_during_moves(tmp_path, monkeypatch, [0, 1]):
-        raise KnownIssueError
+@pytest.mark.parametrize("move_indices", [[0, 1], [3, 4], range(6)])
+def test_moves_during_consecutive_walks_are_no_removal(tmp_path, monkeypatch, move_indices):
+    assert list_files_during_moves(tmp_path, monkeypatch, move_indices)
+
+
+def move_file_during_walks(monkeypatch, path, move_indices):
+    """Each of those walks reads the destination before the move, and the source after it."""
+    find_files, indices = file_listing.find_files, itertools.count()
+
+    def find_files_during_move(*arguments):
+        nonlocal path
+        files = find_files(*arguments)
+        if (index := next(indices)) in move_indices:
+            files = [file for file in files if file.name != path.name]
+            path = path.rename(path.with_name(f"archived-{index}"))
+        return files
+
+    monkeypatch.setattr(file_listing, "find_files", find_files_during_move)
+
+
+def test_file_that_every_walk_misses_is_no_removal(tmp_path, monkeypatch):
+    path = write_rows(tmp_path / "logs/web", 9)
+    request = create_request(tmp_path)
+    move_file_during_walks(monkeypatch, path, range(100))
+    assert not file_listing.create_listing(tmp_path, request, "").removed_files
+
+
+def test_rotated_file_that_the_second_walk_misses_is_listed(tmp_path, monkeypatch):
+    path = write_rows(tmp_path / "logs/web", 9)
+    request = create_request(tmp_path)
+    move_file_during_walks(monkeypatch, path.rename(tmp_path / "logs/web.1"), [1])
+    files = file_listing.create_listing(tmp_path, request, "").files
+    assert [file.name for file in files] == ["logs/archived-1"]
+
+
+def test_new_file_that_is_moved_during_the_first_walk_is_listed(tmp_path, monkeypatch):
+    move_file_during_walks(monkeypatch, write_rows(tmp_path / "logs/web", 9), [0])
+    files = file_listing.create_listing(tmp_path, ListWorkerFiles("", ("logs",)), "").files
+    assert [file.name for file in files] == ["logs/archived-0"]
+
+
+@pytest.mark.parametrize("move_count", [1, 5, 10 * snapshots.MAX_SCAN_COUNT])
+def test_snapshot_has_a_file_that_is_moved_between_directories(tmp_path, monkeypatch, move_count):
+    read_directory, indices = snapshots._read_directory, itertools.count()
+
+    def move_file_and_read(directory, check_link):
+        nonlocal path
+        if directory == str(path.parent) and next(indices) < move_count:
+            path = path.rename(tmp_path / ("a" if path.parent.name == "b" else "b") / "log")
+            time.sleep(0.02)  # Longer than the resolution of change times.
+        return read_directory(directory, check_link)
+
+    other_path, path = write_rows(tmp_path / "b/other", 1), write_rows(tmp_path / "a/log", 2)
+    time.sleep(0.02)
+    monkeypatch.setattr(snapshots, "_read_directory", move_file_and_read)
+    snapshot = snapshots.read_snapshot([tmp_path])
+    assert not snapshots.covers_snapshot([other_path], snapshot)
+    has_stopped = move_count < snapshots.MAX_SCAN_COUNT
+    assert snapshots.covers_snapshot([other_path, path], snapshot) == has_stopped
+
+
+def test_local_import_has_a_log_that_is_rotated_after_its_listing(
+    shared_client, unique_name, tmp_path, monkeypatch
+):
+    collect_replies = ParserPool.collect_replies
+
+    async def rotate_after_listing(pool, request):
+        replies = await collect_replies(pool, request)
+        if isinstance(request, ListFiles) and not rotated_path.exists():
+            path.rename(rotated_path)
+            write_rows(path, 2)
+        return replies
+
+    path, rotated_path = write_rows(tmp_path / "web", 9), tmp_path / "web.1"
+    monkeypatch.setattr(ParserPool, "collect_replies", rotate_after_listing)
+    added = shared_client.import_files(unique_name, tmp_path).added
+    assert sorted(part.summary.row_count for part in added) == [2, 9]
+
+
+@pytest.mark.parametrize(
+    "move_indices",
+    [[1], pytest.param([0, 1], marks=mark_known_issue("move-during-a-repeated-listing"))],
+)
+def test_moved_object_is_no_removal(server, monkeypatch, move_indices):
+    """The object was also moved before the listing."""
+    find_files, indices = file_listing.find_files, itertools.count()
+
+    def find_files_during_move(*arguments):
+        files = find_files(*arguments)
+        if (index := next(indices)) not in move_indices:
+            return files
+        server.objects = {"day/other": b"1 1:1\n", f"day/archived-{index}": b"0 2:1\n"}
+        return [file for file in files if file.name == "other"]
+
+    directory = parse_location(format_uri(server, "gs", ""))
+    server.objects = {"day/other": b"1 1:1\n", "day/web": b"0 2:1\n"}
+    request = create_request(directory, "day")
+    server.objects = {"day/other": b"1 1:1\n", "day/web.1": b"0 2:1\n"}
+    monkeypatch.setattr(file_listing, "find_files", find_files_during_move)
+    listing = file_listing.create_listing(directory, request, "")
+    if listing.removed_files and len(listing.files) == 1:
+        raise KnownIssueError("the object is removed, and has no successor")
+    assert [file.name for file in listing.files] == ["day/archived-1", "day/other"]
