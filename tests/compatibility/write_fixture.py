@@ -98,7 +98,7 @@ def remove_machine_state(directory: Path) -> None:
     layout.nodes = [
         NodeEntry(node.node_id, node.role, node.ports if is_etcd else []) for node in layout.nodes
     ]
-    layout.owner = layout.directory_inode = None
+    layout.owner = layout.directory_inode = layout.directory_uri = None
     write_versioned_file(directory / LAYOUT_FILE, layout)
     (remove_preallocated_space if is_etcd else remove_sqlite_ports)(directory)
 
