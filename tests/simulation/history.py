@@ -10,6 +10,9 @@ from tests.simulation.round_checks import RoundChecker
 from tests.simulation.state import State, get_submitted_options
 from tests.simulation.violations import Violation, require_property
 
+LIMIT_REASONS = ("reached max_rounds", "reached timeout")
+STALL_REASON = "the gap has made no progress"
+
 
 class History:
     """states holds the committed state of each sequence number.
@@ -17,6 +20,7 @@ class History:
     A swap is the commit, unless the scenario rolls the store back. Then a stored state stays in
     candidates until a client or a later swap depends on it, and may be lost only before that.
     open_requests holds the clients' changes that have not been acknowledged.
+    Only the jobs in stalling_job_ids may stall, which none of a seed's workload does.
     """
 
     def __init__(self, cluster):
@@ -25,6 +29,7 @@ class History:
         self.states = [State(self.replicas, None)]
         self.candidates = {}
         self.open_requests = []
+        self.stalling_job_ids = set()
         self._scheduler = cluster.scheduler
         self._has_rollbacks = cluster.scenario.has_fault("rollback")
         self._versions = {}
@@ -168,16 +173,23 @@ class History:
                 require_property(is_unchanged, "history", f"job {job_id} changed after its end")
                 continue
             if job.head != old_job.head:
-                self.rounds.check_round(old_job.head, job.head)
+                if job_id in self.stalling_job_ids and job.round_count == old_job.round_count:
+                    self.rounds.check_cold_restart(old_job, job)
+                else:
+                    self.rounds.check_round(old_job.head, job.head)
             self._check_job_result(job, state.find_version(job.options.model, "latest"))
 
     def _check_job_result(self, job, latest):
         if job.state == "certified":
             is_head_certified = latest.certified and latest.manifest == job.head
             require_property(is_head_certified, "gap", f"a certified job ended at {latest}")
-        elif job.state == "failed":
-            is_limit = job.reason.startswith(("reached max_rounds", "reached timeout"))
-            require_property(is_limit, "progress", f"a job failed with reason={job.reason!r}")
+        elif job.state == "failed" and not job.reason.startswith(LIMIT_REASONS):
+            require_property(
+                job.options.job_id in self.stalling_job_ids and job.reason.startswith(STALL_REASON),
+                "progress",
+                f"a job failed with reason={job.reason!r}",
+            )
+            self.rounds.check_stalled_job(job)
 
     def _check_model(self, model, previous, state):
         versions = state.list_versions(model)

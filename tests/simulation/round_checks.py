@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from dualgap.node.duals import DualIndex
 from dualgap.protocol.manifest import Manifest, Plan, create_weight_index, enumerate_blocks
@@ -13,17 +14,20 @@ from dualgap.protocol.messages import RunAttempt, WorkerResult
 from dualgap.protocol.records import BlockList
 from dualgap.solver.certificate.audit import RowAuditor, audit_shard, audit_totals
 from dualgap.solver.certificate.bounds import Bounds
+from dualgap.solver.controller import safeguard
 from dualgap.solver.kernels.codecs import decode_integers
 from dualgap.solver.kernels.threads import Threads
 from dualgap.solver.local.matrix import BlockGroup, BlockSelection
 from dualgap.solver.shard.state import continue_shard_state, create_shard_state, decode_shard_state
 from dualgap.solver.shard.updates import StatisticsSum
+from dualgap.solver.steps import create_solver_state
 from dualgap.storage.weights import WeightIndex, decode_weight_part
 from tests.simulation.datasets import compute_objective, compute_optimum, create_original_rows
 from tests.simulation.violations import require_property
 
 # The rounding error of the checker's own float64 sums.
 TOLERANCE = 1e-12
+MIN_COLD_ROUND_COUNT = 200
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,20 @@ class AuditedModel:
 
 def map_block_states(manifest):
     return {block_id: group.state for group in manifest.groups for block_id in group.block_ids}
+
+
+def require_stall(manifest):
+    """Require that the step after manifest exceeds FAILURE_TIMEOUT unless it makes progress."""
+    state = manifest.solver.controller.safeguard
+    require_property(
+        state.step_count + 1 - state.gap_step > safeguard.FAILURE_TIMEOUT + state.gap_step,
+        "progress",
+        f"round {manifest.round} has not stalled: {state}",
+    )
+
+
+def is_restartable(job, manifest, plan):
+    return plan.problem.is_warm and job.options.max_rounds - manifest.round >= MIN_COLD_ROUND_COUNT
 
 
 class RoundChecker:
@@ -66,17 +84,59 @@ class RoundChecker:
             "update",
             f"round {manifest.round} does not extend the committed round {base.round}",
         )
-        block_ids = sorted(block_id for group in manifest.groups for block_id in group.block_ids)
-        require_property(
-            block_ids == list(range(len(self._get_blocks(manifest)))),
-            "update",
-            f"round {manifest.round} has duals for blocks {block_ids}",
-        )
+        self._check_block_ids(manifest)
         attempts = [*self._reports[base_digest].values(), {}]  # A round may need no worker.
         require_property(
             any(self._is_result_of_reports(base, manifest, reports) for reports in attempts),
             "update",
             f"the duals of round {manifest.round} are not those of one attempt on its base",
+        )
+
+    def check_cold_restart(self, old_job, job):
+        """Require a stalled warm start that keeps only its rows, problem, rounds and versions."""
+        (base, base_plan), (manifest, plan) = map(self._read_head, (old_job, job))
+        require_stall(base)
+        require_property(
+            is_restartable(job, base, base_plan),
+            "progress",
+            f"round {base.round} is cold or near max_rounds={job.options.max_rounds}, but restarts",
+        )
+        problem = replace(
+            base_plan.problem, is_warm=False, keeps_sums=False, inherited_dual_factor=1.0
+        )
+        rows = base_plan.specification, base_plan.partitions, base_plan.weight_scales
+        expected_manifest = Manifest(
+            manifest.plan,
+            base.round,
+            manifest.groups,
+            ((),) * problem.shard_count,
+            create_solver_state(problem),
+            has_verified_sums=True,
+        )
+        require_property(
+            plan == Plan(base_plan.job_id, problem, *rows)
+            and manifest == expected_manifest
+            and not any(group.chain for group in manifest.groups)
+            and job == replace(old_job, head=job.head, is_dual_bound_stale=True),
+            "update",
+            f"the restart after round {base.round} is not a cold start of the same job",
+        )
+        self._check_block_ids(manifest)
+
+    def check_stalled_job(self, job):
+        """Require that job has failed at an evaluated head, after a stall without a restart."""
+        manifest, plan = self._read_head(job)
+        require_stall(manifest)
+        require_property(
+            not is_restartable(job, manifest, plan),
+            "progress",
+            f"a warm start failed in round {manifest.round} instead of restarting cold",
+        )
+        version = job.recent_rounds[-1].version
+        require_property(
+            version.manifest == job.head and version.gap is not None,
+            "gap",
+            f"a stalled job ended at {version}",
         )
 
     def check_version(self, version):
@@ -86,6 +146,18 @@ class RoundChecker:
         require_property(version.certified == is_certified, "gap", f"wrong flag in {version}")
         if version.gap is not None:
             self._check_certificate(version)
+
+    def _read_head(self, job):
+        manifest = self._replicas.get_record(job.head, Manifest)
+        return manifest, self._replicas.get_record(manifest.plan, Plan)
+
+    def _check_block_ids(self, manifest):
+        block_ids = sorted(block_id for group in manifest.groups for block_id in group.block_ids)
+        require_property(
+            block_ids == list(range(len(self._get_blocks(manifest)))),
+            "update",
+            f"round {manifest.round} has duals for blocks {block_ids}",
+        )
 
     def _check_certificate(self, version):
         model, dual_model = self.models[version.manifest], self.models.get(version.dual_manifest)

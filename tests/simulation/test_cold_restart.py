@@ -1,54 +1,47 @@
 """A warm start that stalls continues as a cold start, once, within the same job."""
 
 import pytest
+from msgspec.structs import replace
 
-from dualgap.coordinator import job_runner
+from dualgap.coordinator import cold_restart, job_runner
 from dualgap.coordinator.cold_restart import restart_job_cold
 from dualgap.protocol import api
-from dualgap.protocol.manifest import Manifest
-from dualgap.protocol.records import JobOptions
-from dualgap.solver.controller.safeguard import StalledJobError
-from dualgap.solver.steps import decide_step
+from dualgap.protocol.manifest import Plan
+from dualgap.protocol.records import Job, JobOptions
+from dualgap.solver.controller import rules
+from dualgap.solver.controller.safeguard import FAILURE_TIMEOUT, StalledJobError, observe_progress
+from dualgap.solver.problem import Problem
+from tests.simulation.history import STALL_REASON
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
+from tests.simulation.violations import Violation
 
-STALL_REASON = "injected stall"
 
+def inject_stall(monkeypatch, does_cold_start_stall=False, step_count=FAILURE_TIMEOUT):
+    """The second step leaves the state of step_count steps without progress, so the third fails."""
 
-def inject_stall(monkeypatch, does_cold_start_stall=False):
     def stall_third_step(problem, state, *arguments):
         is_affected = problem.objective.l1 and (problem.is_warm or does_cold_start_stall)
-        if is_affected and state.controller.safeguard.step_count == 2:
-            raise StalledJobError(STALL_REASON)
-        return decide_step(problem, state, *arguments)
+        if is_affected and state.step_count == 1:
+            return replace(state, step_count=step_count, gap=0.0, gap_step=0)
+        return observe_progress(problem, state, *arguments)
 
-    monkeypatch.setattr(job_runner, "decide_step", stall_third_step)
+    monkeypatch.setattr(rules, "observe_progress", stall_third_step)
 
 
-def run_warm_start(monkeypatch, cancels_after_restart=False, **options):
+def run_warm_start(monkeypatch, cancels_after_restart=False, may_stall=True, **options):
     """Return the warm start, which alone has L1, and the rounds at which it restarted."""
     simulation, restart_rounds = Simulation(Scenario(0, activities=())), []
-    history, check_round = simulation.history, simulation.history.rounds.check_round
-    check_job_result = history._check_job_result
+    history = simulation.history
+    history.stalling_job_ids.update(["second"] * may_stall)
 
-    def check_round_or_restart(base, head):
-        if (manifest := history.replicas.get_record(head, Manifest)).base:
-            return check_round(base, head)
-        return restart_rounds.append(manifest.round)
+    async def record_restart(term, job, plan, round_number):
+        await restart_job_cold(term, job, plan, round_number)
+        restart_rounds.append(round_number)
+        if cancels_after_restart:
+            await wait_until(lambda: not history.states[-1].find_job("second").is_active)
 
-    def check_result_or_injected_stall(job, latest):
-        if (job.options.job_id, job.state, job.reason) != ("second", "failed", STALL_REASON):
-            check_job_result(job, latest)
-
-    async def restart_and_wait_for_cancellation(*arguments):
-        await restart_job_cold(*arguments)
-        await wait_until(lambda: not history.states[-1].find_job("second").is_active)
-
-    # The history still audits every version, and compares its bounds with the optimum.
-    monkeypatch.setattr(history.rounds, "check_round", check_round_or_restart)
-    monkeypatch.setattr(history, "_check_job_result", check_result_or_injected_stall)
-    if cancels_after_restart:
-        monkeypatch.setattr(job_runner, "restart_job_cold", restart_and_wait_for_cancellation)
+    monkeypatch.setattr(job_runner, "restart_job_cold", record_restart)
 
     async def run_job(job_id, **options):
         options = JobOptions(job_id, "model", ("window",), **options)
@@ -80,7 +73,7 @@ def test_stalled_warm_start_restarts_cold(
     inject_stall(monkeypatch, does_cold_start_stall)
     job, restart_rounds = run_warm_start(monkeypatch, gap=1e-6, max_rounds=max_rounds)
     assert (job.state, len(restart_rounds)) == (expected_state, restart_count), job.reason
-    assert job.state == "certified" or job.reason == STALL_REASON
+    assert job.state == "certified" or job.reason.startswith(STALL_REASON)
 
 
 def test_job_cancelled_after_its_restart_reports_its_last_evaluated_version(monkeypatch):
@@ -89,3 +82,57 @@ def test_job_cancelled_after_its_restart_reports_its_last_evaluated_version(monk
     assert (job.state, restart_rounds) == ("cancelled", [job.round_count])
     assert job.evaluated_version.job == "second"
     assert job.get_last_gap() > job.target_gap
+
+
+@pytest.mark.parametrize("max_rounds", [100, 1000])
+def test_checks_reject_an_undeclared_stall(monkeypatch, max_rounds):
+    inject_stall(monkeypatch)
+    with pytest.raises(Violation, match=r"does not extend|failed with reason"):
+        run_warm_start(monkeypatch, may_stall=False, gap=1e-6, max_rounds=max_rounds)
+
+
+@pytest.mark.parametrize("max_rounds", [100, 1000])
+def test_checks_reject_a_stall_one_step_early(monkeypatch, max_rounds):
+    inject_stall(monkeypatch, step_count=FAILURE_TIMEOUT - 1)
+    observe_step = rules.observe_progress
+
+    def raise_early(problem, state, *arguments):
+        if state.step_count == FAILURE_TIMEOUT - 1:
+            raise StalledJobError(STALL_REASON)
+        return observe_step(problem, state, *arguments)
+
+    monkeypatch.setattr(rules, "observe_progress", raise_early)
+    with pytest.raises(Violation, match="has not stalled"):
+        run_warm_start(monkeypatch, gap=1e-6, max_rounds=max_rounds)
+
+
+@pytest.mark.parametrize(
+    ("restarts", "max_rounds", "expected_message"),
+    [(True, 100, "but restarts"), (True, 1000, "but restarts"), (False, 1000, "instead of")],
+)
+def test_checks_reject_a_wrong_decision(monkeypatch, restarts, max_rounds, expected_message):
+    inject_stall(monkeypatch, does_cold_start_stall=True)
+    monkeypatch.setattr(job_runner, "can_restart_cold", lambda *_: restarts)
+    with pytest.raises(Violation, match=expected_message):
+        run_warm_start(monkeypatch, gap=1e-6, max_rounds=max_rounds)
+
+
+@pytest.mark.parametrize(
+    ("record_type", "fields"),
+    [
+        (Job, {"is_dual_bound_stale": False}),
+        (Job, {"evaluated_version": None}),
+        (Problem, {"is_warm": True}),
+        (Problem, {"target_gap": 1e-3}),
+        (Plan, {"inherits_duals": True}),
+        (Plan, {"weight_scales": (0.5, 0.5)}),
+    ],
+)
+def test_checks_reject_a_wrong_restart(monkeypatch, record_type, fields):
+    def replace_wrongly(record, **changes):
+        return replace(record, **changes | (fields if type(record) is record_type else {}))
+
+    inject_stall(monkeypatch)
+    monkeypatch.setattr(cold_restart, "replace", replace_wrongly)
+    with pytest.raises(Violation, match="not a cold start of the same job"):
+        run_warm_start(monkeypatch, gap=1e-6)

@@ -12,8 +12,7 @@ def test_stalled_job_records_the_gap_of_its_last_version(monkeypatch):
     monkeypatch.setattr(safeguard, "_MIN_PROGRESS", 1e-30)
     simulation = Simulation(Scenario(0, activities=()))
     states = simulation.history.states
-    # That check rejects every stall, and this test causes one.
-    monkeypatch.setattr(simulation.history, "_check_job_result", lambda job, latest: None)
+    simulation.history.stalling_job_ids.add("job")
 
     async def run_stalled_job():
         await wait_until(lambda: states[-1].datasets)
