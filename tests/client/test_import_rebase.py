@@ -1,11 +1,12 @@
 """After a conflict, an import compares its files again only if the other change concerns them."""
 
+import asyncio
 import itertools
 from unittest import mock
 
 import pytest
 
-from dualgap.client import imports
+from dualgap.client import imports, worker_sources
 from dualgap.ingest.rotated_names import RelatedPaths, RotationIndex, is_rotation_of
 from dualgap.protocol.api import AddPartitions
 from tests.client.test_concurrent_changes import run_before
@@ -108,7 +109,6 @@ def test_related_paths_include_every_rotation():
     assert not RelatedPaths(["a/part-1.csv"]).is_related("b/part-1.csv")
 
 
-@mark_known_issue("worker-replacement-keeps-a-concurrent-local-import")
 @pytest.mark.parametrize("name", ["extra", "logs/hour-2"])
 def test_replacement_on_workers_deletes_a_concurrent_local_import(
     shared_client, shared_import_directory, unique_name, tmp_path, name
@@ -122,10 +122,43 @@ def test_replacement_on_workers_deletes_a_concurrent_local_import(
     path = write_rows(tmp_path / unique_name / name, 5)
     with run_before(AddPartitions, lambda: shared_client.import_files(unique_name, path)):
         replace_window()
-    row_counts = list_row_counts(shared_client.get_dataset(unique_name).partitions)
-    if 5 in row_counts:
-        raise KnownIssueError("the partition of the local import remains")
-    assert row_counts == [1, 2]
+    assert list_row_counts(shared_client.get_dataset(unique_name).partitions) == [1, 2]
+
+
+def test_concurrent_replacements_of_different_directories_leave_one(disks):
+    write_rows(disks / "a/logs/hour-1", 1)
+    write_rows(disks / "b/archive/hour-2", 2)
+    with run_before(AddPartitions, lambda: disks.import_files("archive")):
+        assert disks.import_files("logs") == [1]
+
+
+def test_repeated_replacement_keeps_a_concurrent_import_whose_disk_is_lost(disks):
+    def import_and_lose_file():
+        disks.import_files("archive", replace=False)
+        disks.replace_disk("b")
+
+    write_rows(disks / "a/logs/hour-1", 1)
+    write_rows(disks / "b/archive/hour-2", 2)
+    with run_before(AddPartitions, import_and_lose_file):
+        assert disks.import_files("logs") == [1, 2]
+
+
+@mark_known_issue("worker-replacement-keeps-a-concurrent-local-import")
+def test_replacement_on_workers_ends_if_a_local_import_follows_each_listing(disks, tmp_path):
+    open_worker_files, row_counts = worker_sources.open_worker_files, itertools.count(2)
+
+    async def open_files_and_import(*arguments):
+        opened, row_count = await open_worker_files(*arguments), next(row_counts)
+        path = write_rows(tmp_path / f"local-{row_count}", row_count)
+        await asyncio.to_thread(disks.client.import_files, disks.dataset, path)
+        return opened
+
+    write_rows(disks / "a/logs/hour-1", 1)
+    with mock.patch.object(worker_sources, "open_worker_files", open_files_and_import):
+        stored_row_counts = disks.import_files()
+    if stored_row_counts == [1, next(row_counts) - 1]:
+        raise KnownIssueError("the partition of the last local import remains")
+    assert stored_row_counts == [1]
 
 
 def test_replacement_on_workers_keeps_a_local_import_of_a_file_newer_than_its_listing(

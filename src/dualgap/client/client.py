@@ -5,11 +5,11 @@ status or versions starts quickly.
 """
 
 import re
-from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from os import PathLike
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
@@ -30,7 +30,7 @@ from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
 from dualgap.client.worker_volumes import WorkerVolumes
-from dualgap.data.locations import AnyLocation, list_locations
+from dualgap.data.locations import AnyLocation, format_location, list_locations
 from dualgap.data.specification import (
     DEFAULT_LABEL_COLUMN,
     FeatureSpecification,
@@ -56,6 +56,8 @@ DEFAULT_READ_OPTIONS = ReadOptions()
 IDENTITY_PATTERN = re.compile(r"[0-9a-f]{32}-\S+")
 JOB_POLL_SECONDS = 1.0
 MAX_SPECIFICATION_CHANGE_COUNT = 20
+# A replacement then keeps the partitions of concurrent imports, which could otherwise starve it.
+MAX_WORKER_RELISTING_COUNT = 3
 # A job resumes after a restart of the whole cluster, so waiting for it outlasts one.
 DEFAULT_JOB_RETRY_TIMEOUT = 300.0
 
@@ -148,10 +150,23 @@ class Client:
                 if has_new_partition or has_returned:
                     raise StaleListingError
 
+        async def require_listed_partitions(result: ImportResult) -> None:
+            """Only a later listing shows whether a concurrent import's file is among paths.
+
+            A file that a worker has read under one of them is, so its partition stays.
+            """
+            directories = list(map(format_location, paths))
+            for part in result.list_kept_partitions():
+                is_among_paths = part.volume_id is not None and any(
+                    map(PurePosixPath(part.name).is_relative_to, directories)
+                )
+                if part.identity not in listed_identities and not is_among_paths:
+                    raise StaleListingError
+
         def run_import(
             sources: list[Source],
-            volumes: WorkerVolumes | None = None,
-            listing: LocalFiles | None = None,
+            volumes: WorkerVolumes | None,
+            validate_deletions: Callable[[ImportResult], Awaitable[None]] | None,
         ) -> ImportResult:
             nonlocal read_options
             if inherited_options := self._inherit_hashing_version(options, sources):
@@ -175,11 +190,11 @@ class Client:
                     read_options.max_invalid_rows,
                     validate_specification,
                     volumes,
-                    partial(require_current_listing, listing) if replace and listing else None,
+                    validate_deletions if replace else None,
                 )
             )
 
-        for _ in range(MAX_SPECIFICATION_CHANGE_COUNT):
+        for attempt_index in range(MAX_SPECIFICATION_CHANGE_COUNT):
             options = self._add_specification(read_options, [dataset])
             if replace and (record := self._run_coroutine(find_dataset(self._connection, dataset))):
                 listed_identities = {part.identity for part in record.partitions}
@@ -189,9 +204,11 @@ class Client:
                         from dualgap.client.worker_sources import open_worker_files
 
                     opening = open_worker_files(self._connection, dataset, paths, options)
-                    return run_import(*self._run_coroutine(opening))
+                    may_repeat = attempt_index < MAX_WORKER_RELISTING_COUNT
+                    validate = require_listed_partitions if may_repeat else None
+                    return run_import(*self._run_coroutine(opening), validate)
                 with self._open_local_files(paths, options) as (sources, listing):
-                    return run_import(sources, listing=listing)
+                    return run_import(sources, None, partial(require_current_listing, listing))
         raise SpecificationChangedError(
             f"other commands changed dataset {dataset!r} {MAX_SPECIFICATION_CHANGE_COUNT} times "
             "during the import"

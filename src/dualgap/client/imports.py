@@ -86,7 +86,7 @@ class SpecificationChangedError(UnavailableError):
 
 
 class StaleListingError(UnavailableError):
-    """A replacement would delete a partition whose file may be newer than its listing."""
+    """A replacement cannot decide about a partition whose file may be newer than its listing."""
 
 
 async def import_sources(
