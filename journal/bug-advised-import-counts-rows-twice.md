@@ -1,15 +1,24 @@
-# The remedy for overlapping datasets counted the rows twice
+# A dataset with a log and its earlier copy counted the first rows twice
 
 **Found by** an independent model tester of imports.
 
-**Symptom.** The refusal advised importing the longer file into both datasets. After that, the job trained on 1,500 rows instead of 900.
+**Symptom.** A refusal advised importing the longer file into both datasets. After that, the job trained on 1,500 rows instead of 900.
 
-**Cause.** That import keeps the shorter partition if a 0.2.0 client runs it, or if the partition is from a dated copy such as `log-20260101`,
-which is no former name of `log`. One dataset then has both, and a job does not compare the partitions within a dataset.
+**Cause.** That import keeps the shorter partition if a 0.2.0 client runs it, or if the partition is from a copy such as `log-20260101`
+or `log.bak`, which is no former name of `log`. One dataset then has both, and a job did not compare the partitions within a dataset.
 
-**Fix.** The refusals advise deleting the shorter partition, which works in both cases. The checks are unchanged, so a dataset that has both still counts both.
+**Fix.** The leader refuses a job if a partition consists of the first rows of a longer one in its dataset, and their paths differ only by a
+rotation, a date or a backup suffix. The message names the partition to delete. Imports are unchanged, so no rows are deleted.
+The refusals for two datasets advise deleting the shorter partition.
 
-**Test.** `test_refusal_does_not_advise_an_import_that_keeps_both_versions`.
+Still accepted as distinct: equal files, two dated files, other names such as `site` and `site-2`, and files whose first 4,096 labels
+and nonzeros have under 128 outside of repeated rows. A sorted file of that kind can be a prefix by coincidence.
 
-**Open.** `test_log_counts_once_beside_its_dated_copy` is expected to fail. Superseding such a partition would delete the rows of a file that has
-another name. That was not attempted.
+**Failed attempt.** With separate requests for each partition, a dataset of 3,000 related files from release 0.2.0 timed out after 15 s.
+The leader now reads 128 partitions at a time.
+
+**Tests.** `test_log_counts_once_beside_its_dated_copy`, `test_distinct_files_of_a_dataset_are_accepted` and
+`test_job_on_two_versions_of_a_log_from_an_old_client_is_refused`.
+
+**Cost.** Each leader reads the first rows of the partitions with related paths once, unless their recorded first rows differ. Release 0.2.0
+recorded none. With 3,001 such files that shared 200 rows, a leader's first submission took 4.0 s and its second 1.7 s.

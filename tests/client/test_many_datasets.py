@@ -1,39 +1,58 @@
 """The search for overlapping partitions among many datasets."""
 
 import asyncio
+import itertools
+import random
+import zlib
 from unittest.mock import AsyncMock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import merge_summaries
-from dualgap.ingest import overlaps
+from dualgap.ingest import overlaps, prefix_search
 from dualgap.ingest.stored_rows import PrefixMatch, RowComparator
 from dualgap.protocol.records import Partition
 from tests.client.test_many_files import require_linear_call_count
 
-SUMMARY = replace(merge_summaries([]), row_count=200)
+SUMMARY = replace(merge_summaries([]), nonzero_count=200)
 
 
 def create_partition(name, rows):
-    """Return a partition of release 0.2.0, whose block_list has the digests of its first rows."""
-    return Partition(rows, name, rows, SUMMARY, 1)
+    """Return a partition of release 0.2.0, whose block_list has a word for each complete row."""
+    return Partition(rows, name, rows, replace(SUMMARY, row_count=len(rows.split()) + 1), 1)
+
+
+def read_words(partition, start, stop):
+    labels = np.array([zlib.crc32(word) for word in partition.block_list.encode().split()] + [0.0])
+    offsets, indices = np.zeros(len(labels) + 1, np.int64), np.empty(0, np.int32)
+    rows = Rows(offsets, indices, offsets, indices, np.empty(0), labels, np.ones(len(labels)))
+    return slice_rows(rows, start, stop)
 
 
 @pytest.fixture
-def find_overlap(monkeypatch):
+def finder(monkeypatch):
     async def run_inline(function, *arguments):  # The profiler sees only one thread.
         return function(*arguments)
 
-    async def hash_first_rows(_, partition):
-        return partition.block_list.split()
+    async def map_row_ranges(_, function, ranges):
+        return [function(read_words(*item)) for item in ranges]
 
     monkeypatch.setattr(overlaps, "run_blocking", run_inline)
-    monkeypatch.setattr(RowComparator, "hash_first_rows", hash_first_rows)
+    monkeypatch.setattr(prefix_search, "map_row_ranges", map_row_ranges)
     monkeypatch.setattr(RowComparator, "match_prefix", AsyncMock(return_value=PrefixMatch.EXACT))
-    finder = overlaps.OverlapFinder(None)
-    return lambda datasets: asyncio.run(finder.find_overlap(datasets, FeatureSpecification()))
+    return overlaps.OverlapFinder(None)
+
+
+@pytest.fixture
+def find_overlap(finder):
+    def search_without_cache(datasets):
+        return asyncio.run(type(finder)(None).find_overlap(datasets, FeatureSpecification()))
+
+    return search_without_cache
 
 
 def create_datasets(count):
@@ -56,7 +75,48 @@ def test_overlap_among_many_datasets_needs_a_related_name(find_overlap, name, ex
     assert find_overlap(datasets) == (overlap if expected else None)
 
 
-def test_partitions_of_one_dataset_are_not_compared(find_overlap):
+def test_partitions_of_one_dataset_are_no_overlap_between_datasets(find_overlap):
     datasets = create_datasets(20)
     datasets["day3"].append(create_partition("log", "a 3 grown"))
     assert find_overlap(datasets) is None
+
+
+def test_search_within_a_dataset_is_linear(finder):
+    def search_dataset(count):
+        common = " ".join(f"row{index}" for index in range(150))
+        partitions = [create_partition("log", f"{common} {day}") for day in range(count)]
+        search = type(finder)(None).find_internal_overlap
+        assert asyncio.run(search({"logs": partitions}, FeatureSpecification())) is None
+
+    require_linear_call_count(search_dataset)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_search_yields_every_prefix(finder, seed):
+    async def collect_pairs():
+        pairs = finder._search.iterate_pairs(partitions, FeatureSpecification())
+        return {pair async for pair in pairs}
+
+    generator, files = random.Random(seed), ["a"]
+    for _ in range(40):
+        length = generator.choice([1, 15, 16, 17, 127, 128, 129, 1024, generator.randrange(1, 900)])
+        suffix = "".join(generator.choice("ab") * generator.randrange(300) for _ in range(2))
+        files.append((generator.choice(files) + "a" * generator.randrange(900))[:length] + suffix)
+        files.append(generator.choice(files)[:length])
+    files.sort(key=len)
+    partitions = [create_partition("log", " ".join(file)) for file in files]
+    pairs = itertools.combinations(range(len(files)), 2)
+    expected = {
+        (first, second) for first, second in pairs if files[second].startswith(files[first])
+    }
+    assert not expected - (found := asyncio.run(collect_pairs()))
+    assert len(found - expected) <= len(files) // 2 + 1
+
+
+def test_cache_is_evicted_only_when_it_is_full(finder, monkeypatch):
+    asyncio.run(finder.find_overlap(create_datasets(20), FeatureSpecification()))
+    finder.evict_full_cache()
+    assert finder._search.cache_size == 20
+    monkeypatch.setattr(overlaps, "MAX_CACHE_SIZE", 19)
+    finder.evict_full_cache()
+    assert not finder._search.cache_size

@@ -5,13 +5,16 @@ from contextlib import suppress
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from dualgap import ReadOptions, create_job_options
 from dualgap.client import imports
 from dualgap.coordinator.operations import Operations
+from dualgap.data.blocks import decode_blocks
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import InvalidInputError
-from dualgap.ingest import overlaps
+from dualgap.ingest import overlaps, row_ranges, stored_rows
+from dualgap.ingest.stored_rows import RowComparator
 from dualgap.protocol.records import Dataset
 from tests.client.test_grown_files import LINES, write_lines
 from tests.client.worker_disks import write_rows
@@ -135,14 +138,40 @@ def test_rows_kept_under_a_small_feature_count_count_once(shared_client, tmp_pat
     assert row_counts in ([100], [900])
 
 
-@mark_known_issue("advised-import-counts-rows-twice")
-def test_log_counts_once_beside_its_dated_copy(shared_client, tmp_path, unique_name):
-    shared_client.import_files(unique_name, write_lines(tmp_path / "log-20260101", 600))
-    shared_client.import_files(unique_name, write_lines(tmp_path / "log", 900))
-    partitions = shared_client.get_dataset(unique_name).partitions
-    if (row_counts := [part.summary.row_count for part in partitions]) == [600, 900]:
-        raise KnownIssueError("600 rows count twice")
-    assert row_counts == [900]
+@pytest.mark.parametrize("name", ["app.log-20260101", "app.log.bak", "app_old.log.gz", "app.log~"])
+def test_log_counts_once_beside_its_dated_copy(shared_client, tmp_path, unique_name, name):
+    (copy,) = shared_client.import_files(unique_name, write_lines(tmp_path / name, 600)).added
+    shared_client.import_files(unique_name, write_lines(tmp_path / "app.log", 900))
+    with pytest.raises(InvalidInputError, match=f"count twice; .* --partition {copy.identity}$"):
+        shared_client.train_model(unique_name, unique_name, l2=1.0)
+    assert len(shared_client.get_dataset(unique_name).partitions) == 2
+    shared_client.delete_dataset(unique_name, [copy.identity])
+    shared_client.train_model(unique_name, unique_name, l2=1.0)
+    assert shared_client.download_model(unique_name).metadata.row_count == 900
+
+
+DISTINCT_FILES = {
+    "common_first_rows": {"log.bak": LINES[:600], "log": LINES[:300] + LINES[301:900]},
+    "common_first_and_last_rows": {
+        "log.bak": LINES[:600],
+        "log": [*LINES[:9], *LINES[8:9], *LINES[10:]],
+    },
+    "tiny": {"log.bak": LINES[:20], "log": LINES},
+    "equal": {"log.bak": LINES, "log": LINES},
+    "repeated_row": {"log.bak": LINES[:1] * 600, "log": LINES[:1] * 900 + LINES},
+    "unrelated_names": {"site": LINES[:600], "site-2": LINES},
+    "two_dates": {"log-20260101": LINES[:600], "log-20260102": LINES},
+}
+
+
+@pytest.mark.parametrize("files", DISTINCT_FILES.values(), ids=DISTINCT_FILES)
+def test_distinct_files_of_a_dataset_are_accepted(shared_client, tmp_path, unique_name, files):
+    for name, lines in files.items():
+        (tmp_path / name).write_bytes(b"".join(lines))
+    shared_client.import_files(unique_name, tmp_path)
+    shared_client.train_model(unique_name, unique_name, l2=1.0)
+    row_count = shared_client.download_model(unique_name).metadata.row_count
+    assert row_count == sum(map(len, files.values()))
 
 
 def test_sorted_files_are_not_compared_in_pairs(shared_client, tmp_path, unique_name):
@@ -155,7 +184,7 @@ def test_sorted_files_are_not_compared_in_pairs(shared_client, tmp_path, unique_
         return shared_client._run_coroutine(finder.find_overlap(datasets, FeatureSpecification()))
 
     datasets = {str(day): import_lines(day, [LINES[day]] * 20_000) for day in range(1, 7)}
-    with mock.patch.object(overlaps.RowComparator, "match_prefix", side_effect=AssertionError):
+    with mock.patch.object(RowComparator, "match_prefix", side_effect=AssertionError):
         assert find_overlap() is None
     for row_count in 2**15, 2**15 + 1, 70_000:
         datasets["other"] = import_lines(row_count, [LINES[3]] * (row_count - 20_000))
@@ -163,21 +192,49 @@ def test_sorted_files_are_not_compared_in_pairs(shared_client, tmp_path, unique_
         assert (overlap.dataset, overlap.file_dataset) == ("3", "other")
 
 
-@mark_known_issue("sorted-files-delay-a-submission")
+@pytest.mark.parametrize("common_tail_count", [0, 1000])
 @pytest.mark.parametrize("common_row_count", [10, 20_000])
 def test_sorted_files_are_read_once_and_only_until_they_differ(
-    shared_client, tmp_path, unique_name, common_row_count
+    shared_client, tmp_path, unique_name, common_row_count, common_tail_count
 ):
     def import_day(day):
         lines = [LINES[0]] * common_row_count + [LINES[day]] * (30_000 - common_row_count)
-        (path := tmp_path / "export").write_bytes(b"".join(lines))
+        (path := tmp_path / "export").write_bytes(b"".join(lines + LINES[:common_tail_count]))
         return shared_client.import_files(f"{unique_name}-{day}", path).added
 
-    datasets = {str(day): import_day(day) for day in range(1, 7)}
+    def count_decoded_rows():
+        row_counts.clear()
+        search = finder.find_overlap(datasets, FeatureSpecification())
+        with (
+            mock.patch.object(row_ranges, "decode_blocks", decode_and_count),
+            mock.patch.object(stored_rows, "decode_blocks", decode_and_count),
+        ):
+            assert not shared_client._run_coroutine(search)
+        return sum(row_counts)
+
+    def decode_and_count(buffers):
+        row_counts.append((rows := decode_blocks(buffers)).row_count)
+        return rows
+
+    datasets, row_counts = {str(day): import_day(day) for day in range(1, 13)}, []
     finder = overlaps.OverlapFinder(shared_client._connection.blobs)
-    assert not shared_client._run_coroutine(finder.find_overlap(datasets, FeatureSpecification()))
-    if len(finder._comparator._matches) > len(datasets):
-        raise KnownIssueError("the files were compared in pairs")
-    digest_count = max(map(len, finder._comparator._prefix_digests.values()))
-    if overlaps.MAX_HASHED_ROW_COUNT * 2**digest_count > 100 * common_row_count:
-        raise KnownIssueError("the files were hashed far beyond their first difference")
+    max_row_count = 4000 + (2 * common_row_count if common_tail_count else 0)
+    assert 0 < count_decoded_rows() < len(datasets) * max_row_count
+    assert count_decoded_rows() == 0
+
+
+def test_row_ranges_are_read_in_batches_and_skip_lost_rows(shared_client, tmp_path, unique_name):
+    def map_ranges(ranges):
+        return shared_client._run_coroutine(
+            row_ranges.map_row_ranges(blobs, lambda rows: rows.valued_indices.tolist(), ranges)
+        )
+
+    blobs = shared_client._connection.blobs
+    (part,) = shared_client.import_files(unique_name, write_lines(tmp_path / "log", 300)).added
+    ranges = [row_ranges.RowRange(part, start, start + 40) for start in range(300)]
+    expected = [list(range(300))[item.start : item.stop] for item in ranges]
+    with mock.patch.object(blobs, "get_ranges", wraps=blobs.get_ranges) as get_ranges:
+        assert map_ranges(ranges) == expected
+    assert get_ranges.call_count == 6
+    lost = row_ranges.RowRange(replace(part, block_list="0" * len(part.block_list)), 0, 1)
+    assert map_ranges([ranges[0], lost, ranges[1]]) == [expected[0], None, expected[1]]

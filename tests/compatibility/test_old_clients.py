@@ -142,6 +142,11 @@ def test_job_on_two_versions_of_a_log_from_an_old_client_is_refused(tmp_path, py
         with pytest.raises(InvalidInputError, match="would count twice; delete the shorter"):
             old_client.call_method("queue_job", "model", ["short", "long"])
         old_client.call_method("queue_job", "model", ["short", "unrelated"])
+        old_client.call_method("import_files", "short", write_lines(tmp_path / "log", 900))
+        with pytest.raises(InvalidInputError, match="would count twice; omit the shorter file"):
+            old_client.call_method("queue_job", "other", ["short"])
+        old_client.call_method("import_files", "unrelated", write_lines(tmp_path / "log", 900))
+        old_client.call_method("queue_job", "other", ["unrelated"])
 
 
 def test_addition_of_an_old_client_waits_for_a_retry(tmp_path, python_command, monkeypatch):

@@ -188,8 +188,9 @@ class Operations:
     async def prepare_submission(self, request: api.SubmitJob) -> None:
         """Cache the row comparisons of submit_job. Call this outside run_exclusively."""
         options, root = request.options, self._writer.root
+        self._overlaps.evict_full_cache()
         with contextlib.suppress(InvalidInputError):  # submit_job commits the refusal.
-            if len(options.datasets) > 1 and not await self._reader.find_job(root, options.job_id):
+            if options.datasets and not await self._reader.find_job(root, options.job_id):
                 await self._refuse_overlaps(root, options)
 
     async def submit_job(self, request: api.SubmitJob) -> Job:
@@ -340,6 +341,11 @@ class Operations:
             raise InvalidInputError(
                 f"dataset {overlap.file_dataset!r}, {overlap.format_message()}; delete the shorter "
                 "partition"
+            )
+        if overlap := await self._overlaps.find_internal_overlap(partitions, specification):
+            raise InvalidInputError(
+                f"{overlap.format_message()}; omit the shorter file, or delete it from the dataset "
+                f"with --partition {overlap.partition.identity}"
             )
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:

@@ -1,22 +1,30 @@
 """Finds two versions of one log among the partitions of a job, whose common rows count twice."""
 
-from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+import asyncio
+import itertools
+import re
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from contextlib import aclosing
 from posixpath import basename
 from typing import NamedTuple
 
-from dualgap.concurrency import map_concurrently, run_blocking
+from dualgap.concurrency import run_blocking
 from dualgap.data.specification import FeatureSpecification
+from dualgap.ingest.prefix_search import Head, PrefixSearch, count_complete_rows, split_group
 from dualgap.ingest.rotated_names import RotationIndex, strip_rotation
-from dualgap.ingest.stored_rows import MAX_HASHED_ROW_COUNT, PrefixMatch, RowComparator
-from dualgap.protocol.duplicates import is_distinctive, list_digests, strip_compression
+from dualgap.protocol.duplicates import (
+    get_rows_digest,
+    is_distinctive,
+    list_digests,
+    strip_compression,
+)
 from dualgap.protocol.records import Partition
 from dualgap.storage.blob_client import BlobClient
 
-# Bounds the duration of a submission. Rows with this many equal labels and nonzeros are an overlap,
-# whatever follows them.
-MAX_COMPARED_VALUE_COUNT = 2**22
-CONCURRENT_READ_COUNT = 8
+MAX_CACHE_SIZE = 2**18
+# As in log.bak, log.old.gz, log_backup.csv and log~.
+BACKUP_SUFFIX = re.compile(r"(?<=[^/])(~|[._-](bak|backup|copy|old|orig|prev|save))(?=(\.\w+)*$)")
 
 
 class Overlap(NamedTuple):
@@ -43,10 +51,14 @@ class _Candidate(NamedTuple):
 
 
 class OverlapFinder:
-    """Caches what it reads, so a repeated search reads only the partitions that are new."""
+    """Caches what it reads, so a repeated search reads only for the partitions that are new."""
 
     def __init__(self, blobs: BlobClient) -> None:
-        self._comparator = RowComparator(blobs, MAX_COMPARED_VALUE_COUNT)
+        self._blobs, self._search = blobs, PrefixSearch(blobs)
+
+    def evict_full_cache(self) -> None:
+        if self._search.cache_size > MAX_CACHE_SIZE:
+            self._search = PrefixSearch(self._blobs)
 
     async def find_overlap(
         self, datasets: Mapping[str, Sequence[Partition]], specification: FeatureSpecification
@@ -55,35 +67,91 @@ class OverlapFinder:
         if len(datasets) < 2:
             return None
         candidates = await run_blocking(_select_candidates, datasets)
-        partitions = [candidate.partition for candidate in candidates]
-        row_digests = await self._hash_partitions(partitions, specification)
-        for overlap in await run_blocking(_pair_candidates, candidates, row_digests):
-            pair = overlap.partition, overlap.file
-            shorter, longer = sorted(pair, key=lambda item: item.summary.row_count)
-            may_end_within_line = shorter.unterminated_byte_count != 0 or shorter.is_compressed_text
-            match = await self._comparator.match_prefix(
-                shorter, longer, specification, may_end_within_line
-            )
-            if match != PrefixMatch.NONE:
+        return await self._search_candidates(candidates, specification, is_internal=False)
+
+    async def find_internal_overlap(
+        self, datasets: Mapping[str, Sequence[Partition]], specification: FeatureSpecification
+    ) -> Overlap | None:
+        """Compare the partitions of each dataset. The overlap's file has more rows.
+
+        Equal files of one dataset are distinct, and files that repeat a few rows may be.
+        """
+        for name, candidates in (await run_blocking(_select_internal_candidates, datasets)).items():
+            if overlap := await self._search_candidates(
+                candidates, specification, is_internal=True
+            ):
+                shorter, longer = sorted((overlap.partition, overlap.file), key=_get_row_count)
+                return Overlap(name, shorter, name, longer)
+        return None
+
+    async def _search_candidates(
+        self,
+        candidates: Sequence[_Candidate],
+        specification: FeatureSpecification,
+        is_internal: bool,
+    ) -> Overlap | None:
+        if not candidates:
+            return None
+        heads = await self._search.read_heads(
+            [item.partition for item in candidates], specification
+        )
+        readable = [
+            (item, head)
+            for item, head in zip(candidates, heads, strict=True)
+            if head and (head.is_varied or not is_internal)
+        ]
+        for group in await run_blocking(_group_by_head, readable):
+            if overlap := await self._search_group(group, specification, is_internal):
                 return overlap
         return None
 
-    async def _hash_partitions(
-        self, partitions: Sequence[Partition], specification: FeatureSpecification
-    ) -> list[list[str]]:
-        """Hash more rows where more than two partitions start equally, as sorted files do."""
-        row_digests = await map_concurrently(
-            self._comparator.hash_first_rows, partitions, CONCURRENT_READ_COUNT
+    async def _search_group(
+        self,
+        group: Sequence[_Candidate],
+        specification: FeatureSpecification,
+        is_internal: bool,
+    ) -> Overlap | None:
+        async with aclosing(self._iterate_pairs(group, specification)) as pairs:
+            async for shorter_index, longer_index in pairs:
+                shorter, longer = group[shorter_index].partition, group[longer_index].partition
+                if is_internal and _get_row_count(shorter) == _get_row_count(longer):
+                    continue
+                first, second = sorted((shorter_index, longer_index))
+                overlap = _create_overlap(group[first], group[second])
+                if overlap and await self._search.is_prefix(shorter, longer, specification):
+                    return overlap
+                await asyncio.sleep(0)  # A large group must not block the event loop.
+        return None
+
+    async def _iterate_pairs(
+        self, group: Sequence[_Candidate], specification: FeatureSpecification
+    ) -> AsyncGenerator[tuple[int, int], None]:
+        """Like PrefixSearch.iterate_pairs, which receives only one of each set of equal files."""
+        indices_by_digest = defaultdict(list)
+        for index, item in enumerate(group):
+            indices_by_digest[get_rows_digest(item.partition)].append(index)
+        copies = sorted(
+            indices_by_digest.values(), key=lambda item: _get_row_count(group[item[0]].partition)
         )
-        partition_counts = Counter(map(tuple, row_digests))
+        partitions = [group[indices[0]].partition for indices in copies]
+        if len(partitions) > 1:
+            async with aclosing(self._search.iterate_pairs(partitions, specification)) as pairs:
+                async for shorter, longer in pairs:
+                    for pair in itertools.product(copies[shorter], copies[longer]):
+                        yield pair
 
-        async def extend_digests(index: int) -> list[str]:
-            digests = row_digests[index]
-            if len(digests) < MAX_HASHED_ROW_COUNT or partition_counts[tuple(digests)] <= 2:
-                return digests
-            return digests + await self._comparator.hash_prefixes(partitions[index], specification)
 
-        return await map_concurrently(extend_digests, range(len(partitions)), CONCURRENT_READ_COUNT)
+def _select_internal_candidates(
+    datasets: Mapping[str, Sequence[Partition]],
+) -> dict[str, list[_Candidate]]:
+    """Each set of equal files takes the role of a dataset."""
+    candidates = {}
+    for name, partitions in datasets.items():
+        copies = defaultdict(list)
+        for part in partitions:
+            copies[get_rows_digest(part)].append(part)
+        candidates[name] = _select_candidates(copies)
+    return candidates
 
 
 def _select_candidates(datasets: Mapping[str, Sequence[Partition]]) -> list[_Candidate]:
@@ -124,7 +192,7 @@ def _select_by_first_row(candidates: Sequence[_Candidate]) -> list[_Candidate]:
 def _select_by_name(candidates: Sequence[_Candidate]) -> list[_Candidate]:
     datasets, related_datasets = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
     for item in candidates:
-        datasets[item.partition.name] |= item.datasets
+        datasets[_get_path(item.partition)] |= item.datasets
     names = list(datasets)
     rotation_index = RotationIndex(enumerate(names))
     for name in names:
@@ -134,40 +202,46 @@ def _select_by_name(candidates: Sequence[_Candidate]) -> list[_Candidate]:
     return [
         item
         for item in candidates
-        if not related_datasets[item.partition.name] <= item.duplicate_datasets
+        if not related_datasets[_get_path(item.partition)] <= item.duplicate_datasets
     ]
 
 
-def _pair_candidates(
-    candidates: Sequence[_Candidate], row_digests: Sequence[list[str]]
-) -> list[Overlap]:
-    """Return the possible overlaps. row_digests has the digests of each candidate's first rows."""
-    keys = [
-        (_get_log_name(item.partition), *digests)
-        for item, digests in zip(candidates, row_digests, strict=True)
-    ]
-    indices_by_key = defaultdict(list)
-    for index, key in enumerate(keys):
-        indices_by_key[key].append(index)
-    index_pairs = {
-        (min(index, other_index), max(index, other_index))
-        for index, key in enumerate(keys)
-        for length in range(2, len(key) + 1)
-        for other_index in indices_by_key.get(key[:length], ())
-    }
-    overlaps = []
-    for first, second in ((candidates[low], candidates[high]) for low, high in sorted(index_pairs)):
-        part, file = first.partition, second.partition
-        names = first.datasets - second.duplicate_datasets
-        other_names = second.datasets - first.duplicate_datasets
-        if names and other_names and (_has_former_name(file, part) or _has_former_name(part, file)):
-            overlaps.append(Overlap(min(names), part, min(other_names), file))
-    return overlaps
+def _group_by_head(candidates: Sequence[tuple[_Candidate, Head]]) -> list[list[_Candidate]]:
+    """Return the groups with related names and equal first rows, each in the given order."""
+    keys = [(_get_log_name(item.partition), int(head.checksums[0])) for item, head in candidates]
+    groups = []
+    for members in split_group(candidates, keys):
+        row_count = min(
+            min(len(head.checksums), count_complete_rows(item.partition)) for item, head in members
+        )
+        checksums = [int(head.checksums[row_count - 1]) for _, head in members]
+        groups += split_group([item for item, _ in members], checksums)
+    return list(filter(None, map(_select_by_name, groups)))
+
+
+def _create_overlap(first: _Candidate, second: _Candidate) -> Overlap | None:
+    """Return None if the names or datasets rule it out."""
+    part, file = first.partition, second.partition
+    names = first.datasets - second.duplicate_datasets
+    other_names = second.datasets - first.duplicate_datasets
+    if names and other_names and (_has_former_name(file, part) or _has_former_name(part, file)):
+        return Overlap(min(names), part, min(other_names), file)
+    return None
 
 
 def _has_former_name(partition: Partition, former: Partition) -> bool:
-    return any(RotationIndex([(0, former.name)]).find_former_names(partition.name))
+    return any(RotationIndex([(0, _get_path(former))]).find_former_names(_get_path(partition)))
 
 
 def _get_log_name(partition: Partition) -> str:
-    return basename(strip_rotation(partition.name) or strip_compression(partition.name))
+    path = _get_path(partition)
+    return basename(strip_rotation(path) or strip_compression(path))
+
+
+def _get_path(partition: Partition) -> str:
+    """Return the path of its file, or of the original if that file is a backup."""
+    return BACKUP_SUFFIX.sub("", partition.name)
+
+
+def _get_row_count(partition: Partition) -> int:
+    return partition.summary.row_count

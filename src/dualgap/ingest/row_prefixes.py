@@ -3,12 +3,14 @@
 from collections.abc import Iterable, Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows, slice_rows
 from dualgap.storage.digests import compute_digest
 
 FIRST_ROW_DIGEST_LENGTH = 12
+Checksums = NDArray[np.uint64]
 
 
 def list_row_fields(rows: Rows, index: int) -> dict[int | str, str]:
@@ -26,6 +28,30 @@ def list_row_numbers(rows: Rows, index: int) -> dict[int | str, float]:
 
 def hash_row(rows: Rows, index: int) -> str:
     return compute_digest(repr(list_row_fields(rows, index)).encode())[:FIRST_ROW_DIGEST_LENGTH]
+
+
+def compute_row_checksums(rows: Rows, includes_values: bool) -> Checksums:
+    """Equal rows have equal checksums. Other rows may collide, so a match needs a comparison."""
+
+    def add_numbers(keys: Checksums, numbers: NDArray[np.float64]) -> Checksums:
+        return mix_checksums(keys + (numbers + 0.0).view(np.uint64))  # Converts -0.0 to 0.0.
+
+    def sum_rows(checksums: Checksums, offsets: NDArray[np.int64]) -> Checksums:
+        return np.diff(np.concatenate([np.zeros(1, np.uint64), np.cumsum(checksums)])[offsets])
+
+    binary, valued = (
+        mix_checksums(indices.astype(np.uint64) + np.uint64(1))
+        for indices in (rows.binary_indices, rows.valued_indices)
+    )
+    valued = add_numbers(valued, rows.values) if includes_values else mix_checksums(valued)
+    entries = sum_rows(binary, rows.binary_offsets) + sum_rows(valued, rows.valued_offsets)
+    return add_numbers(add_numbers(entries, rows.labels), rows.weights)
+
+
+def mix_checksums(checksums: Checksums) -> Checksums:
+    for _ in range(2):
+        checksums = (checksums ^ (checksums >> np.uint64(32))) * np.uint64(0x9E3779B97F4A7C15)
+    return checksums
 
 
 def hash_first_row(batches: Iterable[Rows], digests: list[str]) -> Iterator[Rows]:

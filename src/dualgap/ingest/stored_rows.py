@@ -1,9 +1,7 @@
 """Compares the rows of two partitions by reading their blocks from the servers."""
 
 import enum
-import hashlib
 import math
-from collections import defaultdict
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from functools import partial
@@ -15,14 +13,13 @@ from dualgap.data.blocks import decode_blocks
 from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import MissingBlobError
-from dualgap.ingest.row_prefixes import hash_row, list_row_fields, list_row_numbers
+from dualgap.ingest.row_prefixes import list_row_fields, list_row_numbers
 from dualgap.protocol.duplicates import depends_on_cpu
 from dualgap.protocol.records import BlockList, Partition
 from dualgap.storage.blob_client import BlobClient
 
 READ_TIMEOUT = 120.0
 BATCH_BYTE_COUNT = 2**21
-MAX_HASHED_ROW_COUNT = 8
 # Logarithms are accurate to a few units in the last place.
 LOGARITHM_TOLERANCE = 16 * float(np.finfo(float).eps)
 RowFields = dict[int | str, str]
@@ -44,40 +41,6 @@ def _may_end_within_first_row(partition: Partition) -> bool:
     return partition.summary.row_count == 1 and bool(partition.unterminated_byte_count)
 
 
-class _PrefixHasher:
-    """digests covers the first 16, 32, 64, ... rows, whatever the boundaries of the batches."""
-
-    def __init__(self, max_row_count: int, includes_values: bool) -> None:
-        self.digests: list[str] = []
-        self._max_row_count, self._includes_values = max_row_count, includes_values
-        self._row_count, self._prefix_length = 0, 2 * MAX_HASHED_ROW_COUNT
-        self._hashes = defaultdict[int, "hashlib._Hash"](hashlib.sha256)
-
-    def add_rows(self, rows: Rows) -> None:
-        while rows.row_count and self._prefix_length <= self._max_row_count:
-            count = min(rows.row_count, self._prefix_length - self._row_count)
-            self._update_hashes(slice_rows(rows, 0, count))
-            rows = slice_rows(rows, count, rows.row_count)
-            self._row_count += count
-            if self._row_count == self._prefix_length:
-                content = b"".join(item.digest() for item in self._hashes.values())
-                self.digests.append(hashlib.sha256(content).hexdigest())
-                self._prefix_length *= 2
-
-    def _update_hashes(self, rows: Rows) -> None:
-        arrays = (
-            np.diff(rows.binary_offsets),
-            np.diff(rows.valued_offsets),
-            rows.binary_indices,
-            rows.valued_indices,
-            rows.labels + 0.0,  # Converts -0.0 to 0.0.
-            rows.weights,
-            rows.values if self._includes_values else np.empty(0),
-        )
-        for index, array in enumerate(arrays):
-            self._hashes[index].update(array.tobytes())
-
-
 class RowComparator:
     """Caches its results, because an import plans again after each conflict.
 
@@ -87,43 +50,6 @@ class RowComparator:
     def __init__(self, blobs: BlobClient, max_value_count: float = math.inf) -> None:
         self._blobs, self._max_value_count = blobs, max_value_count
         self._matches: dict[tuple[str, str, bool], PrefixMatch] = {}
-        self._row_digests: dict[str, list[str]] = {}
-        self._prefix_digests: dict[tuple[str, bool], list[str]] = {}
-
-    async def hash_first_rows(self, partition: Partition) -> list[str]:
-        """Omit the partition's last row, which may be truncated. Lost rows have no digests."""
-
-        def hash_rows(rows: Rows) -> list[str]:
-            count = min(MAX_HASHED_ROW_COUNT, rows.row_count, partition.summary.row_count - 1)
-            return [hash_row(rows, index) for index in range(count)]
-
-        if partition.block_list not in self._row_digests:
-            try:
-                async with aclosing(self._read_rows(partition)) as batches:
-                    rows = await anext(batches)
-            except MissingBlobError:
-                return []
-            self._row_digests[partition.block_list] = await run_blocking(hash_rows, rows)
-        return self._row_digests[partition.block_list]
-
-    async def hash_prefixes(
-        self, partition: Partition, specification: FeatureSpecification
-    ) -> list[str]:
-        """Continue hash_first_rows up to max_value_count, omitting what may match approximately."""
-        key = partition.block_list, not depends_on_cpu(specification)
-        if key not in self._prefix_digests:
-            hasher, value_count = _PrefixHasher(partition.summary.row_count - 1, key[1]), 0
-            try:
-                async with aclosing(self._read_rows(partition)) as batches:
-                    async for rows in batches:
-                        await run_blocking(hasher.add_rows, rows)
-                        value_count += rows.row_count + rows.nonzero_count
-                        if value_count >= self._max_value_count:
-                            break
-            except MissingBlobError:
-                return hasher.digests
-            self._prefix_digests[key] = hasher.digests
-        return self._prefix_digests[key]
 
     async def match_prefix(
         self,
