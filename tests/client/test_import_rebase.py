@@ -5,11 +5,13 @@ import itertools
 from unittest import mock
 
 import pytest
+from msgspec import structs
 
 from dualgap.client import imports, worker_sources
+from dualgap.errors import DiskFullError, StaleRequestError
 from dualgap.ingest.rotated_names import RelatedPaths, RotationIndex, is_rotation_of
-from dualgap.protocol.api import AddPartitions
-from tests.client.test_concurrent_changes import run_before
+from dualgap.protocol.api import AddPartitions, CloseImport, OpenImport
+from tests.client.test_concurrent_changes import fail_request, run_before
 from tests.client.test_grown_files import write_lines
 from tests.client.worker_disks import write_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
@@ -172,3 +174,19 @@ def test_replacement_on_workers_keeps_a_local_import_of_a_file_newer_than_its_li
     with run_before(AddPartitions, import_new_file):
         shared_client.import_files(unique_name, unique_name, on_workers=True, replace=True)
     assert sorted(list_row_counts(shared_client.get_dataset(unique_name).partitions)) == [1, 2]
+
+
+def test_delayed_addition_of_an_old_client_does_not_add_a_superseded_version(
+    shared_client, unique_name, tmp_path
+):
+    path = write_lines(tmp_path / "log", 600)
+    shared_client.import_files(f"{unique_name}-copy", path)  # It retains the blobs.
+    stamp = shared_client._send_read(OpenImport(unique_name)).stamp
+    with fail_request(AddPartitions, is_applied=False) as sent, pytest.raises(DiskFullError):
+        shared_client.import_files(unique_name, path)
+    shared_client.import_files(unique_name, path)
+    shared_client.import_files(unique_name, write_lines(path, 900))
+    with pytest.raises(StaleRequestError):
+        shared_client._send_write(structs.replace(sent[0], retries_conflicts=False, stamp=stamp))
+    shared_client._send_read(CloseImport(unique_name))
+    assert list_row_counts(shared_client.get_dataset(unique_name).partitions) == [900]
