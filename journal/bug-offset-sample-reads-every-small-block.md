@@ -6,8 +6,7 @@
 
 **Cause.** The sample of offsets was bounded only by rows and nonzeros, so the leader read every small block and merged all their bins.
 
-**Fix.** The sample has at most 512 blocks. That `train` then took 10 s, without an election.
+**Fix.** The leader reads and summarizes the blocks in batches. A limit of 512 blocks came first, and
+[gave wrong default gaps](bug-offset-sample-misses-rare-rows.md).
 
-**Test.** `test_sample_of_small_blocks_is_bounded`.
-
-**Cost.** The default target gap is an estimate above 512 such blocks. The certified gap is unaffected.
+**Test.** `test_all_small_blocks_are_read_in_batches`.

@@ -86,20 +86,31 @@ def test_sample_follows_the_weights_of_a_half_life(monkeypatch, unique_name, sha
     assert {round(item.offset) for item in summaries[newest.identity].offset_bins} == {-7, 5}
 
 
-def test_sample_of_small_blocks_is_bounded(monkeypatch, unique_name, shared_client):
-    client, name, (labels, offsets) = shared_client, unique_name, generate_labels_and_offsets()
+@pytest.mark.parametrize("batch_size", [2**15, 2**20])
+def test_all_small_blocks_are_read_in_batches(monkeypatch, unique_name, shared_client, batch_size):
+    """One row of each partition has all of its hinge loss, and every block is far below 2^10."""
+    client, name, partition_count, row_count = shared_client, unique_name, 12, 4000
     monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
-    monkeypatch.setattr(offset_sampling, "MAX_SAMPLE_BLOCK_COUNT", 3)
-    for factor in range(1, 9):
-        client.import_matrix(name, np.eye(100, 2) * factor, labels[:100], offsets=offsets[:100])
-    client.submit_job(create_job_options(name, name, name))
+    labels = np.arange(row_count) % 2.0
+    for index in range(partition_count):
+        offsets = 6 * labels - 3
+        offsets[2 * 150 * index + 1] = -4 - index
+        client.import_matrix(name, np.eye(row_count, 2) * (index + 1), labels, offsets=offsets)
+    job = client.submit_job(create_job_options(name, name, name, loss="hinge", max_rounds=1))
+    loss_sum = sum(3 + index for index in range(partition_count))  # At the best intercept, 2.
+    assert job.target_gap == pytest.approx(1e-3 * loss_sum / (partition_count * row_count))
+
     job, blobs = client.wait_for_job(name), client._connection.blobs
     _, plan = client._run_coroutine(read_manifest(blobs, job.head))
     plan = structs.replace(plan, partitions=client.get_dataset(name).partitions)
     term = SimpleNamespace(blobs=blobs, read_block_table=BlockTableCache(blobs).read_table)
-    decode_block = mock.Mock(wraps=offset_sampling.decode_block)
-    monkeypatch.setattr(offset_sampling, "decode_block", decode_block)
+    decode_blocks = mock.Mock(wraps=offset_sampling.decode_blocks)
+    monkeypatch.setattr(offset_sampling, "decode_blocks", decode_blocks)
+    monkeypatch.setattr(offset_sampling, "_BATCH_SIZE", batch_size)
     summaries = client._run_coroutine(offset_sampling.estimate_missing_offset_bins(term, plan))
-    assert (len(decode_block.call_args_list), len(summaries)) == (3, 8)
-    for summary in summaries.values():
-        assert {round(item.offset) for item in summary.offset_bins} == {-7, 5}
+    block_counts = [len(call.args[0]) for call in decode_blocks.call_args_list]
+    assert sum(block_counts) > 512
+    assert len(block_counts) == sum(block_counts) * 2**10 // batch_size + 1
+    for index, partition in enumerate(plan.partitions):
+        offsets = {round(item.offset) for item in summaries[partition.identity].offset_bins}
+        assert offsets == {-4 - index, -3, 3}

@@ -1,15 +1,17 @@
 """Estimates the offset_bins that partitions of releases before 0.3.0 lack, from their blocks."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from dualgap.concurrency import map_concurrently, run_blocking
 from dualgap.coordinator.term import Term
-from dualgap.data.blocks import decode_block
+from dualgap.data.blocks import decode_blocks
 from dualgap.data.offset_statistics import OffsetBin, create_offset_bins
 from dualgap.data.sampling import ClassLabels
 from dualgap.data.summary import RowSummary, get_offset_bins
@@ -19,9 +21,11 @@ from dualgap.protocol.records import BlockReference, Partition
 
 # The sample has about this many rows plus nonzeros, but at least this many blocks.
 MAX_SAMPLE_SIZE, MIN_SAMPLE_BLOCK_COUNT = 2**25, 16
-# Each block takes milliseconds of a submission, however few rows it has.
-MAX_SAMPLE_BLOCK_COUNT = 512
-_CONCURRENT_READ_COUNT = 4
+# A read takes milliseconds however few rows it has, so it covers a batch of blocks. The batch has
+# about this many rows plus nonzeros, where each block counts as at least _MIN_BLOCK_SIZE.
+_BATCH_SIZE, _MIN_BLOCK_SIZE = 2**20, 2**10
+# More threads only wait for the GIL.
+_CONCURRENT_READ_COUNT = 2
 
 
 async def estimate_missing_offset_bins(term: Term, plan: Plan) -> dict[str, RowSummary]:
@@ -35,21 +39,27 @@ async def estimate_missing_offset_bins(term: Term, plan: Plan) -> dict[str, RowS
         return {}
     table = await term.read_block_table(plan)
     block_ids = np.flatnonzero(np.isin(table.partition_indices, indices))
-    size = int((table.row_counts + table.nonzero_counts)[block_ids].sum())
+    sizes = table.row_counts + table.nonzero_counts
+    size = int(sizes[block_ids].sum())
     count = max(MIN_SAMPLE_BLOCK_COUNT, len(block_ids) * MAX_SAMPLE_SIZE // size)
-    count = min(count, MAX_SAMPLE_BLOCK_COUNT)
-    samples: dict[int, list[OffsetBin]] = defaultdict(list)
 
-    def summarize_block(content: bytes | memoryview) -> tuple[OffsetBin, ...]:
-        rows = decode_block(content)
+    def summarize_batch(
+        batch: NDArray[np.int64], contents: Sequence[bytes | memoryview]
+    ) -> dict[int, tuple[OffsetBin, ...]]:
+        rows = decode_blocks(contents)
         offsets = np.zeros(rows.row_count) if rows.base_margins is None else rows.base_margins
-        return create_offset_bins(offsets, rows.labels, rows.weights)
+        row_partitions = np.repeat(table.partition_indices[batch], table.row_counts[batch])
+        keys, starts = np.unique(row_partitions, return_index=True)
+        columns = (np.split(item, starts[1:]) for item in (offsets, rows.labels, rows.weights))
+        return dict(zip(keys.tolist(), map(create_offset_bins, *columns), strict=True))
 
-    async def sample_block(block_id: int) -> None:
-        reference = msgspec.msgpack.decode(table.references[block_id], type=BlockReference)
-        (content,) = await term.blobs.get_ranges([reference.location], SHARD_TIMEOUT)
-        bins = await run_blocking(summarize_block, content)
-        samples[int(table.partition_indices[block_id])].extend(bins)
+    async def sample_batch(batch: NDArray[np.int64]) -> dict[int, tuple[OffsetBin, ...]]:
+        locations = [
+            msgspec.msgpack.decode(reference, type=BlockReference).location
+            for reference in table.references[batch]
+        ]
+        contents = await term.blobs.get_ranges(locations, SHARD_TIMEOUT)
+        return await run_blocking(summarize_batch, batch, contents)
 
     # Weighted sampling without replacement: a half-life gives a few partitions all the weight.
     summaries = [partition.summary for partition in plan.partitions]
@@ -57,8 +67,14 @@ async def estimate_missing_offset_bins(term: Term, plan: Plan) -> dict[str, RowS
     weights = (table.row_counts * table.weight_scales)[block_ids]
     weights *= row_weights[table.partition_indices[block_ids]]
     priorities = weights / np.random.default_rng(0).exponential(size=len(block_ids))
-    sampled_ids = block_ids[np.argsort(-priorities)[:count]].tolist()
-    await map_concurrently(sample_block, sampled_ids, _CONCURRENT_READ_COUNT)
+    sampled_ids = block_ids[np.argsort(-priorities)[:count]]
+    sampled_ids = sampled_ids[np.lexsort((sampled_ids, table.partition_indices[sampled_ids]))]
+    batch_numbers = np.cumsum(sizes[sampled_ids].clip(_MIN_BLOCK_SIZE)) // _BATCH_SIZE
+    batches = np.split(sampled_ids, np.flatnonzero(np.diff(batch_numbers)) + 1)
+    samples: dict[int, list[OffsetBin]] = defaultdict(list)
+    for result in await map_concurrently(sample_batch, batches, _CONCURRENT_READ_COUNT):
+        for index, bins in result.items():
+            samples[index].extend(bins)
     partitions = {index: plan.partitions[index] for index in indices}
     return await run_blocking(complete_summaries, partitions, samples, class_labels)
 
@@ -69,11 +85,11 @@ def complete_summaries(
     class_labels: ClassLabels,
 ) -> dict[str, RowSummary]:
     """Each class keeps its weight. If a partition's sample lacks it, all samples replace that."""
-    pooled = _merge_bins([item for sample in samples.values() for item in sample])
+    pooled = _merge_bins(samples.values())
     summaries = {}
     for index, partition in partitions.items():
         totals, bins = get_offset_bins(partition.summary), list[OffsetBin]()
-        sources = _merge_bins(samples[index]) if index in samples else (), pooled, totals
+        sources = samples.get(index, ()), pooled, totals
         for labels in class_labels, class_labels[::-1]:
             for total in _select_class(totals, *labels):
                 sample = next(filter(None, (_select_class(item, *labels) for item in sources)))
@@ -83,8 +99,10 @@ def complete_summaries(
     return summaries
 
 
-def _merge_bins(bins: Sequence[OffsetBin]) -> tuple[OffsetBin, ...]:
-    return create_offset_bins(*np.array(sorted(bins)).T)
+def _merge_bins(samples: Iterable[Sequence[OffsetBin]]) -> tuple[OffsetBin, ...]:
+    """Converting all samples in one call would hold the GIL for seconds."""
+    arrays = [np.fromiter(chain.from_iterable(sample), float) for sample in samples]
+    return create_offset_bins(*np.concatenate(arrays).reshape(-1, 3).T)
 
 
 def _select_class(bins: Sequence[OffsetBin], label: float, other_label: float) -> list[OffsetBin]:
