@@ -1,16 +1,21 @@
-# Rows kept under a small --features count twice beside another version of their file
+# Rows kept under a small --features counted twice beside another version of their file
 
 **Found by** an independent model tester of imports. f43e12c has it too.
 
 **Symptom.** `--features 100 --max-invalid-rows 1000` kept 100 of a log's 500 rows. With `--features 1000`, the compressed log then
 gave a job 600 rows, and the log after growing to 900 gave it 1,000. The gap is for those rows.
 
-**Cause.** Only the same bytes are refused. The other checks need a common prefix, and the stored rows are a subsequence.
+**Cause.** Only the same bytes were refused. The other checks need a common prefix, and the stored rows are a subsequence.
 
-**Open.** No fix was attempted. Two were considered:
+**Fix.** The leader refuses a job if a wider partition with a related path, filtered by the old limit, is a longer or shorter version of
+the stored rows. It pairs them by checksums of their first 16 rows within the limit, so it does not read all pairs. The message names the
+partition to delete. This covers one dataset or several, and old clients.
 
-- Refusing every wider file of that name would also refuse a name that is reused for other rows.
-- Comparing the rows after filtering them by the old limit is exact. The digests of first rows do not apply to it, so it reads every pair
-  of related partitions, and [a search of all pairs](bug-job-on-many-datasets-times-out.md) has already made plain jobs time out.
+**Rejected.** Refusing every wider file of that name would also refuse a name that is reused for other rows.
 
-**Test.** `test_rows_kept_under_a_small_feature_count_count_once` is expected to fail.
+**Limits.** To bound a submission, the leader compares 32 pairs that share those 16 rows, and reads about 2^23 values per step to find them.
+It misses a version beyond those limits, as it did before.
+
+**Tests.** `test_rows_kept_under_a_small_feature_count_count_once` and `test_name_of_a_filtered_file_may_be_reused`.
+
+**Cost.** If a job has a partition with skipped rows, each leader reads the first rows of the wider partitions with related paths once.

@@ -1,7 +1,7 @@
 """A job on files and datasets never counts the first rows of a log twice."""
 
 import asyncio
-from contextlib import suppress
+import gzip
 from unittest import mock
 
 import pytest
@@ -19,7 +19,6 @@ from dualgap.protocol.records import Dataset
 from tests.client.test_grown_files import LINES, write_lines
 from tests.client.worker_disks import write_rows
 from tests.coordinator.helpers import send_request
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 @pytest.fixture
@@ -122,20 +121,63 @@ def test_refusal_does_not_advise_an_import_that_keeps_both_versions(
     assert shared_client.download_model(unique_name).metadata.row_count == 905
 
 
-@mark_known_issue("partial-partition-counts-twice")
-def test_rows_kept_under_a_small_feature_count_count_once(shared_client, tmp_path, unique_name):
-    lines = [f"{row % 2} 0:{row + 1} {500 if row % 5 else 1}:1\n" for row in range(900)]
-    (path := tmp_path / "log").write_text("".join(lines[:500]))
-    shared_client.import_files(
-        unique_name, path, ReadOptions(feature_count=100, max_invalid_rows=400)
-    )
-    path.write_text("".join(lines))
-    with suppress(InvalidInputError):
-        shared_client.import_files(unique_name, path, ReadOptions(feature_count=1000))
-    partitions = shared_client.get_dataset(unique_name).partitions
-    if (row_counts := [part.summary.row_count for part in partitions]) == [100, 900]:
-        raise KnownIssueError("100 rows count twice")
-    assert row_counts in ([100], [900])
+WIDE_LINES = [f"{row % 2} 0:{row + 1} {500 if row % 5 else 1}:1\n" for row in range(900)]
+LATE_LINES = [f"1 0:{row + 1} 600:1\n" for row in range(5000)] + WIDE_LINES
+
+
+@pytest.fixture
+def import_lines(shared_client, tmp_path, unique_name):
+    def import_lines(lines, name="log", feature_count=None, dataset=unique_name):
+        content = "".join(lines).encode()
+        (path := tmp_path / name).write_bytes(gzip.compress(content) if ".gz" in name else content)
+        options = ReadOptions(feature_count=feature_count, max_invalid_rows=10_000, index_base=0)
+        return shared_client.import_files(dataset, path, options).added[0]
+
+    return import_lines
+
+
+@pytest.mark.parametrize(
+    ("lines", "filtered_count", "name", "row_count", "dataset_suffix"),
+    [
+        (WIDE_LINES, 500, "log", 900, ""),
+        (WIDE_LINES, 500, "log.gz", 500, ""),
+        (WIDE_LINES, 900, "log.1", 500, ""),
+        (WIDE_LINES, 500, "log", 900, "-wide"),
+        (LATE_LINES, 5500, "log", 5900, ""),
+    ],
+    ids=["grown", "compressed", "shorter", "other_dataset", "late_first_row"],
+)
+def test_rows_kept_under_a_small_feature_count_count_once(
+    shared_client, import_lines, unique_name, lines, filtered_count, name, row_count, dataset_suffix
+):
+    import_lines(["0 2:1\n"], "other")
+    filtered = import_lines(lines[:filtered_count], feature_count=100)
+    import_lines(lines[:row_count], name, 1000, unique_name + dataset_suffix)
+    datasets = sorted({unique_name, unique_name + dataset_suffix})
+    with pytest.raises(InvalidInputError, match=f"--features 100, .* {filtered.identity}$"):
+        shared_client.train_model(unique_name, datasets, l2=1.0)
+    shared_client.delete_dataset(unique_name, [filtered.identity])
+    shared_client.train_model(unique_name, datasets, l2=1.0)
+    assert shared_client.download_model(unique_name).metadata.row_count == row_count + 1
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [WIDE_LINES[400:], WIDE_LINES[:400] + WIDE_LINES[410:], WIDE_LINES[:300] + LATE_LINES[:600]],
+    ids=["other_rows", "common_first_rows", "only_wide_rows_follow"],
+)
+def test_name_of_a_filtered_file_may_be_reused(shared_client, import_lines, unique_name, lines):
+    import_lines(WIDE_LINES[:500], feature_count=100)
+    import_lines(lines)
+    shared_client.train_model(unique_name, unique_name, l2=1.0)
+    assert shared_client.download_model(unique_name).metadata.row_count == 100 + len(lines)
+
+
+def test_filtered_copy_that_the_job_omits_is_accepted(shared_client, import_lines, unique_name):
+    import_lines(WIDE_LINES)
+    import_lines(WIDE_LINES, feature_count=100, dataset=f"{unique_name}-narrow")
+    shared_client.train_model(unique_name, [unique_name, f"{unique_name}-narrow"], l2=1.0)
+    assert shared_client.download_model(unique_name).metadata.row_count == 900
 
 
 @pytest.mark.parametrize("name", ["app.log-20260101", "app.log.bak", "app_old.log.gz", "app.log~"])

@@ -351,6 +351,13 @@ class Operations:
                 f"{overlap.format_message()}; omit the shorter file, or delete it from the dataset "
                 f"with --partition {overlap.partition.identity}"
             )
+        if overlap := await self._overlaps.find_filtered_overlap(partitions, specification):
+            part = overlap.partition
+            raise InvalidInputError(
+                f"{overlap.format_message()}; that partition lacks the rows beyond --features "
+                f"{part.feature_count}, so delete it from the dataset with "
+                f"--partition {part.identity}"
+            )
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:
         """Omit datasets that do not exist, such as the temporary one of an earlier submission."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import re
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Mapping, Sequence
@@ -17,12 +18,15 @@ from dualgap.protocol.duplicates import (
     get_rows_digest,
     is_distinctive,
     list_digests,
+    remove_duplicates,
     strip_compression,
 )
 from dualgap.protocol.records import Partition
 from dualgap.storage.blob_client import BlobClient
 
 MAX_CACHE_SIZE = 2**18
+# Bounds the duration of a submission if many filtered files start with the same rows.
+MAX_FILTERED_PAIR_COUNT = 32
 # As in log.bak, log.old.gz, log_backup.csv and log~.
 BACKUP_SUFFIX = re.compile(r"(?<=[^/])(~|[._-](bak|backup|copy|old|orig|prev|save))(?=(\.\w+)*$)")
 
@@ -84,6 +88,43 @@ class OverlapFinder:
                 return Overlap(name, shorter, name, longer)
         return None
 
+    async def find_filtered_overlap(
+        self, datasets: Mapping[str, Sequence[Partition]], specification: FeatureSpecification
+    ) -> Overlap | None:
+        """The overlap's partition has only those rows of its file that are within --features."""
+        if specification.hashing:
+            return None
+        filtered, wider = await run_blocking(_select_filtered_candidates, datasets)
+        if not (filtered and wider):
+            return None
+        heads = await self._search.read_heads(filtered, specification)
+        filtered_by_head = defaultdict(list)
+        for part, head in zip(filtered, heads, strict=True):
+            if head and head.is_varied:
+                filtered_by_head[int(head.checksums[: count_complete_rows(part)][-1])].append(part)
+        limits = tuple(sorted({part.feature_count for part in filtered}))
+        max_skipped_count = max(part.invalid_row_count for part in filtered)
+        wider_heads = await self._search.read_filtered_heads(
+            wider, limits, max_skipped_count, specification
+        )
+        pairs = (
+            (part, file)
+            for file, checksums in zip(wider, wider_heads, strict=True)
+            for checksum in checksums
+            for part in filtered_by_head.get(checksum, ())
+            if part.feature_count < file.summary.feature_count
+        )
+        for part, file in await run_blocking(
+            lambda: list(itertools.islice(pairs, MAX_FILTERED_PAIR_COUNT))
+        ):
+            if _have_related_names(part, file) and await self._search.is_filtered_version(
+                part, file, specification
+            ):
+                return Overlap(
+                    _find_dataset(datasets, part), part, _find_dataset(datasets, file), file
+                )
+        return None
+
     async def _search_candidates(
         self,
         candidates: Sequence[_Candidate],
@@ -139,6 +180,33 @@ class OverlapFinder:
                 async for shorter, longer in pairs:
                     for pair in itertools.product(copies[shorter], copies[longer]):
                         yield pair
+
+
+def _select_filtered_candidates(
+    datasets: Mapping[str, Sequence[Partition]],
+) -> tuple[list[Partition], list[Partition]]:
+    """Return the job's partitions that --features may have filtered, and those that are wider."""
+
+    def may_be_filtered(part: Partition) -> bool:
+        has_limit = part.stated_feature_count > 0 or part.lacks_read_options()
+        return part.invalid_row_count > 0 and has_limit
+
+    partitions = list(filter(is_distinctive, itertools.chain(*datasets.values())))
+    limit = min(
+        (part.feature_count for part in partitions if may_be_filtered(part)), default=math.inf
+    )
+    if all(part.summary.feature_count <= limit for part in partitions):
+        return [], []
+    candidates = [
+        _Candidate(part, {part.identity}, {part.identity}) for part in remove_duplicates(partitions)
+    ]
+    related = [item.partition for item in _select_by_name(candidates)]
+    wider = [part for part in related if part.summary.feature_count > limit]
+    return list(filter(may_be_filtered, related)), wider
+
+
+def _find_dataset(datasets: Mapping[str, Sequence[Partition]], partition: Partition) -> str:
+    return next(name for name, partitions in datasets.items() if partition in partitions)
 
 
 def _select_internal_candidates(
@@ -224,9 +292,14 @@ def _create_overlap(first: _Candidate, second: _Candidate) -> Overlap | None:
     part, file = first.partition, second.partition
     names = first.datasets - second.duplicate_datasets
     other_names = second.datasets - first.duplicate_datasets
-    if names and other_names and (_has_former_name(file, part) or _has_former_name(part, file)):
+    if names and other_names and _have_related_names(part, file):
         return Overlap(min(names), part, min(other_names), file)
     return None
+
+
+def _have_related_names(first: Partition, second: Partition) -> bool:
+    is_same_log = _get_log_name(first) == _get_log_name(second)
+    return is_same_log and (_has_former_name(first, second) or _has_former_name(second, first))
 
 
 def _has_former_name(partition: Partition, former: Partition) -> bool:

@@ -1,5 +1,6 @@
 """Finds the partitions that start with the rows of another, without reading them in pairs."""
 
+import bisect
 import itertools
 import math
 from collections import defaultdict
@@ -7,6 +8,7 @@ from collections.abc import AsyncGenerator, Callable, Hashable, Iterable, Iterat
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dualgap.data.rows import Rows
 from dualgap.data.specification import FeatureSpecification
@@ -20,6 +22,7 @@ from dualgap.storage.blob_client import BlobClient
 # Bounds the duration of a submission. Rows with this many equal labels and nonzeros are a prefix,
 # if the last WINDOW_ROW_COUNT rows are equal too.
 MAX_COMPARED_VALUE_COUNT = 2**22
+MAX_FILTERED_VALUE_COUNT = 2**23
 WINDOW_ROW_COUNT = 16
 HEAD_VALUE_COUNT = 2**12
 # Each step of a search multiplies the number of hashed rows by this.
@@ -50,6 +53,7 @@ class PrefixSearch:
         self._blobs = blobs
         self._comparator = RowComparator(blobs, MAX_COMPARED_VALUE_COUNT)
         self._caches = defaultdict[Hashable, dict[tuple[str, int], Any]](dict)
+        self._filtered_matches: dict[Hashable, bool | None] = {}
 
     async def read_heads(
         self, partitions: Sequence[Partition], specification: FeatureSpecification
@@ -77,6 +81,87 @@ class PrefixSearch:
         may_end_within_line = shorter.unterminated_byte_count != 0 or shorter.is_compressed_text
         arguments = shorter, longer, specification, may_end_within_line
         return await self._comparator.match_prefix(*arguments) != PrefixMatch.NONE
+
+    async def read_filtered_heads(
+        self,
+        partitions: Sequence[Partition],
+        limits: tuple[int, ...],
+        max_skipped_count: int,
+        specification: FeatureSpecification,
+    ) -> list[list[int]]:
+        """Return the Head.checksums that each would have with each --features in limits.
+
+        limits ascend. The search for those rows ends after max_skipped_count others, or before a
+        step would read more than MAX_FILTERED_VALUE_COUNT values of all partitions.
+        """
+        includes_values = not depends_on_cpu(specification)
+
+        def hash_heads(rows: Rows) -> tuple[Checksums, bool]:
+            checksums = compute_row_checksums(rows, includes_values)
+            heads = list(_select_filtered_heads(_compute_row_widths(rows), limits))
+            results = [_accumulate_checksums(checksums[head]) for head in heads]
+            return np.unique(np.concatenate(results)), len(heads[-1]) == WINDOW_ROW_COUNT
+
+        results: list[list[int]] = [[] for _ in partitions]
+        pending, stop = dict(enumerate(partitions)), STEP_FACTOR * WINDOW_ROW_COUNT
+        while pending:
+            ranges = [RowRange(item, 0, stop) for item in pending.values()]
+            key = includes_values, limits, stop
+            heads = await self._map_cached(hash_heads, key, ranges, WINDOW_ROW_COUNT)
+            row_limit = max_skipped_count + WINDOW_ROW_COUNT
+            for index, head in zip(list(pending), heads, strict=True):
+                results[index] = head[0].tolist() if head else []
+                if not head or head[1] or stop >= min(row_limit, pending[index].summary.row_count):
+                    del pending[index]
+            stop *= STEP_FACTOR
+            shares = (
+                min(stop, item.summary.row_count)
+                / _estimate_row_count(item, MAX_FILTERED_VALUE_COUNT)
+                for item in pending.values()
+            )
+            if sum(shares) > 1:
+                break
+        return results
+
+    async def is_filtered_version(
+        self, filtered: Partition, wider: Partition, specification: FeatureSpecification
+    ) -> bool:
+        """Whether one is a prefix of the other, without the rows beyond filtered.feature_count."""
+
+        def select_rows(rows: Rows) -> tuple[Checksums, NDArray[np.intp], int]:
+            indices = np.flatnonzero(_compute_row_widths(rows) <= filtered.feature_count)
+            checksums = compute_row_checksums(rows, not depends_on_cpu(specification))
+            return checksums[indices], indices, rows.row_count
+
+        async def compare_rows(value_count: int) -> bool | None:
+            ranges = [
+                RowRange(
+                    item, 0, min(count_complete_rows(item), _estimate_row_count(item, value_count))
+                )
+                for item in (filtered, wider)
+            ]
+            first, second = await map_row_ranges(self._blobs, select_rows, ranges)
+            if first is None or second is None:
+                return None
+            (expected, _, _), (checksums, indices, row_count) = first, second
+            count = min(len(expected), len(checksums))
+            scanned_count = int(indices[count - 1]) + 1 if count == len(expected) else row_count
+            skipped_count = scanned_count - count
+            if skipped_count > filtered.invalid_row_count or np.any(
+                expected[:count] != checksums[:count]
+            ):
+                return False
+            if value_count < MAX_COMPARED_VALUE_COUNT:
+                return await compare_rows(value_count * STEP_FACTOR)
+            return count >= max(1, _estimate_row_count(filtered, MIN_DISTINCTIVE_VALUE_COUNT) - 1)
+
+        key = filtered.identity, filtered.block_list, filtered.feature_count, wider.block_list
+        if self._filtered_matches.get(key) is None:
+            self._filtered_matches[key] = await compare_rows(
+                MAX_COMPARED_VALUE_COUNT // STEP_FACTOR**2
+            )
+            self.cache_size += 1
+        return bool(self._filtered_matches[key])
 
     async def iterate_pairs(
         self, partitions: Sequence[Partition], specification: FeatureSpecification
@@ -183,6 +268,30 @@ def _accumulate_checksums(checksums: Checksums) -> Checksums:
     """Return a checksum of each prefix, which depends on the order of its rows."""
     positions = np.arange(len(checksums), dtype=np.uint64)
     return np.cumsum(mix_checksums(np.add(checksums, positions)))
+
+
+def _compute_row_widths(rows: Rows) -> NDArray[np.int64]:
+    """Return the largest index of each row plus 1, or 0 if it has none."""
+    widths = np.zeros(rows.row_count, np.int64)
+    for offsets, indices in (
+        (rows.binary_offsets, rows.binary_indices),
+        (rows.valued_offsets, rows.valued_indices),
+    ):
+        selected = np.flatnonzero(np.diff(offsets))
+        last_indices = indices[offsets[selected + 1] - 1].astype(np.int64)
+        widths[selected] = np.maximum(widths[selected], last_indices + 1)
+    return widths
+
+
+def _select_filtered_heads(
+    widths: NDArray[np.int64], limits: Sequence[int]
+) -> Iterator[NDArray[np.intp]]:
+    """Yield the indices of the first rows within each limit, descending and without repetitions."""
+    limit_count, indices = len(limits), np.arange(len(widths))
+    while limit_count:
+        indices = indices[widths[indices] <= limits[limit_count - 1]]
+        yield (head := indices[:WINDOW_ROW_COUNT])
+        limit_count = bisect.bisect_left(limits, widths[head].max(initial=0))
 
 
 def _estimate_row_count(partition: Partition, value_count: int) -> int:
