@@ -13,8 +13,8 @@ partition to delete. This covers one dataset or several, and old clients.
 
 **Rejected.** Refusing every wider file of that name would also refuse a name that is reused for other rows.
 
-**Limits.** To bound a submission, the leader compares 32 pairs that share those 16 rows, and reads about 2^23 values per step to find them.
-It misses a version beyond those limits, as it did before.
+**Open.** To bound a submission, the leader compares 32 pairs that share those 16 rows, and reads about 2^23 values per step to find them.
+It misses a version beyond those limits, as it did before. `test_filtered_version_is_found_among_many_similar_files` is expected to fail.
 
 **Tests.** `test_rows_kept_under_a_small_feature_count_count_once` and `test_name_of_a_filtered_file_may_be_reused`.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import gzip
+from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -19,6 +20,7 @@ from dualgap.protocol.records import Dataset
 from tests.client.test_grown_files import LINES, write_lines
 from tests.client.worker_disks import write_rows
 from tests.coordinator.helpers import send_request
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 @pytest.fixture
@@ -171,6 +173,19 @@ def test_name_of_a_filtered_file_may_be_reused(shared_client, import_lines, uniq
     import_lines(lines)
     shared_client.train_model(unique_name, unique_name, l2=1.0)
     assert shared_client.download_model(unique_name).metadata.row_count == 100 + len(lines)
+
+
+@mark_known_issue("partial-partition-counts-twice")
+def test_filtered_version_is_found_among_many_similar_files(
+    shared_client, import_lines, unique_name
+):
+    for day in range(overlaps.MAX_FILTERED_PAIR_COUNT):
+        import_lines(WIDE_LINES[:400] + [f"1 2:{day + 2}\n"] * 2, feature_count=100)
+    import_lines(WIDE_LINES[:500], feature_count=100)
+    import_lines(WIDE_LINES)
+    with suppress(InvalidInputError):
+        shared_client.train_model(unique_name, unique_name, l2=1.0)
+        raise KnownIssueError("100 rows count twice")
 
 
 def test_filtered_copy_that_the_job_omits_is_accepted(shared_client, import_lines, unique_name):
