@@ -4,11 +4,13 @@ import asyncio
 
 import pytest
 
+from dualgap.consensus.root_copies import COPY_KEY_PREFIX
 from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.protocol import api
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import compute_digest
 from tests.node.test_restored_history import Operator, erase_disks
+from tests.simulation.metadata import MetadataClient
 from tests.simulation.network import LOST
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -124,5 +126,34 @@ def test_undrain_keeps_a_loss_declaration():
         await operator.send_request(api.DrainNode(server.node_id, False))
         await operator.start_machines([server])
         assert not operator.refusals
+
+    operator.run_steps(replace_disk)
+
+
+def test_first_root_of_a_term_has_a_copy_in_a_store_with_space_for_two(monkeypatch):
+    operator = Operator(1, 1)
+    store, put_value = operator.cluster.metadata, MetadataClient.put_value
+
+    async def refuse_third_copy(client, key, value):
+        keys = {key, *store.list_values(COPY_KEY_PREFIX)}
+        if value and key.startswith(COPY_KEY_PREFIX) and len(keys) > 2:
+            raise UnavailableError("the disk is full")
+        await put_value(client, key, value)
+
+    async def replace_disk():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True, False, True)
+        await operator.stop_machines(operator.machines)
+        monkeypatch.setattr(MetadataClient, "put_value", refuse_third_copy)
+        for machine in operator.machines:
+            machine.end_outage()
+        await operator.send_request(api.GetStatus())
+        await operator.stop_machines(operator.servers)
+        erase_disks(operator.servers[0])
+        await operator.stop_machines(operator.machines)
+        await operator.start_machines(operator.machines)
+        await operator.send_request(api.DeclareServerLost("server-0"))
+        await operator.start_machines(operator.servers)
+        assert await operator.is_worker_drained()
 
     operator.run_steps(replace_disk)

@@ -7,8 +7,10 @@ import pytest
 from dualgap.coordinator import garbage_collector
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
+from dualgap.storage.blob_service import RECORD_RESERVE_SIZE
 from tests.node.test_restored_history import Operator, copy_disks, erase_disks, restore_disks
 from tests.simulation.cluster import Machine
+from tests.simulation.network import LOST
 from tests.simulation.runner import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -141,3 +143,41 @@ def test_new_leader_keeps_the_release_of_a_stopped_server_beside_a_drained_survi
         assert not operator.refusals
 
     operator.run_steps(replace_disk)
+
+
+def test_nearly_full_drained_survivor_accepts_commits():
+    operator = Operator(1, 2)
+    operator.servers[0].disks[0].free_byte_count = RECORD_RESERVE_SIZE // 2
+
+    async def commit_drain():
+        await commit_on_drained_survivor(operator)
+        status = await operator.send_request(api.GetStatus())
+        assert [server.is_writable for server in status.server_set.servers] == [False]
+        assert await operator.is_worker_drained()
+
+    operator.run_steps(commit_drain)
+
+
+def test_drained_survivor_that_misses_the_mark_of_its_root_requires_its_disk():
+    operator = Operator(1, 3)
+    root_server, mark_server, lost_server = operator.servers
+
+    def drop_request(source, target, name):
+        dropped = (root_server.node_id, "RaiseMark"), (mark_server.node_id, "PutBlob")
+        return LOST if (target, name) in dropped else 0.0
+
+    async def restart_with_empty_disk():
+        await operator.start_machines(operator.machines)
+        for server in root_server, mark_server:
+            await operator.send_request(api.DrainNode(server.node_id))
+        await asyncio.sleep(60.0)  # The drains complete.
+        await operator.stop_machines([lost_server])
+        operator.cluster.bus.rules.append(drop_request)
+        await operator.send_request(api.DeclareServerLost(lost_server.node_id))
+        await operator.send_request(api.DrainNode("worker-0"), 30.0)
+        await operator.stop_machines([root_server])
+        erase_disks(root_server)
+        await operator.start_machines([root_server])
+        assert "mount that disk" in operator.refusals[root_server.node_id]
+
+    operator.run_steps(restart_with_empty_disk)

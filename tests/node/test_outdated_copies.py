@@ -148,3 +148,35 @@ def test_server_suffices_for_commits_as_soon_as_it_is_added_or_undrained(change)
         assert await operator.is_worker_drained()
 
     operator.run_steps(stop_first_server)
+
+
+@pytest.mark.parametrize("remedy", ["current_store", "deleted_marks"])
+def test_current_packs_refuse_an_old_store_with_old_marks(remedy):
+    operator = Operator(1, 1)
+    store, (server,) = operator.cluster.metadata, operator.servers
+    mark_disk = server.disks[1]
+
+    async def start_with_old_store():
+        await operator.start_machines(operator.machines)
+        old_revisions, old_marks = store.revisions[-1:], mark_disk.create_snapshot()
+        await operator.commit_drains(True)
+        await operator.stop_machines(operator.machines)
+        current_revisions, store.revisions = store.revisions, old_revisions
+        current_marks = mark_disk.create_snapshot()
+        mark_disk.restore_snapshot(old_marks)
+        await operator.start_machines(operator.machines)
+        assert "use the current SQLite file" in operator.refusals["server-0"]
+        await operator.stop_machines(operator.machines)
+        if remedy == "current_store":
+            store.revisions = current_revisions
+            mark_disk.restore_snapshot(current_marks)
+        else:
+            for name in SLOT_NAMES:
+                mark_disk.delete_file(name)
+        for _ in range(2):
+            await operator.start_machines(operator.machines)
+            assert not operator.refusals
+            assert await operator.is_worker_drained() == (remedy == "current_store")
+            await operator.stop_machines(operator.machines)
+
+    operator.run_steps(start_with_old_store)

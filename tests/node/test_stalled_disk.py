@@ -11,7 +11,11 @@ from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from dualgap.storage import pack_store
 from dualgap.storage.blob_messages import CheckDisk
+from dualgap.storage.maintenance import maintain_blobs
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.node.test_restored_history import Operator
+from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
+from tests.storage.test_maintenance import DIGESTS, put_contents
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -120,3 +124,37 @@ def test_unreplicated_commit_waits_for_a_slow_mark_write(monkeypatch, write_seco
         assert await operator.is_worker_drained()
 
     operator.run_steps(commit_drain)
+
+
+@mark_known_issue("drained-stalled-disk-delays-commits")
+def test_unreplicated_commit_does_not_wait_for_a_stalled_disk(stalled_loops):
+    operator = Operator(1, 2)
+
+    async def commit_drain():
+        await operator.start_machines(operator.machines)
+        stalled_loops.append(operator.servers[0].loop)
+        await asyncio.sleep(90.0)
+        if await measure_duration(operator.commit_drains(True)) >= RAISE_TIMEOUT:
+            raise KnownIssueError("the commit waits for the mark of server-0")
+
+    operator.run_steps(commit_drain)
+
+
+@mark_known_issue("drained-stalled-disk-delays-commits")
+@use_virtual_time
+async def test_drain_does_not_wait_for_a_source_with_a_stalled_disk(monkeypatch):
+    cluster, read_extents = MemoryCluster(3), pack_store.PackStore.read_extents
+    client = cluster.create_client()
+    await put_contents(client)
+    cluster.start_server("s3", MemoryDisk())
+    cluster.update_server("s0", is_writable=False, is_draining=True)
+
+    async def read_after_stall(store, extents):
+        await asyncio.sleep(600.0 * (store._disk is cluster.disks["s0"]))
+        return await read_extents(store, extents)
+
+    monkeypatch.setattr(pack_store.PackStore, "read_extents", read_after_stall)
+    report = await maintain_blobs(client, DIGESTS, 2)
+    assert report.missing_count == 0
+    if report.under_replicated_count:
+        raise KnownIssueError("a pass copies from s0, although two other servers have each blob")

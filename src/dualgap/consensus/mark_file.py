@@ -34,7 +34,7 @@ class MarkFile:
 
     def __init__(self, disk: Disk) -> None:
         self.has_corrupt_slot = False  # Then the loaded state may not be the last one saved.
-        self.revision = 0  # Of the mark that was last loaded or saved.
+        self.mark = INITIAL_RECORD  # The one that was last loaded or saved.
         self._disk = disk
         self._next_slot_index = 0
         self._write_count = 0
@@ -54,7 +54,7 @@ class MarkFile:
                 *fields, promised_ballot, generations, self._write_count = astuple(stored)
                 state = WitnessState(RootRecord(*fields), promised_ballot, generations)
                 self._next_slot_index = 1 - index
-        self.revision = state.mark.revision
+        self.mark = state.mark
         return state
 
     def save_state(self, state: WitnessState) -> None:
@@ -67,4 +67,4 @@ class MarkFile:
         write_record_file(self._disk, SLOT_NAMES[self._next_slot_index], stored)
         self._next_slot_index = 1 - self._next_slot_index
         self._write_count += 1
-        self.revision = state.mark.revision
+        self.mark = state.mark

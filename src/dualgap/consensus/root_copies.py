@@ -20,13 +20,18 @@ RECOVERED_ROOT_KEY = "recovered-root"
 
 async def save_root_copy(
     metadata: MetadataStore, epoch: int, leader: str, sequence: int, content: bytes
-) -> None:
-    """Precedes the swap. Each term alternates between two keys, so the committed copy remains."""
+) -> bool:
+    """Precedes the swap. Each term alternates between two keys, so the committed copy remains.
+
+    Returns False if the store refuses the copy.
+    """
     if metadata.replica_count == 1:
         try:
             await metadata.put_value(f"{COPY_KEY_PREFIX}{epoch}/{leader}/{sequence % 2}", content)
         except UnavailableError as error:  # A full store must still commit deletions.
             logger.warning("root_copy_not_saved error=%r", str(error))
+            return False
+    return True
 
 
 async def delete_root_copies(metadata: MetadataStore, committed_epoch: int) -> None:

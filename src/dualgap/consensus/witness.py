@@ -123,7 +123,7 @@ class WitnessService:
         """Without witnesses, return whether this server has stored a later mark than it has."""
         revision = (await read_mark_revisions(self._metadata)).get(self._node_id, 0)
         return any(
-            0 < file.revision < revision and not file.has_corrupt_slot
+            0 < file.mark.revision < revision and not file.has_corrupt_slot
             for file in (self._file, *self._copies)
         )
 
@@ -139,6 +139,9 @@ class WitnessService:
         """
         await self._loaded.wait()
         mark = self._state.mark
+        if self.has_mark or self._file.has_corrupt_slot:  # Deleted marks accept an old store.
+            marks = mark, *(copy.mark for copy in self._copies)
+            mark = max(marks, key=lambda item: item.revision)
         stored = await read_root_record(self._metadata)
         difference = (
             f"server {self._node_id} has the commit with sequence={mark.pointer.sequence}, which "

@@ -64,14 +64,18 @@ class AwaitedServerCheck:
         if servers.keys() != awaited_ids:
             await self._require_running_server()
 
+    async def require_disks(self, node_ids: Collection[str], nonce: str) -> None:
+        """If all servers are drained, revoke the releases of node_ids, which store this commit."""
+        for node_id in sorted(self._reused_ids.intersection(node_ids)):
+            await revoke_drain_release(self._metadata, node_id, nonce)
+
     async def confirm_swap(self, marked_ids: Collection[str], nonce: str) -> None:
         """Raise like prepare_swap. marked_ids are the servers that have stored the mark.
 
         If all servers are drained, nonce revokes the releases of marked_ids.
         """
-        for node_id in sorted(self._reused_ids.intersection(marked_ids)):
-            await revoke_drain_release(self._metadata, node_id, nonce)
-            self._undrained_ids.add(node_id)
+        await self.require_disks(marked_ids, nonce)
+        self._undrained_ids |= self._reused_ids.intersection(marked_ids)
         if self._awaited and self._awaited.keys().isdisjoint(marked_ids):
             await self._require_running_server()
         else:

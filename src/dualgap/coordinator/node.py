@@ -12,7 +12,6 @@ from xxhash import xxh3_64_hexdigest
 from dualgap.concurrency import await_with_check, gather_results, get_loop_time
 from dualgap.consensus.known_record import GetKnownRecord, KnownRecordFile
 from dualgap.consensus.lease import LeaderLease
-from dualgap.consensus.root_copies import delete_root_copies
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
 from dualgap.coordinator.metadata_monitor import MetadataMonitor
@@ -280,7 +279,7 @@ class Coordinator:
         leader = f"{self.context.node_id}/{self.context.incarnation}"
         await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))
         await self.binding.adopt_cluster_id(self._register.cluster_id)
-        await delete_root_copies(self.context.metadata, writer.root.epoch)
+        await writer.replace_root_copies()
         return Term(self.context, self.blobs, self.reader, writer, nodes, self._block_tables)
 
     async def _omit_lost_servers(self, nodes: list[NodeIdentity]) -> list[NodeIdentity]:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from dualgap.concurrency import Notifier, gather_results, get_loop_time, start_shared_task
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.consensus.root_copies import save_root_copy
+from dualgap.consensus.root_copies import delete_root_copies, save_root_copy
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.awaited_servers import AwaitedServerCheck
@@ -62,6 +62,7 @@ class RootWriter:
         self._blobs = blobs
         self._metadata = metadata
         self._lock = asyncio.Lock()
+        self._has_root_copy = True
         self._held_stamps: list[int] = []
         self._import_leases: dict[str, tuple[int, float]] = {}
 
@@ -145,6 +146,17 @@ class RootWriter:
                     await error.check.add_replicas(stack.enter_context(self.hold_stamp()))
             return await start_swap()
 
+    async def replace_root_copies(self) -> None:
+        """Follows a term's first commit, whose copy may fit only without those of earlier terms."""
+        await delete_root_copies(self._metadata, self.root.epoch)
+        if not self._has_root_copy:
+            await self._save_root_copy(self.root, EncodedRecord.create(self.root))
+
+    async def _save_root_copy(self, root: Root, encoded: EncodedRecord) -> None:
+        self._has_root_copy = await save_root_copy(
+            self._metadata, root.epoch, root.leader, root.sequence, encoded.content
+        )
+
     def _issue_stamp(self) -> int:
         self.last_stamp = self.root.sequence + 1
         return self.last_stamp
@@ -162,12 +174,12 @@ class RootWriter:
                 return root
             root = replace(root, sequence=self.pointer.sequence + 1, servers=self._list_servers())
             encoded = EncodedRecord.create(root)
-            copy_write = save_root_copy(
-                self._metadata, root.epoch, root.leader, root.sequence, encoded.content
-            )
+            copy_write = self._save_root_copy(root, encoded)
             server_check = AwaitedServerCheck(self._metadata, self._blobs, self.root.drained_nodes)
-            blob_write = self._store_new_blobs(root, [encoded, *records])
+            holder_ids: set[str] = set()
+            blob_write = self._store_new_blobs(root, [encoded, *records], holder_ids)
             await gather_results([blob_write, copy_write, server_check.prepare_swap()])
+            await server_check.require_disks(holder_ids, encoded.digest)
             pointer = RootPointer(root.sequence, encoded.digest)
             try:
                 await self.register.swap_pointer(self.pointer, pointer, server_check.skipped_ids)
@@ -187,26 +199,32 @@ class RootWriter:
         servers = server_set.servers if server_set.replica_count > 1 else ()
         return tuple((server.node_id, server.address, server.zone) for server in servers)
 
-    async def _store_new_blobs(self, root: Root, records: Sequence[EncodedRecord]) -> None:
-        """Store records, and at the same time confirm the other blobs that root adds."""
+    async def _store_new_blobs(
+        self, root: Root, records: Sequence[EncodedRecord], holder_ids: set[str]
+    ) -> None:
+        """Store records, and at the same time confirm the other blobs that root adds.
+
+        holder_ids receives the servers on which they count as durable.
+        """
         server_set = self._blobs.server_set.apply_drains(root.drained_nodes)
 
         async def store_record(record: EncodedRecord) -> None:
             content = memoryview(record.content)
             request = PutBlob(record.digest, root.sequence, True, content, is_commit=True)
-            await self._blobs.send_put(request, RECORD_TIMEOUT, server_set)
+            holder_ids.update(await self._blobs.write_replicas(request, RECORD_TIMEOUT, server_set))
 
         contents = {record.digest: record.content for record in records}
-        confirmation = self._require_durable_blobs(root, server_set, contents)
+        confirmation = self._require_durable_blobs(root, server_set, contents, holder_ids)
         await gather_results([*map(store_record, records), confirmation])
 
     async def _require_durable_blobs(
-        self, root: Root, server_set: ServerSet, contents: dict[Digest, bytes]
+        self, root: Root, server_set: ServerSet, contents: dict[Digest, bytes], holder_ids: set[str]
     ) -> None:
         digests, is_complete = await self.references.find_new_blobs(self.root, root, contents)
         check = DurabilityCheck(self._blobs.network, server_set, root.protected_stamps, digests)
         if not await check.query_servers():
             raise _NotDurableError(check)
+        holder_ids.update(check.list_holder_ids())
         if not is_complete:
             raise UnavailableError("a record that the commit references cannot be read")
         await self._require_republished_blobs(root, server_set)

@@ -76,11 +76,16 @@ class BlobClient:
     async def send_put(
         self, request: PutBlob, timeout: float, server_set: ServerSet | None = None
     ) -> Digest:
-        server_set = server_set or self.server_set
+        await self.write_replicas(request, timeout, server_set or self.server_set)
+        return request.digest
+
+    async def write_replicas(
+        self, request: PutBlob, timeout: float, server_set: ServerSet
+    ) -> list[str]:
+        """Return the node ids of the servers that have acknowledged request."""
         self._health.probe_suspects(server_set.servers)
         write = QuorumWrite(self._health, self._write_timer, server_set, request, timeout)
-        await write.write_blob()
-        return request.digest
+        return await write.write_blob()
 
     async def get_blob(self, digest: Digest, timeout: float) -> Buffer:
         """Raises NotFoundError only if every server reports that it lacks the blob."""

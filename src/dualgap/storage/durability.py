@@ -66,6 +66,9 @@ class DurabilityCheck:
             return []
         return [digest for digest, holders in self._holders.items() if not holders]
 
+    def list_holder_ids(self) -> set[str]:
+        return {item.node_id for holders in self._holders.values() for item in holders.values()}
+
     def list_silent_ids(self, servers: Sequence[ServerInfo]) -> list[str]:
         return [server.node_id for server in servers if server.address not in self._responsive]
 

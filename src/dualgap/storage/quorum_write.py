@@ -40,10 +40,10 @@ class QuorumWrite:
         # Keyed by the node id in the reply, because two addresses can lead to one server.
         self._acknowledged: dict[str, ServerInfo] = {}
 
-    async def write_blob(self) -> None:
+    async def write_blob(self) -> list[str]:
         """Return after acknowledgement_count replies, or a majority if all other servers failed.
 
-        The remaining calls continue in the background.
+        The result has their node ids. The remaining calls continue in the background.
         """
         expected_count = self._server_set.acknowledgement_count
         errors: list[UnavailableError] = []
@@ -53,7 +53,7 @@ class QuorumWrite:
         while len(self._acknowledged) < expected_count:
             if not self._pending:
                 if len(self._acknowledged) >= self._server_set.majority_count:
-                    return
+                    break
                 raise self._create_error(errors)
             task = await self._calls.poll_task(self._hedge_delay * backoff_factor)
             if task is None:
@@ -73,6 +73,7 @@ class QuorumWrite:
                 self._timer.record_latency((get_loop_time() - start_time) / self._size_factor)
         for task, (server, start_time) in self._pending.items():
             self._watch_call(task, server.address, start_time)
+        return list(self._acknowledged)
 
     @property
     def _hedge_delay(self) -> float:
