@@ -118,3 +118,26 @@ def test_value_is_rewritten_at_the_end_of_a_log_that_cannot_grow(tmp_path):
             assert await store.read_value("rewritten") == bytes([99]) * VALUE_SIZE
 
     asyncio.run(write_values())
+
+
+@pytest.mark.parametrize("operation", ["swap", "delete"])
+def test_every_write_reuses_a_log_that_cannot_grow(tmp_path, operation):
+    """An idle cluster only swaps its lease."""
+    keys = [f"key/{index}" for index in range(20)]
+
+    async def write_values():
+        async with open_store(tmp_path / "metadata.sqlite3") as store:
+            for key in keys * 5:
+                await store.put_value(key, b"old")
+            await store.put_value("padding", bytes(VALUE_SIZE))
+            limit = (tmp_path / "metadata.sqlite3-wal").stat().st_size
+            resource.prlimit(store._writer._process.pid, resource.RLIMIT_FSIZE, (limit, limit))
+            for key in keys:
+                if operation == "swap":
+                    assert await store.swap_value(key, b"old", b"new") == b"new"
+                else:
+                    await store.delete_value(key)
+            expected = dict.fromkeys(keys, b"new") if operation == "swap" else {}
+            assert await store.list_values("key/") == expected
+
+    asyncio.run(write_values())

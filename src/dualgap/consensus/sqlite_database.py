@@ -11,7 +11,10 @@ import os
 import pickle
 import sqlite3
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+Result = TypeVar("Result")
 
 BUSY_TIMEOUT = 0.1
 # A larger value that takes a page leaves MIN_FREE_PAGE_COUNT pages for small ones on a full disk.
@@ -46,26 +49,18 @@ class SqliteDatabase:
         return dict(self.open_connection().execute(query, (prefix, prefix + "\U0010ffff")))
 
     def swap_value(self, key: str, expected: bytes | None, value: bytes) -> bytes | None:
-        with self._begin_write() as connection:
+        def write_value(connection: sqlite3.Connection) -> bytes | None:
             if (current := self.read_value(key)) != expected:
                 return current
             connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
             return value
 
+        return self._run_transaction(write_value)
+
     def put_value(self, key: str, value: bytes) -> None:
         """Raises OSError, and changes nothing, if the database file cannot grow to hold value."""
-        try:
-            self._write_value(key, value)
-        except sqlite3.OperationalError as error:
-            if error.sqlite_errorcode not in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE):
-                raise
-            # The log cannot grow, but the first write after a checkpoint reuses it.
-            with self._hold_lock_file():
-                self.open_connection().execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
-            self._write_value(key, value)
 
-    def _write_value(self, key: str, value: bytes) -> None:
-        with self._begin_write() as connection:
+        def write_value(connection: sqlite3.Connection) -> None:
             previous_size, previous_value = self._read_database_size(), self.read_value(key)
             used_page_count = self._count_used_pages()
             connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
@@ -76,9 +71,11 @@ class SqliteDatabase:
             if (size := self._read_database_size()) > previous_size:
                 self._reserve_space(size)
 
+        self._run_transaction(write_value)
+
     def delete_value(self, key: str) -> None:
-        with self._begin_write() as connection:
-            connection.execute("DELETE FROM entries WHERE key = ?", (key,))
+        query = "DELETE FROM entries WHERE key = ?"
+        self._run_transaction(lambda connection: connection.execute(query, (key,)))
 
     def close(self) -> None:
         if self._connection is not None:
@@ -147,12 +144,23 @@ class SqliteDatabase:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             yield
 
-    @contextlib.contextmanager
-    def _begin_write(self) -> Iterator[sqlite3.Connection]:
+    def _run_transaction(self, write: Callable[[sqlite3.Connection], Result]) -> Result:
         connection = self.open_connection()
-        with self._hold_lock_file(), connection:
-            connection.execute("BEGIN IMMEDIATE")
-            yield connection
+
+        def attempt_transaction() -> Result:
+            with connection:
+                connection.execute("BEGIN IMMEDIATE")
+                return write(connection)
+
+        with self._hold_lock_file():
+            try:
+                return attempt_transaction()
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode not in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE):
+                    raise
+            # The log cannot grow, but the first write after a checkpoint reuses it.
+            connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+            return attempt_transaction()
 
 
 def _serve_parent(database: SqliteDatabase) -> None:
