@@ -11,7 +11,7 @@ from dualgap.protocol.records import Job, JobOptions
 from dualgap.solver.controller import rules
 from dualgap.solver.controller.safeguard import FAILURE_TIMEOUT, StalledJobError, observe_progress
 from dualgap.solver.problem import Problem
-from tests.simulation.history import STALL_REASON
+from tests.simulation.history import STALL_REASON, History
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
 from tests.simulation.violations import Violation
@@ -74,6 +74,22 @@ def test_stalled_warm_start_restarts_cold(
     job, restart_rounds = run_warm_start(monkeypatch, gap=1e-6, max_rounds=max_rounds)
     assert (job.state, len(restart_rounds)) == (expected_state, restart_count), job.reason
     assert job.state == "certified" or job.reason.startswith(STALL_REASON)
+
+
+def test_warm_start_near_its_round_limit_does_not_restart_without_a_stall(monkeypatch):
+    """Its third round has the number 3,998, so it passes 80% of max_rounds far above its gap."""
+    create_manifest = job_runner.JobRunner._create_manifest
+
+    def skip_rounds(runner, decision):
+        manifest = create_manifest(runner, decision)
+        is_skipped = runner.job.options.job_id == "second" and manifest.round == 3
+        return replace(manifest, round=3998) if is_skipped else manifest
+
+    monkeypatch.setattr(job_runner.JobRunner, "_create_manifest", skip_rounds)
+    # This check requires consecutive rounds. Every version is still audited.
+    monkeypatch.setattr(History, "_check_jobs", lambda *_: None)
+    job, restart_rounds = run_warm_start(monkeypatch, may_stall=False, gap=1e-8, max_rounds=5000)
+    assert (job.state, restart_rounds) == ("certified", []) and job.round_count > 4000
 
 
 def test_job_cancelled_after_its_restart_reports_its_last_evaluated_version(monkeypatch):
