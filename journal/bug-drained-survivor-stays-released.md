@@ -15,4 +15,4 @@ again only once an undrained server has their blobs. A store whose servers are a
 **Cost.** One store write per such server. If no undrained server remains, a start needs each registered drained one, or `declare-lost` for
 it.
 
-The same fix ends the failure of every commit on a nearly full drained survivor, which received no mark. An independent model tester of clusters found that.
+The same fix ends [the failure of every commit on a nearly full drained survivor](bug-full-drained-survivor-stops-commits.md).

@@ -14,3 +14,7 @@ an absent server never expires while blobs are missing.
 
 **Cost.** One SQLite read per second on the leader. `status` no longer lists the server, and `node drain` no longer knows it. A deletion now
 discards the job records that only it had, as after an empty replacement.
+
+**A drained server that was erased.** By itself it blocks nothing: deletions and imports succeeded directly after the erasure, on real processes.
+If another server then loses a record, deleting its dataset exits with 4 and names the erased one, until that is declared lost too.
+That is intended. The cluster cannot know of the erasure, and a drained disk keeps its copies, which would now be the only ones.

@@ -10,4 +10,5 @@
 
 **Test.** `test_new_leader_keeps_the_release_of_a_stopped_server_beside_a_drained_survivor`.
 
-**Cost.** If the leader fails directly after the swap, or a server misses the mark, the release lasts until that server's next mark.
+**Cost.** If the leader fails directly after the swap, or a server misses the mark, the release lasts until that server's next mark,
+unless it [stores one of the commit's blobs](bug-survivor-without-a-mark-stays-released.md).

@@ -10,6 +10,6 @@ a cold job misses in 1,000 rounds. The cold job's smallest gap was at least 30 t
 
 **Fix.** That trigger is deleted, so only a stall causes a restart.
 
-**Test.** None is added for the deleted code. `tests/simulation/test_cold_restart.py` covers the remaining trigger.
+**Test.** `test_warm_start_near_its_round_limit_does_not_restart_without_a_stall`.
 
 **Cost.** A warm start that is slow without stalling can use all its rounds where a cold job certifies (`bug-warm-start-fails-with-sentinels.md`).
