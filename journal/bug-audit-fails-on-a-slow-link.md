@@ -11,4 +11,4 @@ The audit then succeeded after 615 s.
 
 **Test.** `test_read_times_out_only_without_replies`.
 
-**Cost.** A read that stalls on servers that answer probes fails later. The link must still deliver one reply of 4 MiB per interval.
+**Cost.** A read that stalls on servers that answer probes fails later. Later fixes count [incomplete replies](bug-worker-replies-time-out-on-a-slow-link.md), and [no fast reads](bug-fast-reads-extend-a-stalled-read.md).

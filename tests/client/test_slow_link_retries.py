@@ -103,3 +103,18 @@ async def test_slow_put_to_failed_disks_is_not_repeated(monkeypatch):
     with pytest.raises(UnavailableError, match="failed on disk"):
         await blobs.put_blob(b"content", 0, importer.PUT_TIMEOUT)
     assert get_loop_time() - start_time == pytest.approx(30, abs=1)
+
+
+@use_virtual_time
+async def test_fast_reads_do_not_extend_a_stalled_read(monkeypatch):
+    async def read_extent(blob, offset, length):
+        await asyncio.sleep(0.05 if blob == compute_digest(b"content") else 10_000)
+        return memoryview(b"content")
+
+    blobs, start_time = create_client(monkeypatch, read_extent), get_loop_time()
+    stalled_read = asyncio.create_task(blobs.get_blob(compute_digest(b"stalled"), 60))
+    while not (await asyncio.wait([stalled_read], timeout=0.5))[0]:
+        assert await blobs.get_blob(compute_digest(b"content"), 60) == b"content"
+    with pytest.raises(UnavailableError, match="timeout=60 s expired"):
+        await stalled_read
+    assert get_loop_time() - start_time == pytest.approx(60, abs=1)

@@ -38,6 +38,7 @@ class RetryingBlobClient(BlobClient):
     ) -> None:
         super().__init__(network)
         self._tls = network.tls
+        self._tcp_network = network
         self._retry_timeout = retry_timeout
         self._read_server_set = read_server_set
         self._last_transfer_time = 0.0
@@ -50,14 +51,16 @@ class RetryingBlobClient(BlobClient):
         return await self._retry_transfer(put, timeout)
 
     async def get_ranges(self, ranges: Sequence[BlobRange], timeout: float) -> list[Buffer]:
-        """Times out after an interval of timeout seconds without a reply to any read."""
+        """Times out after an interval of timeout seconds in which no slow transfer progresses.
+
+        The replies to fast reads do not count, because this read cannot be queued behind them.
+        """
         read_ranges = partial(super().get_ranges, ranges, SLOW_READ_TIMEOUT_FACTOR * timeout)
 
         async def read_until_stalled() -> list[Buffer]:
             with TaskSet() as tasks:
-                read, reply_count = tasks.start_task(read_ranges()), None
-                while reply_count != self._read_timer.sample_count:
-                    reply_count = self._read_timer.sample_count
+                read, progress = tasks.start_task(read_ranges()), None
+                while progress != (progress := self._get_slow_transfer_progress()):
                     if (await asyncio.wait([read], timeout=timeout))[0]:
                         return read.result()
             raise UnavailableError(
@@ -104,6 +107,9 @@ class RetryingBlobClient(BlobClient):
                         f"start the servers that do not answer ({', '.join(silent_ids)})"
                     )
             return work.result()
+
+    def _get_slow_transfer_progress(self) -> tuple[int, int]:
+        return self._health.slow_reply_count, self._tcp_network.slow_byte_count
 
     async def _retry_transfer(
         self,

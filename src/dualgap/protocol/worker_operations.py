@@ -50,6 +50,8 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
     Only the worker node_id answers, because another can have taken its address.
     """
 
+    has_idle_timeout = True
+
     operation_id: str
     paths: tuple[str, ...]
     node_id: str | None = None
@@ -79,6 +81,8 @@ class BlockMetrics(msgspec.Struct, frozen=True):
 class EvaluateVersion(Request[BlockMetrics | None], frozen=True):
     """class_labels are the dataset's, whose coding of negatives may differ from the model's."""
 
+    has_idle_timeout = True
+
     operation_id: str
     version: Version
     blocks: tuple[Block, ...]
@@ -105,6 +109,8 @@ class AuditShare(Request[ShareResult | None], frozen=True):
     Requests that differ only in shard_index name the same operation.
     """
 
+    has_idle_timeout = True
+
     operation_id: str
     manifest: Digest
     share_index: int
@@ -114,6 +120,8 @@ class AuditShare(Request[ShareResult | None], frozen=True):
 
 class AuditShard(Request[ShardAudit | None], frozen=True):
     """Compare a shard with the total of all shares, which the given workers compute."""
+
+    has_idle_timeout = True
 
     operation_id: str
     shard_index: int

@@ -25,6 +25,7 @@ MAX_BATCH_RANGE_COUNT = 1024
 MIN_BYTES_PER_SECOND = 16 << 20
 LOCATE_TIMEOUT = 5.0
 TIMER_RESOLUTION = 0.001
+SLOW_READ_SECONDS = 1.0
 # Querying every server is expensive, so a read that is only slow waits this many hedge delays.
 LOCATE_DELAY_FACTOR = 20
 
@@ -61,6 +62,7 @@ class HedgedRead:
         self._timer = timer
         self._server_set = server_set
         self._timeout = timeout
+        self._start_time = get_loop_time()
         self._contents: dict[Digest, Buffer] = {}
         self._candidates: dict[Digest, list[ServerInfo]] = {}
         self._absent_blobs: set[Digest] = set()
@@ -144,6 +146,8 @@ class HedgedRead:
             reply = await self._health.call_server(address, request, self._timeout)
             if any(reply):
                 self._timer.record_latency(get_loop_time() - progress_time)
+                if get_loop_time() - self._start_time >= SLOW_READ_SECONDS:
+                    self._health.slow_reply_count += 1
             progress_time = get_loop_time()
             return reply
 

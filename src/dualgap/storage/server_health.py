@@ -20,7 +20,6 @@ class HedgeTimer:
     """
 
     def __init__(self, min_delay: float) -> None:
-        self.sample_count = 0
         self._min_delay = min_delay
         self._mean_latency = min_delay / HEDGE_LATENCY_FACTOR
 
@@ -29,7 +28,6 @@ class HedgeTimer:
         return max(self._min_delay, HEDGE_LATENCY_FACTOR * self._mean_latency)
 
     def record_latency(self, latency: float) -> None:
-        self.sample_count += 1
         # Clipping limits the effect of one outlier, such as a pause of this process.
         latency = min(latency, 2 * self.delay)
         self._mean_latency += LATENCY_SMOOTHING * (latency - self._mean_latency)
@@ -40,6 +38,7 @@ class ServerHealth:
 
     def __init__(self, network: Network) -> None:
         self.background_tasks = TaskSet()
+        self.slow_reply_count = 0  # Replies with content for reads older than SLOW_READ_SECONDS.
         self._network = network
         self._next_probe_times: dict[str, float] = {}
 

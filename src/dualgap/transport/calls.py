@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable
 from enum import IntEnum
 from functools import cache
-from typing import Any, Generic, Protocol, TypeVar, get_args
+from typing import Any, ClassVar, Generic, Protocol, TypeVar, get_args
 
 import msgspec
 
@@ -28,7 +28,13 @@ class Access(IntEnum):
 
 
 class Request(msgspec.Struct, Generic[Reply], frozen=True):
-    """Base class of requests: `class GetBlob(Request[bytes], frozen=True)` returns bytes."""
+    """Base class of requests: `class GetBlob(Request[bytes], frozen=True)` returns bytes.
+
+    With has_idle_timeout, each byte from the peer restarts the timeout of a call over TCP. That
+    suits only a request that every running peer answers within that timeout.
+    """
+
+    has_idle_timeout: ClassVar[bool] = False
 
 
 AnyRequest = TypeVar("AnyRequest", bound=Request[Any])

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import ssl
 from typing import cast
 
@@ -22,6 +23,7 @@ from dualgap.transport.tls import TlsContext
 
 PING_INTERVAL_SECONDS = 1.0
 STALL_SECONDS = 10.0
+SLOW_MESSAGE_SECONDS = 1.0
 # The kind and body of a response, or None after a timeout. An exception stored in the future would
 # form a reference cycle that keeps the request in memory until the next garbage collection.
 _Response = tuple[int, bytes | memoryview] | None
@@ -40,17 +42,21 @@ class _OutgoingConnection(Connection):
     # stay silent for as long again. It fails instead, and the next call opens a new one.
     acknowledgement_timeout = 5
 
-    def __init__(self, endpoint: Endpoint, address: str, tls: TlsContext | None) -> None:
-        super().__init__(endpoint)
+    def __init__(self, network: "TcpNetwork", address: str, tls: TlsContext | None) -> None:
+        super().__init__(network)
+        self._network = network
         self._address = address
         self._loop = asyncio.get_running_loop()
         self._call_ids = itertools.count(1)
         self._responses: dict[int, asyncio.Future[_Response]] = {}
+        self._timers: dict[int, asyncio.TimerHandle] = {}
         self._has_response = False
         self._is_ping_scheduled = False
         self.is_stalled = False
         # How long abandoned calls have waited since the last received byte, up to _silence_time.
         self._silent_seconds = self._silence_time = 0.0
+        # When the last byte arrived, and the first one of an incomplete message.
+        self._receive_time, self._message_start_time = -math.inf, math.inf
         self.connect_task = self._loop.create_task(self._connect(*parse_address(address), tls))
 
     async def _connect(self, host: str, port: int, tls: TlsContext | None) -> None:
@@ -92,11 +98,11 @@ class _OutgoingConnection(Connection):
             self._is_ping_scheduled = True
             self._loop.call_later(PING_INTERVAL_SECONDS, self._ping_while_pending)
         start_time = self._loop.time()
-        timer = self._loop.call_later(timeout, _expire_response, response)
+        self._start_timer(call_id, timeout, timeout if request.has_idle_timeout else 0.0)
         try:
             return await response
         finally:
-            timer.cancel()
+            self._timers.pop(call_id).cancel()
             is_unanswered = self._responses.pop(call_id, None) is not None
             if is_unanswered and not self._discard_message(call_id):
                 self._send_message(CANCEL, call_id)
@@ -106,6 +112,18 @@ class _OutgoingConnection(Connection):
                 self.close()
                 self.connect_task.cancel()
 
+    def _start_timer(self, call_id: int, delay: float, idle_timeout: float) -> None:
+        self._timers[call_id] = self._loop.call_later(
+            delay, self._expire_call, call_id, idle_timeout
+        )
+
+    def _expire_call(self, call_id: int, idle_timeout: float) -> None:
+        """End the call, unless a byte has arrived in the last idle_timeout seconds."""
+        if idle_timeout and (delay := self._receive_time + idle_timeout - self._loop.time()) > 0:
+            self._start_timer(call_id, delay, idle_timeout)
+        elif (response := self._responses.get(call_id)) and not response.done():
+            response.set_result(None)
+
     def _record_silence(self, start_time: float) -> None:
         now = self._loop.time()
         self._silent_seconds += now - max(start_time, self._silence_time)
@@ -113,13 +131,17 @@ class _OutgoingConnection(Connection):
         self.is_stalled |= self._silent_seconds >= STALL_SECONDS
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._silent_seconds, self._silence_time = 0.0, self._loop.time()
+        now = self._receive_time = self._loop.time()
+        self._silent_seconds, self._silence_time = 0.0, now
+        self._message_start_time = min(self._message_start_time, now)
+        if now - self._message_start_time >= SLOW_MESSAGE_SECONDS:
+            self._network.slow_byte_count += nbytes
         super().buffer_updated(nbytes)
 
     def _handle_message(self, kind: int, call_id: int, body: bytes | memoryview) -> None:
         if kind != REPLY and kind != ERROR:
             raise FrameError(f"frame has kind={kind}, expected a reply or an error")
-        self._has_response = True
+        self._has_response, self._message_start_time = True, math.inf
         # Call id 0 carries the reason for which the peer closes the connection.
         for answered_id in (call_id,) if call_id else list(self._responses):
             response = self._responses.pop(answered_id, None)
@@ -142,18 +164,17 @@ class _OutgoingConnection(Connection):
         self._handle_message(ERROR, 0, encode_error(error))
 
 
-def _expire_response(response: asyncio.Future[_Response]) -> None:
-    if not response.done():
-        response.set_result(None)
-
-
 class TcpNetwork(Endpoint):
-    """Implements Network for one event loop. Byte counts include headers but not TLS overhead."""
+    """Implements Network for one event loop. Byte counts include headers but not TLS overhead.
+
+    slow_byte_count counts the bytes that arrive SLOW_MESSAGE_SECONDS or more into their reply.
+    """
 
     def __init__(self, tls: TlsContext | None = None) -> None:
         super().__init__()
         self.tls = tls
         self.cluster_tag = ""
+        self.slow_byte_count = 0
         self._connections: dict[str, _OutgoingConnection] = {}
         self._stalled_connections: list[_OutgoingConnection] = []
         self._local_routers: dict[str, Router] = {}
