@@ -1,6 +1,7 @@
 """An evaluation holds no reference to its rows or weights, so they can be collected meanwhile."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
@@ -19,11 +20,11 @@ def evaluate_after_change(shared_cluster, shared_client, unique_name, monkeypatc
     shared_client.train_model(unique_name, unique_name)
     evaluate_dataset = evaluation.evaluate_dataset
 
-    def evaluate_after_change(change):
+    def evaluate_after_change(change, error_type=MissingBlobError):
         async def fail_after_change(*arguments):
             monkeypatch.setattr(evaluation, "evaluate_dataset", evaluate_dataset)
             await asyncio.to_thread(change, other_client)
-            raise MissingBlobError("no server stores blob")
+            raise error_type("no server stores blob")
 
         monkeypatch.setattr(evaluation, "evaluate_dataset", fail_after_change)
         return shared_client.evaluate_version(unique_name, unique_name)
@@ -48,10 +49,13 @@ def change_model_and_then_rows(client, name):
     client.import_matrix(name, matrix[50:150], labels[50:150])
 
 
+@pytest.mark.parametrize("error_type", [MissingBlobError, CollectedError])
 def test_restarted_evaluation_uses_the_new_version(
-    evaluate_after_change, shared_client, unique_name
+    evaluate_after_change, shared_client, unique_name, error_type
 ):
-    metrics = evaluate_after_change(lambda client: change_model_and_then_rows(client, unique_name))
+    """A worker reports missing weights as a CollectedError."""
+    change = partial(change_model_and_then_rows, name=unique_name)
+    metrics = evaluate_after_change(change, error_type)
     assert metrics == shared_client.evaluate_version(unique_name, unique_name)
 
 

@@ -6,7 +6,7 @@ from typing import Any
 from dualgap.client.connection import Connection
 from dualgap.concurrency import get_loop_time
 from dualgap.data.metrics import report_metrics, validate_calibration_bins
-from dualgap.errors import MissingBlobError, RetryTimeoutError
+from dualgap.errors import CollectedError, MissingBlobError, RetryTimeoutError
 from dualgap.node.dataset_evaluation import evaluate_dataset
 from dualgap.protocol.api import GetDataset, GetVersion
 from dualgap.protocol.records import Dataset, Version
@@ -39,7 +39,7 @@ async def evaluate_version(
                 )
                 result = await connection.blobs.await_with_servers(evaluation)
             break
-        except MissingBlobError as error:
+        except (MissingBlobError, CollectedError) as error:
             # These reads raise the error of a version or dataset that no longer exists.
             previous = version.version, dataset.partitions
             version, dataset = await read_version_and_dataset(connection, model, selector, name)
