@@ -1,5 +1,7 @@
 """A forked child inherits no module lock from another thread's first call of a Client method."""
 
+import pytest
+
 from tests.client.test_forked_processes import run_program
 
 PROGRAM = """
@@ -26,6 +28,8 @@ with Client(url) as client:
 """
 
 
-def test_client_imports_modules_only_while_forks_wait(shared_cluster, unique_name, tmp_path):
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_client_imports_modules_only_while_forks_wait(shared_cluster, unique_name, tmp_path, host):
     (tmp_path / "rows.svm").write_text("1 1:2\n0 1:3\n")
-    assert run_program(PROGRAM, shared_cluster.urls[0], unique_name, tmp_path).split() == []
+    url = shared_cluster.urls[0].replace("127.0.0.1", host)
+    assert run_program(PROGRAM, url, unique_name, tmp_path).split() == []

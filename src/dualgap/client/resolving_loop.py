@@ -5,6 +5,7 @@ threads, and would die of SIGSEGV.
 """
 
 import asyncio
+import encodings.idna  # noqa: F401  # getaddrinfo would import it while another thread may fork.
 import ipaddress
 import socket
 from typing import Any
