@@ -9,6 +9,7 @@ from dualgap.client.blob_retries import RetryingBlobClient
 from dualgap.concurrency import get_loop_time
 from dualgap.errors import DiskFailureError, UnavailableError
 from dualgap.ingest import importer
+from dualgap.node.retries import retry_unavailable
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import MAX_REPLY_SIZE, FindBlobs, PutBlob
 from dualgap.storage.digests import compute_digest
@@ -118,3 +119,21 @@ async def test_fast_reads_do_not_extend_a_stalled_read(monkeypatch):
     with pytest.raises(UnavailableError, match="timeout=60 s expired"):
         await stalled_read
     assert get_loop_time() - start_time == pytest.approx(60, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("retry_timeout", "failure_delays"), [(15, [18, 5, 5]), (15, [18, 18, 5]), (60, [70, 10, 10])]
+)
+@use_virtual_time
+async def test_connect_timeouts_after_a_slow_transfer_get_the_retry_timeout(
+    retry_timeout, failure_delays
+):
+    delays = iter(failure_delays)
+
+    async def send_put():
+        if delay := next(delays, None):
+            await asyncio.sleep(delay)
+            raise UnavailableError("stored on 0 of 1 required servers")
+        return "digest"
+
+    assert await retry_unavailable(send_put, retry_timeout, 120) == "digest"

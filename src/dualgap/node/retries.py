@@ -18,7 +18,7 @@ Result = TypeVar("Result")
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 0.3
 TIMER_TOLERANCE_SECONDS = 0.5  # A timeout can expire slightly early.
-SLOW_ATTEMPT_SECONDS = 1.0
+SLOW_ATTEMPT_SECONDS = 6.0  # Longer than a connect timeout, during which nothing is transferred.
 MAX_SLOW_RETRY_COUNT = 2  # A rolling restart of three replicas can fail two attempts.
 
 
@@ -37,8 +37,9 @@ async def retry_unavailable(
 
     For transfer_timeout seconds, slow attempts do not count, because a transfer over a slow link
     can outlast timeout before a server restarts. That allows MAX_SLOW_RETRY_COUNT slow failures.
+    After more, timeout counts from the first of them.
     """
-    deadline = min_deadline = get_loop_time() + timeout
+    deadline = min_deadline = fallback_deadline = get_loop_time() + timeout
     max_deadline = max(deadline, get_loop_time() + transfer_timeout - TIMER_TOLERANCE_SECONDS)
     backoff_seconds, slow_attempt_count = MIN_BACKOFF_SECONDS, 0
     while True:
@@ -46,10 +47,15 @@ async def retry_unavailable(
         try:
             return await operation()
         except UnavailableError as error:
-            if (attempt_seconds := get_loop_time() - start_time) >= SLOW_ATTEMPT_SECONDS:
+            attempt_seconds = get_loop_time() - start_time
+            if attempt_seconds >= min(SLOW_ATTEMPT_SECONDS, timeout / 2):
                 slow_attempt_count += 1
                 deadline = min(deadline + attempt_seconds, max_deadline)
-            if slow_attempt_count > MAX_SLOW_RETRY_COUNT or isinstance(error, DiskFailureError):
+                if slow_attempt_count == 1:
+                    fallback_deadline = deadline
+            if slow_attempt_count > MAX_SLOW_RETRY_COUNT:
+                deadline = min(deadline, fallback_deadline)
+            if isinstance(error, DiskFailureError):
                 deadline = min_deadline
             if not is_retryable(error) or get_loop_time() >= deadline:
                 raise
