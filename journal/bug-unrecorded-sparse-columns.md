@@ -28,3 +28,7 @@ old files are parsed in the client. `ColumnChoice` has two more optional fields.
 **Limit.** Stated columns are trusted. With more than 8 numeric columns, a known file is compared with only the 64 choices
 that are most similar to them.
 `test_file_with_many_numeric_columns_does_not_count_twice` is expected to fail.
+
+**Why the limit remains.** The stored digest hashes the column names before the content, so an exact test needs one hash of the whole file for each
+choice: 10,000 for 100 columns. The stored row and nonzero counts cannot replace it, because different files of a fixed size and row length share them,
+and would be refused. Hashing all choices only after such a match is possible for local files, and was not attempted.
