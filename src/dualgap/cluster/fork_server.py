@@ -8,10 +8,12 @@ import atexit
 import os
 import selectors
 import socket
+import subprocess
 import threading
 
 from dualgap.cluster.child_processes import ChildProcess, start_module
 from dualgap.data.locations import AnyLocation, parse_location
+from dualgap.errors import DualgapError
 
 SOCKET_BUFFER_BYTES = 2**22
 
@@ -44,6 +46,7 @@ class ForkServer:
                 self._control.close()  # Its parsers continue until their own sockets close.
                 self._control = None
             if self._control is None:
+                _refuse_gevent_patches()
                 self._environment = dict(os.environ)
                 arguments = [] if sample_path is None else [str(parse_location(sample_path))]
                 control, remote = socket.socketpair()
@@ -67,6 +70,15 @@ class ForkServer:
     def _get_lock(self) -> "threading.RLock":
         """Each process has its own, because an inherited lock may never be released."""
         return self._locks.setdefault(os.getpid(), threading.RLock())
+
+
+def _refuse_gevent_patches() -> None:
+    """gevent's sockets never block, and only the main thread can use its Popen."""
+    if any(item.__module__.startswith("gevent") for item in (socket.socket, subprocess.Popen)):
+        raise DualgapError(
+            "gevent has patched socket or subprocess, so no parser process can start; use "
+            "patch_all(thread=False, socket=False, subprocess=False), or `dualgap import`"
+        )
 
 
 def _is_closed_by_peer(control: socket.socket) -> bool:

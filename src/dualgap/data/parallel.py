@@ -7,6 +7,8 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
+from dualgap.thread_pools import create_thread_pool
+
 Result = TypeVar("Result")
 # The stages of a pipeline share their threads. With more threads than cores, the holder of the GIL
 # is preempted, and all others wait for it. The keys have the process id, because a forked child
@@ -31,7 +33,7 @@ def run_in_order(tasks: Iterator[Callable[[], Result]], thread_count: int) -> It
         yield from (task() for task in tasks)
         return
     pending: deque[Future[Result]] = deque()
-    executor = _executors.setdefault((os.getpid(), thread_count), ThreadPoolExecutor(thread_count))
+    executor = _executors.setdefault((os.getpid(), thread_count), create_thread_pool(thread_count))
     try:
         while True:
             try:

@@ -2,11 +2,13 @@
 
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import wait
 from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+
+from dualgap.thread_pools import create_thread_pool
 
 _HUGE_PAGE_SIZE = 2**21
 Item = TypeVar("Item")
@@ -18,7 +20,7 @@ class Threads:
 
     def __init__(self, count: int = 1) -> None:
         self.count = count
-        self._executor = ThreadPoolExecutor(max(1, count - 1), "solver")
+        self._executor = create_thread_pool(max(1, count - 1), "solver")
 
     def map_items(self, function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
         """Return the results in the order of items."""
