@@ -44,10 +44,8 @@ class RetryingBlobClient(BlobClient):
         self._last_transfer_time = 0.0
         self._probe: asyncio.Task[_ProbeResult] | None = None
 
-    async def send_put(
-        self, request: PutBlob, timeout: float, server_set: ServerSet | None = None
-    ) -> Digest:
-        put = partial(super().send_put, request, timeout, server_set)
+    async def send_put(self, request: PutBlob, timeout: float) -> Digest:
+        put = partial(super().send_put, request, timeout)
         return await self._retry_transfer(put, timeout)
 
     async def get_ranges(self, ranges: Sequence[BlobRange], timeout: float) -> list[Buffer]:

@@ -73,10 +73,8 @@ class BlobClient:
         content, digest = EncodedRecord.create(record)
         return await self.send_put(PutBlob(digest, stamp, True, memoryview(content)), timeout)
 
-    async def send_put(
-        self, request: PutBlob, timeout: float, server_set: ServerSet | None = None
-    ) -> Digest:
-        await self.write_replicas(request, timeout, server_set or self.server_set)
+    async def send_put(self, request: PutBlob, timeout: float) -> Digest:
+        await self.write_replicas(request, timeout, self.server_set)
         return request.digest
 
     async def write_replicas(
