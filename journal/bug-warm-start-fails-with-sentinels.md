@@ -18,6 +18,16 @@ On a local cluster, 95 injected stalls gave no false gap or failed audit, 38 of 
 | No fallback | 3 of 10 failing cold jobs certify within 1,200 rounds |
 | Forget the gap's progress when the metric first adapts | 1 of those 10 |
 
+Restarts of a slow warm start were evaluated on the recorded gaps of 199 seeds, with up to 10,000 rounds warm and cold. At that default limit,
+166 certify, and 3 others would as cold jobs. Each trigger also loses jobs whose gap falls suddenly after thousands of rounds, so none was adopted.
+The table counts pairs of a seed and one of the 19 limits from 1,000 to 10,000.
+
+| Restart if the best gap exceeds | After half of the rounds: gained, lost | After 80%: gained, lost |
+|---|---|---|
+| 10 times the target | 118, 39 | 73, 9 |
+| 100 times | 80, 25 | 45, 5 |
+| 1,000 times | 52, 24 | 13, 5 |
+
 **Test.** `tests/simulation/test_cold_restart.py`.
 
 **Cost.** A warm start whose gap is unreachable takes about twice as many rounds to fail. After the restart, `latest` begins again at the constant

@@ -31,14 +31,20 @@ def test_warm_start_with_a_sentinel_certifies_if_the_cold_job_does():
 
 
 @pytest.mark.parametrize(
-    "column_count",
-    [150, pytest.param(400, marks=mark_known_issue("squared-loss-on-hundreds-of-large-columns"))],
+    ("column_count", "gap"),
+    [
+        (150, 1e-6),
+        (400, 1e-6),
+        pytest.param(
+            400, 1e-8, marks=mark_known_issue("squared-loss-on-hundreds-of-large-columns")
+        ),
+    ],
 )
-def test_lasso_certifies_with_only_large_columns(column_count):
+def test_lasso_certifies_with_only_large_columns(column_count, gap):
     generator, shape = np.random.default_rng(6), (3001, column_count)
     factors = generator.normal(5, size=shape) * (generator.random(shape) < 0.005)
     labels = factors @ generator.normal(size=column_count) / 5 + generator.normal(size=shape[0])
     rows = create_rows(1e12 * factors, labels)
-    job = create_job([rows], Objective("squared", 1e-3, 0.0, True), 3, target_gap=1e-6)
+    job = create_job([rows], Objective("squared", 1e-3, 0.0, True), 3, target_gap=gap)
     if count_verified_rounds(job, rows, False, 100) > 100:
         raise KnownIssueError("the job did not certify within 100 rounds")

@@ -51,6 +51,8 @@ _MAX_SPARSE_VALUE, _MAX_DENSE_PRODUCT_COUNT = 1024.0, 2**30
 _MAX_SHORT_ROW_VALUE = 2.0**17
 # Squared loss with a larger dense value has tolerances, which cost this share of the target gap.
 _MIN_TOLERANCE_VALUE, _TOLERANCE_SHARE = 2.0**20, 0.01
+# The columns divide that share. More such columns than an IntegerRepair covers get a larger one.
+_MAX_NARROW_COLUMN_COUNT, _WIDE_TOLERANCE_SHARE = 64, 0.25
 
 
 class Scales(msgspec.Struct, frozen=True):
@@ -106,6 +108,7 @@ class Problem(msgspec.Struct, frozen=True):
     has_residual_labels: bool = False
     constant_loss_with_offsets: float | None = None
     solution_norms: tuple[float, float] | None = None
+    tolerance_share: float = _TOLERANCE_SHARE
 
     @property
     def dense_count(self) -> int:
@@ -137,7 +140,7 @@ class Problem(msgspec.Struct, frozen=True):
     @property
     def tolerance_cost(self) -> float:
         """What the tolerances of the dense block cost the dual bound, in mean-loss units."""
-        return 0.0 if self.solution_norms is None else _TOLERANCE_SHARE * self.target_gap
+        return 0.0 if self.solution_norms is None else self.tolerance_share * self.target_gap
 
     @property
     def l1(self) -> float:
@@ -238,10 +241,13 @@ def create_problem(
     )
     if previous is not None and keeps_sums:
         scales = previous.scales
-    solution_norms = None
+    solution_norms, tolerance_share = None, _TOLERANCE_SHARE
     if class_labels is None and max(max_values[1:], default=0) > _MIN_TOLERANCE_VALUE:
         max_residual = max_dual / _MAX_RESIDUAL_RATIO
         solution_norms = _bound_solution(objective, summary, max_residual, dense_features)
+        large_column_count = sum(value > _MIN_TOLERANCE_VALUE for value in max_values[1:])
+        if large_column_count > _MAX_NARROW_COLUMN_COUNT:
+            tolerance_share = _WIDE_TOLERANCE_SHARE
     return Problem(
         objective=objective,
         method=method,
@@ -265,6 +271,7 @@ def create_problem(
         has_residual_labels=class_labels is None,
         constant_loss_with_offsets=constant_loss_with_offsets,
         solution_norms=solution_norms,
+        tolerance_share=tolerance_share,
     )
 
 
