@@ -1,6 +1,7 @@
 """A server whose disk operations are slow or do not return."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -14,6 +15,7 @@ from dualgap.storage.blob_messages import CheckDisk
 from dualgap.storage.maintenance import maintain_blobs
 from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.node.test_restored_history import Operator
+from tests.simulation.metadata import MetadataClient
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
 from tests.storage.test_maintenance import DIGESTS, put_contents
 
@@ -158,3 +160,31 @@ async def test_drain_does_not_wait_for_a_source_with_a_stalled_disk(monkeypatch)
     assert report.missing_count == 0
     if report.under_replicated_count:
         raise KnownIssueError("a pass copies from s0, although two other servers have each blob")
+
+
+@mark_known_issue("slow-store-disk-fails-changes")
+def test_change_on_a_slow_store_disk_ends_within_the_default_retry_timeout(monkeypatch):
+    operator, write_lock = Operator(1, 1), asyncio.Lock()
+
+    def delay_call(function, lock):
+        async def call_after_sync(*arguments):
+            async with lock:
+                await asyncio.sleep(3.0)
+                return await function(*arguments)
+
+        return call_after_sync
+
+    async def commit_drain():
+        await operator.start_machines(operator.machines)
+        await asyncio.sleep(60.0)  # The last horizon is committed.
+        for name in "put_value", "swap_value":  # SQLite has one writer at a time.
+            write = delay_call(getattr(MetadataClient, name), write_lock)
+            monkeypatch.setattr(MetadataClient, name, write)
+        mark_write = delay_call(run_disk_operation, contextlib.nullcontext())
+        monkeypatch.setattr(witness, "run_disk_operation", mark_write)
+        await asyncio.sleep(1.0)
+        change = operator._network.call("coordinator-0", api.DrainNode("worker-0"), 60.0)
+        if await measure_duration(change) > 15.0:
+            raise KnownIssueError("the commit takes over 15 s")
+
+    operator.run_steps(commit_drain)

@@ -4,10 +4,11 @@ import contextlib
 from collections.abc import Container, Sequence
 
 from dualgap.concurrency import gather_results
-from dualgap.errors import ExpiredStampError, UnavailableError
-from dualgap.storage.blob_messages import FindBlobs, ProtectedStamps, ReplicateBlobs
-from dualgap.storage.digests import Digest
+from dualgap.errors import DiskFailureError, DiskFullError, ExpiredStampError, UnavailableError
+from dualgap.storage.blob_messages import FindBlobs, ProtectedStamps, PutBlob, ReplicateBlobs
+from dualgap.storage.digests import Buffer, Digest
 from dualgap.storage.placement import ServerInfo, ServerSet, rank_servers, select_servers
+from dualgap.storage.range_stream import create_whole_range, stream_ranges
 from dualgap.tasks import CompletionQueue, TaskSet
 from dualgap.transport.calls import Network
 
@@ -137,7 +138,27 @@ class DurabilityCheck:
     ) -> None:
         for start in range(0, len(digests), COPY_BATCH_SIZE):
             request = ReplicateBlobs(digests[start : start + COPY_BATCH_SIZE], source, stamp)
-            await self._network.call(target, request, COPY_TIMEOUT)
+            try:
+                await self._network.call(target, request, COPY_TIMEOUT)
+            except UnavailableError as error:
+                if target == source or isinstance(error, DiskFailureError | DiskFullError):
+                    raise
+                return await self._relay_blobs(target, source, digests[start:], stamp)
+
+    async def _relay_blobs(
+        self, target: str, source: str, digests: list[Digest], stamp: int
+    ) -> None:
+        """Both servers have answered this node, but may not reach each other."""
+        call_server = self._network.call
+        for digest in digests:
+            contents: dict[Digest, Buffer] = {}
+            ranges = [create_whole_range(digest)]
+            await stream_ranges(
+                lambda read: call_server(source, read, QUERY_TIMEOUT), ranges, contents
+            )
+            if digest in contents:
+                request = PutBlob(digest, stamp, False, memoryview(contents[digest]))
+                await call_server(target, request, QUERY_TIMEOUT)
 
     def _create_error(self, digest: Digest, is_found: bool) -> UnavailableError:
         majority_count = self._server_set.majority_count

@@ -1,0 +1,14 @@
+# Two cut links stopped all rounds
+
+**Found by** an independent model tester of clusters, on real processes.
+
+**Symptom.** Of three servers, the leader could not reach one, and the other two could not reach each other. No round committed for 150 s.
+
+**Cause.** The leader counts only the replicas that it can query, and asked one of the two servers to copy from the other in every attempt.
+
+**Fix.** If that copy fails, and not on a disk, the leader reads the blobs from the source and writes them to the target.
+
+**Test.** `test_leader_relays_the_copies_between_disconnected_servers`.
+
+**Cost.** If the link drops packets, each such commit first waits 10 s for the direct copy: 8 rounds committed in 90 s, against about 20 per second
+without the cuts. Draining the leader ends that. A commit whose source or target stops during the copy fails up to 5 s later.
