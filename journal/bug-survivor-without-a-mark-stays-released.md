@@ -1,6 +1,6 @@
 # A drained server that stored a root but missed its mark could start with any disk
 
-**Found by** a review of 05b297e, and shown in the simulator. It was not tried on real processes.
+**Found by** a review of 05b297e, and on real processes by an independent model tester of operations.
 
 **Symptom.** With SQLite, only two drained servers remained. One stored an acknowledged root, and only the other stored its mark.
 The first was then accepted with an empty disk.
