@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from dualgap import load_model
-from dualgap.client.imports import TEMPORARY_DATASET_PREFIX
+from dualgap.protocol.api import TEMPORARY_DATASET_PREFIX
 from dualgap.protocol.views import estimate_seconds_left
 from tests.client.problems import write_partitions
 from tests.helpers import DUALGAP_COMMAND

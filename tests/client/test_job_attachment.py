@@ -4,7 +4,7 @@ import pytest
 
 from dualgap.cli.main import main
 from dualgap.client.jobs import create_job_options
-from dualgap.errors import ConflictError
+from dualgap.errors import ConflictError, NotFoundError
 from dualgap.protocol.default_gap import NOMINAL_GAP
 from tests.client.problems import create_problem
 from tests.coordinator.helpers import ENDLESS_OPTIONS
@@ -51,3 +51,17 @@ def test_training_does_not_attach_after_its_file_was_read_differently(
     run_command(f"import {path} --dataset {unique_name}")
     with pytest.raises(ConflictError, match="has the active job"):
         submit_job("third")
+
+
+@pytest.mark.parametrize("deleted_suffix", ["", "-holdout"])
+def test_training_does_not_attach_after_its_dataset_was_deleted(
+    shared_client, submit_job, unique_name, deleted_suffix
+):
+    matrix, labels = create_problem()
+    shared_client.import_matrix(unique_name, matrix, labels)
+    shared_client.import_matrix(f"{unique_name}-holdout", matrix[::-1], labels[::-1])
+    options = {"loss": "squared", "l2": [0.1, 1.0], "validation_dataset": f"{unique_name}-holdout"}
+    assert submit_job("first", **options).options == submit_job("second", **options).options
+    shared_client.delete_dataset(unique_name + deleted_suffix)
+    with pytest.raises(NotFoundError, match="does not exist"):
+        submit_job("third", **options)

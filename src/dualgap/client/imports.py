@@ -46,6 +46,7 @@ from dualgap.errors import (
 from dualgap.ingest.stored_rows import RowComparator
 from dualgap.protocol.api import (
     IMPORT_LEASE_SECONDS,
+    TEMPORARY_DATASET_PREFIX,
     AddPartitions,
     Change,
     CloseImport,
@@ -76,7 +77,6 @@ MAX_TEMPORARY_IMPORT_COUNT = 8
 HINT_TIMEOUT = 1.0
 # A new import waits for those into its dataset that have had a conflict, at most until the timeout.
 ADMISSION_POLL_SECONDS, ADMISSION_TIMEOUT = 0.25, 120.0
-TEMPORARY_DATASET_PREFIX = "train-input"
 # Its second argument caches what it has written under the lease, for its call after a conflict.
 ChangePlanner = Callable[[ImportLease, dict[Any, Any]], Coroutine[Any, Any, Change[Reply] | None]]
 

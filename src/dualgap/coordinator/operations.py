@@ -360,10 +360,10 @@ class Operations:
             )
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:
-        """Omit datasets that do not exist, such as the temporary one of an earlier submission."""
+        """Omit a temporary dataset that an earlier submission has deleted. Others must exist."""
         root, digests = self._writer.root, {}
-        for name in (*options.datasets, options.validation_dataset):
-            if name in root.datasets:
+        for name in filter(None, (*options.datasets, options.validation_dataset)):
+            if name in root.datasets or not name.startswith(f"{api.TEMPORARY_DATASET_PREFIX}."):
                 dataset = await self._reader.read_dataset(root, name)
                 digests[name] = dataset.compute_partition_digest()
         return digests

@@ -25,6 +25,7 @@ Role = Literal["coordinator", "server", "worker"]
 ObjectName = tuple[Literal["dataset", "deletion", "model", "head", "job", "node"], str]
 IMPORT_LEASE_SECONDS = 60.0
 MAX_WAIT_SECONDS = 5.0
+TEMPORARY_DATASET_PREFIX = "train-input"
 
 
 class Change(Request[Reply], frozen=True, kw_only=True):
