@@ -157,3 +157,25 @@ def test_first_root_of_a_term_has_a_copy_in_a_store_with_space_for_two(monkeypat
         assert await operator.is_worker_drained()
 
     operator.run_steps(replace_disk)
+
+
+def test_error_for_a_corrupt_root_names_its_remedy():
+    operator = Operator(1, 1)
+    (server,) = operator.servers
+
+    async def recover_root():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True)
+        await operator.stop_machines(operator.machines)
+        for name, size in server.disks[0].list_files().items():
+            if name.endswith(".pack"):
+                server.disks[0].corrupt_byte(name, size - 1)
+        await operator.start_machines(operator.machines)
+        with pytest.raises(UnavailableError, match=r"stop a server, run .*declare-lost"):
+            await operator.send_request(api.ListDatasets(), 20.0)
+        await operator.stop_machines([server])
+        await operator.send_request(api.DeclareServerLost(server.node_id))
+        await operator.start_machines([server])
+        assert await operator.is_worker_drained()
+
+    operator.run_steps(recover_root)

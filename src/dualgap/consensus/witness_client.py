@@ -249,6 +249,17 @@ class WitnessClient:
             raise ConflictError(f"node {node_id!r} is not lost: a server answers at {address}")
         if stored.witnesses:
             chain.require_no_later_mark(chain.follow_witnesses(stored))
+        silent_ids = [key for key in witnesses if self.resolve_address(witnesses[key]) not in marks]
+        if not any(  # A witness that starts later would not know of the declaration.
+            sum(item.node_id not in silent_ids for item in record.witnesses)
+            >= count_majority(record.witnesses)
+            for record in (*marks.values(), stored)
+        ):
+            other_ids = ", ".join(key for key in silent_ids if key != node_id)
+            raise UnavailableError(
+                f"no majority of witnesses answers: start {other_ids}, with an empty directory "
+                "if its disk is lost too, and repeat the declaration"
+            )
         await gather_results(
             self._blobs.network.call(address, SkipHolder(node_id), RAISE_TIMEOUT)
             for address in marks

@@ -68,6 +68,11 @@ class StateReader:
                 raise LostRecordError(message)
         if record_type is Root:
             message += ": if a backup was restored, repeat that with all servers and metadata nodes"
+            if self._metadata.replica_count == 1:
+                message += (
+                    ". If a disk is damaged, stop a server, run `dualgap node declare-lost` for it "
+                    "to continue from the store's copy of the root, and start it with its disk"
+                )
         raise UnavailableError(message)
 
     async def _read_cached_record(self, digest: Digest, record_type: type[Record]) -> Record:
