@@ -11,4 +11,5 @@ or a suspension, in round 4, the versions came from rounds 1, 8 and 13 instead o
 
 **Test.** `test_every_fifth_model_is_evaluated_and_published` in `tests/simulation/test_partial_evaluations.py`.
 
-**Cost.** One more field with a default in a job's record.
+**Cost.** One more field with a default in a job's record. That changed the simulator's traces, and none of 40 seeds still had an overtaken
+submission. `test_overtaken_submission_of_an_old_client_is_caught` now forces that order, with and without its mutation.

@@ -3,9 +3,11 @@
 import pytest
 
 from dualgap.consensus import known_record
+from dualgap.errors import StaleRequestError
 from dualgap.protocol import api, transitions
+from dualgap.protocol.records import JobOptions
 from tests.simulation.cluster import Cluster
-from tests.simulation.runner import Simulation
+from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import EXTENSIONS, Scenario, generate_scenario
 from tests.simulation.violations import Violation
 
@@ -44,9 +46,27 @@ def test_wrong_conflict_rule_for_old_clients_is_caught(monkeypatch, request_type
     require_violation("old_clients", "linearizability")
 
 
+def send_overtaken_submission():
+    """An old client's submission arrives after a later job of its model has ended."""
+    simulation = Simulation(Scenario(0, activities=(), old_client_share=1.0))
+    client = simulation.client
+
+    async def send_requests():
+        await wait_until(lambda: simulation.history.states[-1].datasets)
+        request = client.open_request(api.SubmitJob(JobOptions("delayed", "model", ("window",))))
+        await client.send_change(api.SubmitJob(JobOptions("later", "model", ("window",))))
+        await client.send_change(api.CancelJob("later"))
+        assert isinstance(await client.send_request(request), StaleRequestError)
+
+    simulation.run_scenario(send_requests)
+
+
 def test_overtaken_submission_of_an_old_client_is_caught(monkeypatch):
+    send_overtaken_submission()
     monkeypatch.setattr(transitions, "require_unchanged_head", lambda root, request: None)
-    require_violation("old_clients", "linearizability")
+    with pytest.raises(Violation) as failure:
+        send_overtaken_submission()
+    assert failure.value.check == "linearizability"
 
 
 def test_unhandled_write_error_of_a_known_record_is_caught(monkeypatch):
