@@ -3,21 +3,23 @@
 **Found by** an independent model tester of clients and connectors. f43e12c has the race in its only walk.
 
 **Symptom.** A log was moved to a directory that the second walk had already read. `--on-workers --replace` deleted its rows until the next import.
-On real processes, 4 of 30 replacements did so while a file was moved between two directories every 4 ms.
 
-**Cause.** A walk is no snapshot. The [repetition](bug-rotation-during-a-worker-listing.md) ended without a new name, even if the last walk had missed a file.
+**Cause.** The [repetition](bug-rotation-during-a-worker-listing.md) ended without a new name, even if the last walk reported a new removal.
 
-**Failed attempt.** Reporting only the removals on which two walks agree failed if both missed the file, or if it had also been renamed before the first.
+**Fix.** Any difference from the previous walk repeats the listing, also a file that only the later one has missed. A worker reports only removals
+on which its last two walks agree.
 
-**Fix.** Before each walk the worker scans the directories until two consecutive scans find the same change times, which gives the inodes of one
-instant (`data/snapshots.py`). A walk proves a removal only if it has all of them. Files that arrive later do not matter, so a busy directory still slides.
-None of 90 replacements lost the moving file, and all 9 deleted an expired file while 100 files arrived per second.
-The snapshot is as exact as the change times, which NFS caches, so the two walks must still agree.
+**Failed attempt.** 50c8680 required a walk to cover a snapshot: the inodes between two scans that found equal change times of all directories.
+An independent model tester of imports showed three regressions, so it was undone:
 
-**Open.** An object store has no change time for a prefix, and no atomic listing. Its last walk must now have every object of the previous one, but an
-object that is moved during both still appears removed. `test_moved_object_is_no_removal` is expected to fail for that case.
+- Without a snapshot the worker reported no removal, so the import committed new origins without [marking lost files](bug-withheld-removal-discards-loss-evidence.md).
+  The next import deleted the only copy of their rows.
+- A hidden file that changed every 5 ms beside 4,000 logs prevented every snapshot, so the window never slid.
+- A local import of named files failed if a stored one expired while the others were hashed.
 
-**Tests.** `tests/client/test_rotation_during_listing.py`.
+**Open.** A file that is moved during each of two consecutive walks, so that both miss it, still appears removed, until the next import adds
+it again. So does one that was renamed before the listing and is moved again during the fifth walk. A walk is no snapshot, so more walks would only raise the number of moves. `test_moves_during_consecutive_walks_are_no_removal` is expected to fail.
 
-**Cost.** Two more `stat` calls per file and walk, and up to eight walks. If none covers a snapshot, or the directories change during each
-of their 32 scans, the expired partitions stay until the next import.
+**Tests.** `tests/client/test_rotation_during_listing.py`, which also has the last two regressions, and `tests/client/test_withheld_removals.py`.
+
+**Cost.** More walks, still at most five. A file that is removed during the fifth keeps its partition until the next import.

@@ -11,10 +11,9 @@ from msgspec.structs import replace
 
 from dualgap.client.import_changes import Source
 from dualgap.cluster.fork_server import fork_server
-from dualgap.concurrency import gather_results, run_blocking, start_shared_task
+from dualgap.concurrency import gather_results, start_shared_task
 from dualgap.data.locations import AnyLocation, format_location, parse_location
 from dualgap.data.parallel import count_cores
-from dualgap.data.snapshots import covers_snapshot, read_snapshot
 from dualgap.data.specification import ReadOptions
 from dualgap.ingest.importer import Segment, write_partition
 from dualgap.ingest.parser_pool import (
@@ -34,7 +33,6 @@ from dualgap.storage.blob_client import BlobClient
 OPEN_FILES_PER_PARSER = 3
 DESCRIBE_REQUESTS_PER_PARSER = 4
 MAX_PREFETCHED_FILE_BYTES = 2**29
-MAX_LISTING_COUNT = 3
 
 
 class LocalFiles:
@@ -53,14 +51,7 @@ class LocalFiles:
         self._prefetches: dict[tuple[object, ...], asyncio.Task[list[Segment]]] = {}
 
     async def describe_files(self, paths: Sequence[AnyLocation]) -> None:
-        """A rotation between the walk and the reads would omit a file, so it repeats both."""
-        for _ in range(MAX_LISTING_COUNT):
-            snapshot = await run_blocking(read_snapshot, list(map(parse_location, paths)))
-            described = await self._describe_new_files(paths)
-            listed = [parse_location(file.name) for file, _ in described]
-            if not snapshot or await run_blocking(covers_snapshot, listed, snapshot):
-                break
-        for file, description in described:
+        for file, description in await self._describe_new_files(paths):
             self._files.append(file)
             self.descriptions.append(description)
         self.descriptions, self._options = unify_descriptions(self.descriptions, self._options)

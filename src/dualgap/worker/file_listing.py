@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from dualgap.data.listing import find_files, select_distinct_files, translate_errors
 from dualgap.data.locations import Location, RemotePath, parse_location
-from dualgap.data.snapshots import covers_snapshot, read_snapshot
 from dualgap.errors import InvalidInputError, PermissionDeniedError
 from dualgap.ingest.source_files import inspect_file
 from dualgap.protocol.file_origins import FileOrigin, VolumeState
@@ -29,7 +28,6 @@ from dualgap.worker.volume_markers import (
 
 INODE_ID_LENGTH = 12
 MAX_RELISTING_COUNT = 4  # New files may arrive during every listing.
-MAX_WALK_COUNT = 8
 
 
 def locate_path(root: Any, name: str) -> Location:
@@ -51,36 +49,22 @@ def locate_path(root: Any, name: str) -> Location:
 
 
 def create_listing(directory: Location, request: ListWorkerFiles, incarnation: str) -> FileListing:
-    """A file that is renamed after its directory was read is omitted, and appears to be removed.
+    """A file that is renamed after its directory was read appears to be removed.
 
-    A walk is therefore repeated until it covers a snapshot, and otherwise proves no removal. An
-    object store has none, so the previous walk takes its place, and a walk with a removal is also
-    repeated until it finds no new name or removal. The import fails if a listed file changes after
-    its inspection, so each is inspected once.
+    A listing with a removal is therefore repeated until two consecutive walks agree. The import
+    fails if a listed file changes after its inspection, so each is inspected once.
     """
-    root: Any = directory.resolve()
-    inspector, listing = _FileInspector(root), FileListing()
-    for walk_index in range(MAX_WALK_COUNT):
-        paths = [locate_path(root, name).resolve() for name in request.paths]
-        snapshot = read_snapshot(paths, functools.partial(_require_inside, root))
+    root = directory.resolve()
+    inspector = _FileInspector(root)
+    previous = listing = _list_files(root, inspector, request, incarnation)
+    for _ in range(MAX_RELISTING_COUNT):
+        if not listing.removed_files:
+            break
         previous, listing = listing, _list_files(root, inspector, request, incarnation)
-        if isinstance(root, Path):
-            is_complete = covers_snapshot((root / file.name for file in listing.files), snapshot)
-        else:
-            is_complete = set(listing.files).issuperset(previous.files)
-        is_repeated = {*listing.files, *listing.removed_files}.issubset(
-            (*previous.files, *previous.removed_files)
-        )
-        is_final = is_repeated or not listing.removed_files or walk_index >= MAX_RELISTING_COUNT
-        if is_complete and is_final:
-            confirmed_removals = set(listing.removed_files).intersection(previous.removed_files)
-            return replace(listing, removed_files=tuple(sorted(confirmed_removals)))
-    return replace(listing, removed_files=())
-
-
-def _require_inside(root: Any, path: Location) -> None:
-    if isinstance(path, Path) and path.is_symlink():
-        locate_path(root, str(path.relative_to(root)))
+        if {*listing.files, *listing.removed_files} == {*previous.files, *previous.removed_files}:
+            break
+    confirmed_removals = set(listing.removed_files).intersection(previous.removed_files)
+    return replace(listing, removed_files=tuple(sorted(confirmed_removals)))
 
 
 def _list_files(
@@ -88,7 +72,11 @@ def _list_files(
 ) -> FileListing:
     found: list[Location] = []
     missing_paths, requested_directories = [], set[Location]()
-    require_inside = functools.partial(_require_inside, root)
+
+    def require_inside(path: Any) -> None:
+        if isinstance(path, Path) and path.is_symlink():
+            locate_path(root, str(path.relative_to(root)))
+
     for name in request.paths:
         path: Any = locate_path(root, name).resolve()
         with translate_errors(path):
