@@ -176,16 +176,17 @@ def test_replacement_on_workers_keeps_a_local_import_of_a_file_newer_than_its_li
     assert sorted(list_row_counts(shared_client.get_dataset(unique_name).partitions)) == [1, 2]
 
 
+@pytest.mark.parametrize(("name", "row_count"), [("log", 600), ("log.1.gz", 600), ("log", 750)])
 def test_delayed_addition_of_an_old_client_does_not_add_a_superseded_version(
-    shared_client, unique_name, tmp_path
+    shared_client, unique_name, tmp_path, name, row_count
 ):
-    path = write_lines(tmp_path / "log", 600)
-    shared_client.import_files(f"{unique_name}-copy", path)  # It retains the blobs.
+    delayed_path = write_lines(tmp_path / name, row_count)
+    shared_client.import_files(f"{unique_name}-copy", delayed_path)  # It retains the blobs.
     stamp = shared_client._send_read(OpenImport(unique_name)).stamp
     with fail_request(AddPartitions, is_applied=False) as sent, pytest.raises(DiskFullError):
-        shared_client.import_files(unique_name, path)
-    shared_client.import_files(unique_name, path)
-    shared_client.import_files(unique_name, write_lines(path, 900))
+        shared_client.import_files(unique_name, delayed_path)
+    for count in (600, 900):
+        shared_client.import_files(unique_name, write_lines(tmp_path / "log", count))
     with pytest.raises(StaleRequestError):
         shared_client._send_write(structs.replace(sent[0], retries_conflicts=False, stamp=stamp))
     shared_client._send_read(CloseImport(unique_name))

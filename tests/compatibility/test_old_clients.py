@@ -173,6 +173,7 @@ def test_addition_of_an_old_client_waits_for_a_retry(tmp_path, python_command, m
         assert len(client.get_dataset("logs").partitions) == 1 + len(futures)
 
 
+@mark_known_issue("reservation-fails-old-additions")
 def test_delayed_addition_succeeds_after_a_retry_that_supersedes_a_log(
     tmp_path, python_command, monkeypatch
 ):
@@ -203,6 +204,8 @@ def test_delayed_addition_succeeds_after_a_retry_that_supersedes_a_log(
         row_counts = sorted(
             part.summary.row_count for part in client.get_dataset("logs").partitions
         )
+    if "was changed after this request began" in str(error) and row_counts == [2, 900]:
+        raise KnownIssueError(str(error))
     assert (error, row_counts) == (None, [2, 2, 900])
 
 

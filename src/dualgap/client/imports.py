@@ -158,7 +158,6 @@ async def import_sources(
             plan.origins,
             tuple(part for part in kept if part not in unchanged),
             volumes.create_history(plan.dataset, result.deleted) if volumes else None,
-            not replaces_others,
         )
 
     async def plan_import(lease: ImportLease, cache: dict[object, Any]) -> AddPartitions | None:

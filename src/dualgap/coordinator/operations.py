@@ -149,10 +149,6 @@ class Operations:
             kept = tuple(partition for partition in kept if partition.identity in identities)
             if len(kept) < len(identities):
                 raise NotFoundError(f"partitions of {owner} were deleted during the import")
-        superseded = {identity for part in kept for identity in part.predecessors}
-        if any(part.identity in superseded for part in request.partitions):
-            # An old client's delayed addition must not bring back a version that was superseded.
-            transitions.require_recent_request(root, replace(request, retries_conflicts=True))
         partitions = remove_duplicates(kept + request.partitions)
         refuse_unproven_deletions(dataset, request, lost_identities)
         origins = dataset.origins if request.origins is None else request.origins

@@ -20,7 +20,7 @@ from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Reply, Request
 
 Role = Literal["coordinator", "server", "worker"]
-# A request that may delete rows of a dataset also changes its "deletion" name.
+# A request that may delete partitions of a dataset also changes its "deletion" name.
 # A change of a model also changes its "head" name, unless it is refused or attaches to a job.
 ObjectName = tuple[Literal["dataset", "deletion", "model", "head", "job", "node"], str]
 IMPORT_LEASE_SECONDS = 60.0
@@ -182,7 +182,7 @@ class AddPartitions(Change[None], frozen=True):
     With kept_identities, the dataset's other partitions are deleted in the same commit. If one of
     those to keep is no longer there, the request fails with NotFoundError. origins and
     listing_history replace those of the dataset, and restored_partitions replace the partitions
-    with their identities. keeps_all_rows means that each deleted partition is superseded.
+    with their identities.
     """
 
     dataset: str
@@ -193,10 +193,9 @@ class AddPartitions(Change[None], frozen=True):
     origins: PartitionOrigins | None = None
     restored_partitions: tuple[Partition, ...] = ()
     listing_history: ListingHistory | None = None
-    keeps_all_rows: bool = False
 
     def list_changed_names(self) -> list[ObjectName]:
-        if self.kept_identities is None or self.keeps_all_rows:
+        if self.kept_identities is None:
             return [("dataset", self.dataset)]
         return [("dataset", self.dataset), ("deletion", self.dataset)]
 
