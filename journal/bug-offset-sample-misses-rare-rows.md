@@ -7,10 +7,10 @@
 **Cause.** [The limit on the blocks](bug-offset-sample-reads-every-small-block.md) applied far below the documented 2^25 rows plus nonzeros,
 because an import cuts even small files into thousands of blocks.
 
-**Fix.** That limit is deleted. One read and one decoding cover up to about 1,024 blocks, and bins are computed for each partition of such a batch.
-A partition's bins are no longer merged again. The job now gets 1.9e-8.
+**Fix.** That limit is deleted. One read and one decoding cover up to about 1,024 blocks.
+The job now gets 1.9e-8.
 
 **Test.** `test_all_small_blocks_are_read_in_batches` in `tests/client/test_default_gap_without_offset_bins.py`.
 
-**Cost.** On 4,000 partitions of 1,000 rows, a submission takes 4.3 to 4.7 s instead of 2.9 to 4.1 s, without an election.
-With four threads, which waited for the GIL, and with the second merge, it took 8 s.
+**Cost.** On 4,000 partitions of 1,000 rows, a submission took 4.3 to 4.7 s instead of 2.9 to 4.1 s, without an election,
+before [partitions shared their bins](bug-offset-bins-are-copied-to-each-partition.md).

@@ -1,11 +1,13 @@
 """The default gap on partitions of release 0.2.0, whose summaries have no offset_bins."""
 
+import zlib
 from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec import structs
+from scipy import sparse
 
 from dualgap import create_job_options
 from dualgap.coordinator import offset_sampling
@@ -81,9 +83,8 @@ def test_sample_follows_the_weights_of_a_half_life(monkeypatch, unique_name, sha
     )
     plan = structs.replace(plan, partitions=partitions)
     term = SimpleNamespace(blobs=blobs, read_block_table=BlockTableCache(blobs).read_table)
-    summaries = client._run_coroutine(offset_sampling.estimate_missing_offset_bins(term, plan))
-    (newest,) = (item for item in plan.partitions if item.name == "day14")
-    assert {round(item.offset) for item in summaries[newest.identity].offset_bins} == {-7, 5}
+    bins = client._run_coroutine(offset_sampling.estimate_missing_offset_bins(term, plan))
+    assert {round(item.offset) for item in bins} == {-7, 5}
 
 
 @pytest.mark.parametrize("batch_size", [2**15, 2**20])
@@ -107,10 +108,53 @@ def test_all_small_blocks_are_read_in_batches(monkeypatch, unique_name, shared_c
     decode_blocks = mock.Mock(wraps=offset_sampling.decode_blocks)
     monkeypatch.setattr(offset_sampling, "decode_blocks", decode_blocks)
     monkeypatch.setattr(offset_sampling, "_BATCH_SIZE", batch_size)
-    summaries = client._run_coroutine(offset_sampling.estimate_missing_offset_bins(term, plan))
+    bins = client._run_coroutine(offset_sampling.estimate_missing_offset_bins(term, plan))
     block_counts = [len(call.args[0]) for call in decode_blocks.call_args_list]
     assert sum(block_counts) > 512
     assert len(block_counts) == sum(block_counts) * 2**10 // batch_size + 1
-    for index, partition in enumerate(plan.partitions):
-        offsets = {round(item.offset) for item in summaries[partition.identity].offset_bins}
-        assert offsets == {-4 - index, -3, 3}
+    assert min(item.offset for item in bins) == -3 - partition_count
+
+
+@pytest.mark.parametrize("loss", ["logistic", "hinge"])
+@pytest.mark.parametrize("half_life", [None, 2.0])
+def test_partitions_with_one_sampling_rate_share_their_bins(
+    monkeypatch, tmp_path, shared_client, unique_name, loss, half_life
+):
+    """Two datasets have equal labels and offsets, but only one old partition has bins."""
+    client, (labels, offsets), constant_losses = shared_client, generate_labels_and_offsets(), []
+    for name in f"{unique_name}-new", f"{unique_name}-old":
+        for index in range(7):
+            if index and name.endswith("old"):
+                monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+            path, matrix = tmp_path / f"day{index}.npz", sparse.eye_array(2000, 2, format="csr")
+            matrix.data[:] = zlib.crc32(name.encode()) / 2**32  # Imports reuse equal partitions.
+            np.savez(
+                path,
+                **{key: getattr(matrix, key) for key in ("data", "indices", "indptr", "shape")},
+                labels=labels[index::10],
+                offsets=offsets[index::10] * (1 + index / 4),
+            )
+            client.import_files(name, path, negative_sampling_rate=(1.0, 0.25)[index % 2])
+        options = create_job_options(name, name, name, loss=loss, half_life=half_life, max_rounds=1)
+        client.submit_job(options)
+        head = client.wait_for_job(name).head
+        _, plan = client._run_coroutine(read_manifest(client._connection.blobs, head))
+        constant_losses.append(plan.problem.constant_loss_with_offsets)
+    assert constant_losses[1] == pytest.approx(constant_losses[0], rel=0.01)
+    assert sum(bool(item.summary.offset_bins) for item in plan.partitions) == 1
+
+
+def test_weights_of_a_sample_are_unbiased(monkeypatch):
+    """A tenth of the blocks has a 20 times larger weight scale, and is sampled far more often."""
+    monkeypatch.setattr(offset_sampling, "MAX_SAMPLE_SIZE", 4000)
+    block_ids = np.arange(20_000)
+    ones, scales = np.ones_like(block_ids), np.where(block_ids < 2000, 20.0, 1.0)
+    table = SimpleNamespace(
+        row_counts=ones, nonzero_counts=0, weight_scales=scales, partition_indices=0 * ones
+    )
+    summary = SimpleNamespace(weight_sum=1.0, row_count=1)
+    plan = SimpleNamespace(partitions=[SimpleNamespace(summary=summary)])
+    sampled_ids, factors = offset_sampling._sample_blocks(plan, table, block_ids)
+    assert len(sampled_ids) == 4000
+    weight_sums = np.bincount(sampled_ids >= 2000, factors[sampled_ids])
+    assert weight_sums == pytest.approx([40_000, 18_000], rel=0.05)

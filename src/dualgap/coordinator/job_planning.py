@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from dualgap.concurrency import run_blocking
 from dualgap.coordinator.offset_sampling import estimate_missing_offset_bins
 from dualgap.coordinator.term import Term
-from dualgap.data.summary import RowSummary
 from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.node.committed_state import (
     RECORD_TIMEOUT,
@@ -54,9 +53,8 @@ async def write_initial_manifest(
             index = await blobs.get_record(source.weights, WeightIndex, RECORD_TIMEOUT)
         start = WarmStart(source.weights, index, previous_plan)
     plan = await run_blocking(create_plan, options, datasets, len(servers), start)
-    if summaries := await estimate_missing_offset_bins(term, plan):
-        datasets = {name: _replace_summaries(item, summaries) for name, item in datasets.items()}
-        plan = await run_blocking(create_plan, options, datasets, len(servers), start)
+    if bins := await estimate_missing_offset_bins(term, plan):
+        plan = await run_blocking(create_plan, options, datasets, len(servers), start, bins)
     if start and previous and not (previous.has_verified_sums and _can_retire_rows(term, plan)):
         plan = _discard_sums(plan, start.weights)
     problem, table = plan.problem, await term.read_block_table(plan)
@@ -148,14 +146,6 @@ async def recompute_job_sums(term: Term, job: Job, manifest: Manifest, plan: Pla
 
         root = await term.writer.commit_change(replace_head, stamp)
     return transitions.get_job_at(root, job_id, head)
-
-
-def _replace_summaries(dataset: Dataset, summaries: Mapping[str, RowSummary]) -> Dataset:
-    partitions = (
-        replace(partition, summary=summaries.get(partition.identity, partition.summary))
-        for partition in dataset.partitions
-    )
-    return replace(dataset, partitions=tuple(partitions))
 
 
 def _can_retire_rows(term: Term, plan: Plan) -> bool:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from dualgap.data.objective import Loss, Objective, resolve_objective
+from dualgap.data.offset_statistics import OffsetBin
 from dualgap.data.sampling import ClassLabels, add_sampling_offset, correct_summary
 from dualgap.data.specification import (
     FeatureSpecification,
@@ -43,9 +44,13 @@ class WarmStart(NamedTuple):
 
 
 def create_plan(
-    options: JobOptions, datasets: Mapping[str, Dataset], server_count: int, start: WarmStart | None
+    options: JobOptions,
+    datasets: Mapping[str, Dataset],
+    server_count: int,
+    start: WarmStart | None,
+    offset_bins: tuple[OffsetBin, ...] = (),
 ) -> Plan:
-    """A file in two datasets counts once."""
+    """A file in two datasets counts once. offset_bins, if any, replace those of all the rows."""
     specification, partitions = _list_partitions(options, datasets)
     previous = start.plan if start else None
     if previous is not None and _has_obsolete_correction(previous):
@@ -54,7 +59,8 @@ def create_plan(
     weight_scales = _keep_weight_scales(partitions, decays, previous)
     if weight_scales is None:
         previous, weight_scales = None, tuple(decays)
-    summary, class_labels = _summarize_partitions(partitions, weight_scales, options)
+    summary, class_labels = _summarize_partitions(partitions, weight_scales, options.loss)
+    summary = replace(summary, offset_bins=offset_bins or summary.offset_bins)
     feature_count = options.features or max(1, *(part.feature_count for part in partitions))
     if feature_count < summary.feature_count:
         raise InvalidInputError(
@@ -111,8 +117,15 @@ def compute_weight_sum(options: JobOptions, datasets: Mapping[str, Dataset]) -> 
     """Return the n of a penalty such as "10/n"."""
     _, partitions = _list_partitions(options, datasets)
     decays = _compute_decays(options, datasets, partitions)
-    summary, _ = _summarize_partitions(_remove_offset_bins(partitions), decays, options)
+    summary, _ = _summarize_partitions(_remove_offset_bins(partitions), decays, options.loss)
     return summary.weight_sum / max(decays)
+
+
+def merge_offset_bins(
+    partitions: Sequence[Partition], weight_scales: Sequence[float], loss: Loss
+) -> tuple[OffsetBin, ...]:
+    """Return the bins of a job's rows, after its corrections for negative sampling."""
+    return _summarize_partitions(partitions, weight_scales, loss)[0].offset_bins
 
 
 def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> ClassLabels | None:
@@ -248,10 +261,10 @@ def _list_retired_partitions(
 
 
 def _summarize_partitions(
-    partitions: Sequence[Partition], weight_scales: Sequence[float], options: JobOptions
+    partitions: Sequence[Partition], weight_scales: Sequence[float], loss: Loss
 ) -> tuple[RowSummary, ClassLabels | None]:
     summaries = [partition.summary for partition in partitions]
-    class_labels = find_partition_classes(partitions, options.loss)
+    class_labels = find_partition_classes(partitions, loss)
     for index, partition in enumerate(partitions):
         if (rate := partition.negative_sampling_rate) != 1:
             if class_labels is None:
@@ -260,7 +273,7 @@ def _summarize_partitions(
                 )
             summaries[index] = (
                 add_sampling_offset(partition.summary, rate)
-                if options.loss == "logistic"
+                if loss == "logistic"
                 else correct_summary(partition.summary, class_labels, rate)
             )
     return merge_summaries(map(scale_summary, summaries, weight_scales)), class_labels
