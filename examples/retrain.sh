@@ -9,13 +9,11 @@
 set -euo pipefail
 
 # Runs share their datasets and models, so each waits until the running one has ended.
-# The caller may hold a lock on LOG_DIRECTORY itself, which may also be read-only.
-lock_directory=$1/.dualgap-retrain-lock
-if ! mkdir "$lock_directory" 2>/dev/null && [[ ! -d $lock_directory ]]; then
-  lock_directory=${TMPDIR:-/tmp}/dualgap-retrain-lock
-  mkdir -p "$lock_directory"
-fi
-exec {lock_descriptor}<"$lock_directory"
+# A caller's `flock LOG_DIRECTORY` passes on its descriptor, and another one would wait for it.
+for path in /proc/$$/fd/*; do
+  [[ $path -ef $1 ]] && lock_descriptor=${path##*/}
+done
+[[ -v lock_descriptor ]] || exec {lock_descriptor}<"$1" || exit 2
 flock "$lock_descriptor"
 
 files=("$1"/*.tsv)

@@ -14,4 +14,4 @@
 
 **Cost.** A paused run delays the next until it ends or is killed. Runs on different machines need a file system that shares these locks.
 
-The lock on the log directory caused [a deadlock](bug-retrain-deadlocks-under-flock.md), and is now on a subdirectory.
+The lock on the log directory caused [a deadlock](bug-retrain-deadlocks-under-flock.md) under a caller that locks it too.

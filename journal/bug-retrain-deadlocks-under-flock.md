@@ -6,11 +6,17 @@
 
 **Cause.** The script waited for a lock on the same directory.
 
-**Fix.** It locks the empty subdirectory `.dualgap-retrain-lock`, or one in `$TMPDIR` if it cannot create that. `pipeline.sh` locks its own
+**Fix.** It locks through the descriptor that it has inherited for that directory, if there is one. `pipeline.sh` locks its own
 `bids-runs.txt`, and did not have the bug. Both let the shell choose the descriptor, because a caller may hold its own lock on 9.
 
-**Rejected.** A lock file must be opened for writing on NFS, which would start a scheduler that watches the directory again.
+**Failed attempt.** A lock on a subdirectory [was removed by `rsync --delete`](bug-mirror-removes-the-retraining-lock.md).
+
+**Rejected.** A lock file must be opened for writing on NFS, which would start a scheduler that watches the directory again. A lock in `/tmp`
+is not shared by containers that share the logs, so that an older model could be released last.
 
 **Test.** `test_run_does_not_wait_for_the_lock_of_its_caller`.
 
-**Cost.** One hidden directory. With a read-only log directory, only runs that share `$TMPDIR` wait for each other.
+**Open.** A caller that locks the directory and closes the descriptor, as `flock --close` does, still deadlocks. The script cannot tell it from another run.
+`test_run_does_not_wait_for_a_lock_that_its_caller_does_not_pass_on` is expected to fail.
+
+**Cost.** None.

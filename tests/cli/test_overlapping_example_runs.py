@@ -10,6 +10,7 @@ import pytest
 
 from tests.cli.test_examples import EXAMPLES
 from tests.helpers import wait_until
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 COMMANDS = ["pipeline.sh {} window holdout backup.npz", "retrain.sh . 1"]
 
@@ -29,15 +30,11 @@ def environment(tmp_path):
         (tmp_path / name).chmod(0o755)
     for name in ("calls", "1.tsv", "2.tsv"):
         (tmp_path / name).touch()
-    return os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}", "TMPDIR": str(tmp_path)}
+    return os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
 
 
 @pytest.mark.parametrize("command", COMMANDS)
-@pytest.mark.parametrize("can_create_lock", [True, False])
-def test_second_run_waits_for_the_first(tmp_path, environment, command, can_create_lock):
-    if not can_create_lock:  # Unlike a read-only mode, this also stops root's mkdir.
-        (tmp_path / ".dualgap-retrain-lock").touch()
-
+def test_second_run_waits_for_the_first(tmp_path, environment, command):
     def start_run(run_id):
         script, *arguments = command.format(run_id).split()
         process = subprocess.Popen(
@@ -52,6 +49,9 @@ def test_second_run_waits_for_the_first(tmp_path, environment, command, can_crea
     with ExitStack() as stack:
         first = start_run(1)
         wait_until(lambda: count_imports() == 1)
+        # A mirror or a retention job removes what the runs create among the logs.
+        for path in tmp_path.glob(".*"):
+            shutil.rmtree(path)
         second = start_run(2)
         wait_until(lambda: count_imports() == 2 or is_waiting_for_lock(second))
         concurrent_count = count_imports()
@@ -69,4 +69,13 @@ def test_run_does_not_wait_for_the_lock_of_its_caller(tmp_path, environment, com
         env=environment,
         stdin=subprocess.DEVNULL,
     )
+    assert result.returncode == 4
+
+
+@mark_known_issue("retrain-deadlocks-under-flock")
+def test_run_does_not_wait_for_a_lock_that_its_caller_does_not_pass_on(tmp_path, environment):
+    command = ["timeout", "10", "flock", "--close", ".", EXAMPLES / "retrain.sh", ".", "1"]
+    result = subprocess.run(command, cwd=tmp_path, env=environment, stdin=subprocess.DEVNULL)
+    if result.returncode == 124:
+        raise KnownIssueError("the run waited for its caller's lock")
     assert result.returncode == 4
