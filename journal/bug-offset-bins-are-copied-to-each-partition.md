@@ -11,4 +11,5 @@ each block's weight is divided by its probability of inclusion. The plan stores 
 
 **Test.** `test_partitions_with_one_sampling_rate_share_their_bins` and `test_weights_of_a_sample_are_unbiased`.
 
-**Cost.** Each submission still reads the rows. Thousands of different sampling rates would be as slow as before.
+**Cost.** Each submission still reads the rows. On a loaded machine it took 9.6 to 9.9 s, and 5.8 to 7.3 s with squared loss, which reads none.
+Thousands of different sampling rates would be as slow as before.
