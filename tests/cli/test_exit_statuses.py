@@ -9,6 +9,7 @@ import time
 import pytest
 
 from dualgap import Client, LocalCluster, create_job_options
+from dualgap.cli.main import main
 from dualgap.errors import UnavailableError
 from dualgap.storage.server_health import ServerHealth
 from dualgap.transport.tcp import TcpNetwork
@@ -118,3 +119,23 @@ def test_paused_node_ends_a_call_after_retry_timeout(
     finally:
         timer.cancel()
         os.kill(node.pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "import --dataset {model} --replace --cluster {url}",
+        "import --dataset {model} --replace --on-workers --cluster {url}",
+        "train --model {model} --cluster {url}",
+        "train --workers 1 --output _new.npz",
+        "evaluate --weights _model.npz",
+        "predict --weights _model.npz",
+    ],
+)
+def test_empty_file_name_is_not_the_working_directory(
+    shared_cluster, model, tmp_path, monkeypatch, capsys, command
+):
+    monkeypatch.chdir(tmp_path)
+    name, *options = command.format(model=model, url=shared_cluster.url).split()
+    assert main([name, "", *options]) == 2
+    assert "a file name is empty" in capsys.readouterr().err

@@ -10,6 +10,7 @@ from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
 from dualgap.client.temporary_cluster import await_with_nodes
 from dualgap.cluster.local import LocalCluster
+from dualgap.data.locations import list_locations
 from dualgap.data.specification import ReadOptions
 from dualgap.protocol.import_planning import plan_partitions
 from dualgap.protocol.records import JobOptions
@@ -28,11 +29,11 @@ def start_temporary_job(
     retry_timeout: float | None,
 ) -> LocalCluster:
     """Return the cluster that runs the job. The caller stops it."""
-    files = LocalFiles(read_options)
+    locations, files = list_locations(paths), LocalFiles(read_options)
     loop: LoopThread | None = None
 
     async def prefetch_files() -> None:
-        await files.describe_files(paths)
+        await files.describe_files(locations)
         files.start_prefetch(
             plan_partitions(files.descriptions, (), sampling_rate, options.expected_partitions, 0)
         )

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from dualgap.data import metrics
 from dualgap.data.legacy_keys import validate_column_spellings
-from dualgap.data.locations import AnyLocation
+from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.metrics import MetricSums, merge_metric_sums, sum_metrics
 from dualgap.data.model_file import Model, ModelMetadata
 from dualgap.data.parallel import count_cores
@@ -40,7 +40,7 @@ def evaluate_files(
     if negative_sampling_rate != 1 and metadata.class_labels is None:
         raise InvalidInputError("--negative-sampling-rate does not apply to the squared loss")
     parts, groups, pending_row_count = list[MetricSums](), _GroupSums(model), 0
-    for path in list_partition_files(paths):
+    for path in list_partition_files(list_locations(paths)):
         source = open_source(
             path,
             options or ReadOptions(),

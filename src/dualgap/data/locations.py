@@ -200,7 +200,10 @@ def parse_location(location: AnyLocation) -> Location:
 
 
 def list_locations(paths: AnyLocation | Iterable[AnyLocation]) -> list[AnyLocation]:
-    return [paths] if isinstance(paths, str) or not isinstance(paths, Iterable) else list(paths)
+    listed = [paths] if isinstance(paths, str) or not isinstance(paths, Iterable) else list(paths)
+    if "" in listed:  # pathlib would read it as ".", but it is usually an unset variable.
+        raise InvalidInputError("a file name is empty; pass '.' for the whole directory")
+    return listed
 
 
 def format_location(location: AnyLocation) -> str:
