@@ -77,9 +77,12 @@ class WorkerVolumes:
         self._intact_stores = {
             origin.mount_point for origin in self._checked if origin.fingerprint in self._current
         }
-        self._removed, self._lost, unproven = set[FileOrigin](), set[FileOrigin](), set()
+        self._lost, unproven = set[FileOrigin](), set[FileOrigin]()
+        # Also those without proof: the commit replaces the evidence that they may have been lost.
+        self._missing = set[FileOrigin]()
         for node_id, listing in listings.items():
             removed_files = set(listing.removed_files)
+            unproven_removals = set(listing.unproven_removals)
             newest = {origin.mount_point: origin for origin in sort_by_age(listing.origins)}
             rewritten = {
                 (origin.name, origin.modification_time)
@@ -88,16 +91,19 @@ class WorkerVolumes:
             }
             for origin in assigned[node_id]:
                 if origin.fingerprint not in removed_files:
-                    if node_id in origin.workers:
-                        unproven.add(origin)
-                elif self._may_be_lost(origin, newest.get(origin.mount_point), rewritten):
+                    if node_id not in origin.workers:
+                        continue
+                    unproven.add(origin)
+                    if origin.fingerprint not in unproven_removals:
+                        continue
+                if self._may_be_lost(origin, newest.get(origin.mount_point), rewritten):
                     self._lost.add(origin)
                 else:
-                    self._removed.add(origin)
+                    self._missing.add(origin)
         self._history = history
         self._removed_entirely = set[FileOrigin]()  # Those of _removed that were not truncated.
         self._new_files = set[tuple[str, str]]()  # The node id and name of each with new rows.
-        self._removed -= unproven | self._lost
+        self._removed = self._missing - unproven - self._lost
         self._unproven_identities: tuple[str, ...] = ()
         self._volume_ids = {
             (node_id, file.mount_point): part.volume_id
@@ -213,7 +219,7 @@ class WorkerVolumes:
         inode_ids = {"", *(origin.inode_id for origin in self._current.values())}
         self._lost.update(
             file
-            for file in self._removed - files_with_copies
+            for file in self._missing - files_with_copies
             if file.inode_id not in inode_ids and file.fingerprint not in removed_earlier
         )
         self._removed -= self._lost
@@ -247,7 +253,7 @@ class WorkerVolumes:
                 matches = (by_fingerprint.get(item.fingerprint) for item in candidates)
                 if successor := next(filter(None, matches), None):
                     successors[file] = successor
-            if not self._removed.isdisjoint(files):
+            if not (self._missing - self._lost).isdisjoint(files):
                 new_files = set(listing.origins) - set(successors.values())
                 self._new_files.update((node_id, file.name) for file in new_files)
                 returned = {
@@ -258,7 +264,7 @@ class WorkerVolumes:
                     and _hash_expired_file(node_id, part) in expired_files
                 }
                 unrestored = find_unrestored_files(files, new_files, successors, returned)
-                self._lost |= self._removed & unrestored
+                self._lost |= self._missing & unrestored
         self._removed -= self._lost
 
     def _may_be_lost(

@@ -27,6 +27,7 @@ class FileListing(msgspec.Struct, frozen=True):
     origins describes files, and the request's stored_origins that are unmodified. Of the others,
     removed_files were removed or overwritten on a file system whose marker has recorded them, or in
     an object store. A file that is unreadable or has no bytes left is in neither.
+    unproven_removals are not in removed_files, but a later listing may report them there.
     has_lost_volume means that one of the request's stored_volumes was replaced, unmounted or
     reverted.
 
@@ -42,6 +43,7 @@ class FileListing(msgspec.Struct, frozen=True):
     volumes: tuple[VolumeState, ...] = ()
     has_lost_volume: bool = False
     stored_files: tuple[SourceFile, ...] = ()
+    unproven_removals: tuple[Digest, ...] = ()
 
 
 class ListWorkerFiles(Request[FileListing | None], frozen=True):

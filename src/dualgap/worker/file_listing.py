@@ -64,7 +64,12 @@ def create_listing(directory: Location, request: ListWorkerFiles, incarnation: s
         if {*listing.files, *listing.removed_files} == {*previous.files, *previous.removed_files}:
             break
     confirmed_removals = set(listing.removed_files).intersection(previous.removed_files)
-    return replace(listing, removed_files=tuple(sorted(confirmed_removals)))
+    unproven_removals = {*listing.removed_files, *listing.unproven_removals} - confirmed_removals
+    return replace(
+        listing,
+        removed_files=tuple(sorted(confirmed_removals)),
+        unproven_removals=tuple(sorted(unproven_removals)),
+    )
 
 
 def _list_files(
@@ -91,22 +96,25 @@ def _list_files(
         for path in paths
     )
     origins = [inspector.create_origin(path.resolve()) for path in paths]
-    absent, listed = [], {file.fingerprint for file in files}
+    absent, unproven, listed = [], [], {file.fingerprint for file in files}
     for origin in (item for item in request.stored_origins if item.fingerprint not in listed):
-        with suppress(InvalidInputError, PermissionDeniedError):  # An error proves nothing.
+        try:
             path = locate_path(root, origin.name).resolve()
             file = inspector.find_file(path)
             if file and file.fingerprint == origin.fingerprint:
                 origins.append(inspector.create_origin(path))
-            elif (not file or file.byte_count) and inspector.has_intact_directories(
-                path, origin, requested_directories
-            ):
-                absent.append(origin)
+            elif not file or file.byte_count:
+                if inspector.has_intact_directories(path, origin, requested_directories):
+                    absent.append(origin)
+                elif inspector.has_intact_directories(path, origin, set()):
+                    unproven.append(origin)  # An import of other paths proves its removal.
+        except (InvalidInputError, PermissionDeniedError):  # An error proves nothing.
+            unproven.append(origin)
     current = {origin.fingerprint: replace(origin, incarnation=incarnation) for origin in origins}
-    volumes, intact_volumes = [], []
+    volumes, intact_volumes, removed = [], [], absent
     if isinstance(root, Path):
         intact_volumes = [item for item in request.stored_volumes if _is_volume_intact(root, item)]
-        absent = _update_markers(root, current.values(), absent)
+        removed = _update_markers(root, current.values(), absent)
         mount_points = {".", *(item.mount_point for item in intact_volumes)}
         mount_points.update(origin.mount_point for origin in origins)
         volumes = [_inspect_volume(root, mount_point) for mount_point in sorted(mount_points)]
@@ -122,11 +130,12 @@ def _list_files(
         files,
         tuple(missing_paths),
         tuple(current.values()),
-        tuple(origin.fingerprint for origin in absent),
+        tuple(origin.fingerprint for origin in removed),
         devices,
         tuple(volumes),
         len(intact_volumes) < len(request.stored_volumes),
         tuple(stored_files),
+        tuple(origin.fingerprint for origin in {*unproven, *absent}.difference(removed)),
     )
 
 
