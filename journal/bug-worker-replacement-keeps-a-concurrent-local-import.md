@@ -10,7 +10,7 @@ Two concurrent replacements on workers, of different directories, left both.
 **Failed attempt.** af857cb deleted those that a client had read, which [lost acknowledged rows](bug-worker-replacement-deletes-a-concurrent-import.md).
 
 **Fix.** The replacement starts again, with a new listing, so it needs the same proof as one that began after the other import. It does not for a file
-that a worker has read under one of its relative paths, which is in the window.
+that a worker has read under one of its relative paths, which is in the window unless a name below that path is hidden.
 
 **Open.** After three repetitions it keeps and reports such partitions, as before. Without a limit, frequent imports would starve it.
 `test_replacement_on_workers_ends_if_a_local_import_follows_each_listing` is expected to fail.

@@ -127,10 +127,11 @@ def test_replacement_on_workers_deletes_a_concurrent_local_import(
     assert list_row_counts(shared_client.get_dataset(unique_name).partitions) == [1, 2]
 
 
-def test_concurrent_replacements_of_different_directories_leave_one(disks):
+@pytest.mark.parametrize("directory", ["archive", "logs/_archive"])
+def test_concurrent_replacements_of_different_directories_leave_one(disks, directory):
     write_rows(disks / "a/logs/hour-1", 1)
-    write_rows(disks / "b/archive/hour-2", 2)
-    with run_before(AddPartitions, lambda: disks.import_files("archive")):
+    write_rows(disks / "b" / directory / "hour-2", 2)
+    with run_before(AddPartitions, lambda: disks.import_files(directory)):
         assert disks.import_files("logs") == [1]
 
 

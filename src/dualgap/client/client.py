@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, 
 from contextlib import contextmanager, suppress
 from functools import partial
 from os import PathLike
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
@@ -30,6 +30,7 @@ from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
 from dualgap.client.worker_volumes import WorkerVolumes
+from dualgap.data.listing import is_listed_under
 from dualgap.data.locations import AnyLocation, format_location, list_locations
 from dualgap.data.specification import (
     DEFAULT_LABEL_COLUMN,
@@ -158,7 +159,7 @@ class Client:
             directories = list(map(format_location, paths))
             for part in result.list_kept_partitions():
                 is_among_paths = part.volume_id is not None and any(
-                    map(PurePosixPath(part.name).is_relative_to, directories)
+                    is_listed_under(part.name, directory) for directory in directories
                 )
                 if part.identity not in listed_identities and not is_among_paths:
                     raise StaleListingError

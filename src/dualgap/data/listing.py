@@ -7,7 +7,7 @@ import re
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 
 from dualgap.data.locations import AnyLocation, Location, RemotePath, parse_location, sort_naturally
 from dualgap.errors import (
@@ -58,6 +58,14 @@ def list_partition_files(
             raise InvalidInputError(f"{path}: the directory contains no data files")
         files += found
     return files if keep_duplicates else select_distinct_files(files)
+
+
+def is_listed_under(name: str, directory: str) -> bool:
+    """Whether name is directory, or is below it without a hidden component in between."""
+    path = PurePosixPath(name)
+    return path.is_relative_to(directory) and not any(
+        map(HIDDEN_NAME.fullmatch, path.relative_to(directory).parts)
+    )
 
 
 def find_files(
