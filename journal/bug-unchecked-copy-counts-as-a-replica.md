@@ -17,5 +17,4 @@ repairs, but count for neither a scan nor a commit. The server writes them to a 
 **Cost.** After a failed sync, up to 32 packs are rewritten. The blobs in those of a read-only disk are under-replicated until another server has them.
 A listing names an unsynced blob twice, but not for a leader of 0.2.0. No format changes.
 
-**Limit.** Linux reports a failed write-back once. If the server restarts again before its rewrite succeeds, without a reboot,
-its sync can succeed. A disk that refuses writes cannot record the first failure.
+A second start could [hide the failed sync](bug-restart-forgets-a-rejected-copy.md).

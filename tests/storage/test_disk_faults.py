@@ -25,11 +25,13 @@ FIRST_PACK, SECOND_PACK = "000000000000.pack", "000000000001.pack"
 
 
 @contextlib.contextmanager
-def inject_errors(disk, method_name, is_failing=lambda *_: True, error_number=errno.EIO):
+def inject_errors(
+    disk, method_name, is_failing=lambda *_: True, error_number=errno.EIO, suffix=".pack"
+):
     method = getattr(disk, method_name)
 
     def call_method(*arguments):
-        if arguments[0].endswith(".pack") and is_failing(*arguments):
+        if arguments[0].endswith(suffix) and is_failing(*arguments):
             raise OSError(error_number, "injected error")
         return method(*arguments)
 

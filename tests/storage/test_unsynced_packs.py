@@ -11,6 +11,7 @@ from dualgap.storage.blob_service import PURGE_INTERVAL
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.pack_format import encode_header
 from dualgap.storage.pack_store import LARGE_WRITE_SIZE
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.simulation.disk import File
 from tests.storage.fakes import MemoryCluster, MemoryDisk, use_virtual_time
 from tests.storage.test_disk_faults import (
@@ -161,3 +162,83 @@ async def test_unverified_copy_is_recoverable_until_it_is_found_corrupt():
         assert not store.entries and all(store.may_have_blob(blob.digest) for blob in blobs)
     await store.retry_failed_reads()
     assert list(store.entries) == [blobs[0].digest] and not store.may_have_blob(blobs[1].digest)
+
+
+async def write_newer_packs(store):
+    for seed in range(pack_store.RECENT_PACK_COUNT):
+        await store.write_blobs([create_blob(100 + seed, LARGE_WRITE_SIZE)])
+
+
+@pytest.mark.parametrize(
+    ("method_name", "is_failing"),
+    [
+        ("read_file", lambda *_: False),
+        ("read_file", lambda name, offset, length: offset > 0),
+        ("read_file", lambda *_: True),
+        ("write_file", lambda *_: True),
+    ],
+    ids=["no_error", "content_read", "header_read", "marker_write"],
+)
+@use_virtual_time
+async def test_torn_copy_is_not_indexed_once_its_pack_is_old(method_name, is_failing):
+    disk, blob = MemoryDisk(), create_blob(0, LARGE_WRITE_SIZE)
+    await open_store(disk).write_blobs([blob])
+    disk.corrupt_byte(FIRST_PACK, 1000)
+    with inject_errors(disk, method_name, is_failing, suffix=""):
+        store = open_store(disk)
+    await write_newer_packs(store)
+    for _ in range(2):
+        disk = disk.copy_durable_state()
+        assert (store := open_store(disk)).list_unreadable_blobs() == [blob.digest]
+    await store.write_blobs([blob])
+    assert not any(name.startswith(FIRST_PACK) for name in disk.files)
+    assert open_store(disk).is_blob_durable(blob.digest)
+
+
+@use_virtual_time
+async def test_copy_that_the_scrub_rejected_is_verified_at_each_start_until_it_is_intact():
+    disk, blob = MemoryDisk(), create_blob(0, LARGE_WRITE_SIZE)
+    await (store := open_store(disk)).write_blobs([blob])
+    await write_newer_packs(store)
+    names = set(disk.files)
+    disk.corrupt_byte(FIRST_PACK, 1000)
+    await store.scrub_pack(FIRST_PACK)
+    await store.probe_disk()
+    assert not open_store(disk).is_blob_durable(blob.digest)
+    disk.corrupt_byte(FIRST_PACK, 1000)  # Restores the bit.
+    assert open_store(disk).is_blob_durable(blob.digest)
+    assert set(disk.files) == names
+
+
+@use_virtual_time
+async def test_second_start_does_not_hide_a_failed_sync():
+    disk, blob = MemoryDisk(), create_blob(0, LARGE_WRITE_SIZE)
+    await open_store(disk).write_blobs([blob])
+    with inject_errors(disk, "sync_file", suffix=""):
+        open_store(disk)
+    assert (store := open_store(disk)).list_unsynced_blobs() == [blob.digest]
+    await store.rewrite_unsynced_packs()
+    assert list(disk.files) == [SECOND_PACK]
+    assert open_store(disk).is_blob_durable(blob.digest)
+
+
+@use_virtual_time
+async def test_marker_of_a_deleted_pack_does_not_apply_to_a_new_pack():
+    disk, blob = MemoryDisk(), create_blob(0, LARGE_WRITE_SIZE)
+    await open_store(disk).write_blobs([blob])
+    with inject_errors(disk, "sync_file"):
+        open_store(disk)
+    disk.delete_file(FIRST_PACK)
+    await open_store(disk).write_blobs([blob])
+    assert open_store(disk).is_blob_durable(blob.digest) and len(disk.files) == 1
+
+
+@mark_known_issue("restart-forgets-a-rejected-copy")
+@use_virtual_time
+async def test_second_start_does_not_hide_a_failed_sync_of_a_disk_that_creates_no_file():
+    disk, blob = MemoryDisk(), create_blob(0, LARGE_WRITE_SIZE)
+    await open_store(disk).write_blobs([blob])
+    with inject_errors(disk, "sync_file"), inject_errors(disk, "write_file", suffix=""):
+        open_store(disk)
+    if open_store(disk).is_blob_durable(blob.digest):
+        raise KnownIssueError("the copy counts although its first sync has failed")

@@ -7,6 +7,9 @@ logged, so a removed blob may reappear after a restart, and is then removed agai
 A *fallback* is a copy outside the index: one that could not be read or verified, or a duplicate
 found at a start, when it is unknown which copy is durable. Its file is kept until the blob has been
 written again or removed.
+
+A *marker* is an empty file, named after a pack, that tells later starts about a failed sync or
+verification. They would otherwise trust a second sync, or the headers of a pack that is not recent.
 """
 
 import asyncio
@@ -29,6 +32,7 @@ from dualgap.storage.pack_format import (
     read_extent,
     scan_pack,
 )
+from dualgap.storage.record_files import create_empty_file
 from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
@@ -41,6 +45,7 @@ PENDING_WRITE_POLL_SECONDS = 0.02
 PROBE_SIZE = 4096
 WRITE_STALL_SECONDS = 30.0
 PACK_NAME_PATTERN = re.compile(r"\d+\.pack")
+UNSYNCED_SUFFIX, UNVERIFIED_SUFFIX = MARKER_SUFFIXES = ".unsynced", ".unverified"
 # These errors say nothing about the stored data.
 RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 # For this long after a read error, FindBlobs reports a blob even without includes_recoverable.
@@ -59,7 +64,7 @@ class StampedBlob(NamedTuple):
 class _Pack:
     """scanned_entries is None unless read errors may have hidden other entries from the scan.
 
-    is_synced is false after a failed sync at the start. No later sync makes such a pack durable.
+    is_synced is false after a failed sync at any start. No later sync makes such a pack durable.
     """
 
     size: int = 0
@@ -99,6 +104,7 @@ class PackStore:
         self._packs: dict[str, _Pack] = {}
         self._fallbacks: dict[Digest, list[PackEntry]] = {}
         self._read_error_times: dict[Digest, float] = {}
+        self._is_marker_durable: dict[str, bool] = {}  # by file name
         self._failed_write_size = 0
         self._write_start_times: dict[str, float] = {}
         self._next_pack_index = 0
@@ -112,32 +118,71 @@ class PackStore:
         return get_loop_time() - start_time > WRITE_STALL_SECONDS
 
     def load_index(self) -> None:
-        """Read the headers of all pack files, and sync and verify the recent ones. Blocks."""
-        files = self._disk.list_files().items()
-        packs = sorted(item for item in files if PACK_NAME_PATTERN.fullmatch(item[0]))
+        """Read all packs' headers, sync the recent packs, and verify them and the marked ones.
+
+        Blocks.
+        """
+        files = self._disk.list_files()
+        packs = sorted(item for item in files.items() if PACK_NAME_PATTERN.fullmatch(item[0]))
         recent_names = {name for name, _ in packs[-RECENT_PACK_COUNT:]}
+        marker_names = {name for name in files if name.endswith(MARKER_SUFFIXES)}
         for name, size in packs:
             self._next_pack_index = _parse_pack_index(name) + 1
             pack = self._packs[name] = _Pack(size)
-            if name in recent_names:
-                try:
-                    self._disk.sync_file(name)
-                except OSError as error:  # A read-only disk must still serve its blobs.
-                    logger.warning("pack_sync_failed file=%s error=%s", name, error)
-                    pack.is_synced = False
-            scanned, is_complete = self._scan_pack(name, size)
-            pack.scanned_entries = None if is_complete else {entry for _, entry in scanned}
-            for digest, entry in scanned:
-                if name in recent_names or digest in self.entries:
-                    self._load_entry(digest, entry, self._read_verified(digest, entry))
-                else:
-                    self._add_stored_copy(digest, entry)
+            if name + UNSYNCED_SUFFIX in marker_names or (
+                name in recent_names and not self._try_sync_pack(name)
+            ):
+                pack.is_synced = False
+                self._add_marker(name + UNSYNCED_SUFFIX)
+                self._try_save_marker(name + UNSYNCED_SUFFIX)
+            is_marked = not pack.is_synced or name + UNVERIFIED_SUFFIX in marker_names
+            self._load_pack(name, may_be_torn=is_marked or name in recent_names)
+        for name in sorted(marker_names - self._is_marker_durable.keys()):
+            with contextlib.suppress(OSError):
+                self._disk.delete_file(name)
+        for name in self._list_unsaved_markers():
+            self._try_save_marker(name)
+
+    def _try_sync_pack(self, name: str) -> bool:
+        try:
+            self._disk.sync_file(name)
+        except OSError as error:  # A read-only disk must still serve its blobs.
+            logger.warning("pack_sync_failed file=%s error=%s", name, error)
+            return False
+        return True
+
+    def _load_pack(self, name: str, may_be_torn: bool) -> None:
+        pack = self._packs[name]
+        scanned, is_complete = self._scan_pack(name, pack.size)
+        pack.scanned_entries = None if is_complete else {entry for _, entry in scanned}
+        if may_be_torn and not is_complete:
+            self._add_marker(name + UNVERIFIED_SUFFIX)
+        for digest, entry in scanned:
+            if may_be_torn or digest in self.entries:
+                self._load_entry(digest, entry, self._read_verified(digest, entry))
+            else:
+                self._add_stored_copy(digest, entry)
+
+    def _add_marker(self, name: str) -> None:
+        """The next write saves it."""
+        self._is_marker_durable.setdefault(name, False)
+
+    def _list_unsaved_markers(self) -> list[str]:
+        return [name for name, is_durable in self._is_marker_durable.items() if not is_durable]
+
+    def _try_save_marker(self, name: str) -> None:
+        """Blocks. Even an unsynced marker lasts as long as the cached pages of its pack."""
+        with contextlib.suppress(OSError):
+            create_empty_file(self._disk, name)
+            self._is_marker_durable[name] = True
 
     def _load_entry(self, digest: Digest, entry: PackEntry, result: bytes | OSError | None) -> None:
         """Add a copy that may be torn. result is that of _read_verified."""
         if isinstance(result, bytes):
             self._add_stored_copy(digest, entry)
-        elif result is not None or digest not in self.entries:
+            return
+        self._add_marker(entry.file_name + UNVERIFIED_SUFFIX)
+        if result is not None or digest not in self.entries:
             self._add_fallback(digest, entry)
             if result is not None:
                 self._read_error_times.setdefault(digest, -math.inf)
@@ -364,6 +409,14 @@ class PackStore:
     async def _run_write(self, name: str, offset: int, parts: Sequence[Buffer]) -> None:
         self._write_start_times[name] = get_loop_time()
         try:
+            for marker_name in self._list_unsaved_markers():
+                try:
+                    await run_disk_operation(create_empty_file, self._disk, marker_name)
+                    if marker_name in self._is_marker_durable:
+                        self._is_marker_durable[marker_name] = True
+                except OSError:
+                    if not offset:  # After a new pack, the marked one may not be recent.
+                        raise
             await run_disk_operation(self._write_parts, name, offset, parts)
         finally:
             self._write_start_times.pop(name, None)
@@ -385,6 +438,9 @@ class PackStore:
         if (pack := self._packs.get(name)) is not None and pack.is_unused:
             del self._packs[name]
             await run_disk_operation(self._disk.delete_file, name)
+            for marker_name in (name + suffix for suffix in MARKER_SUFFIXES):
+                if self._is_marker_durable.pop(marker_name, None) is not None:
+                    await run_disk_operation(self._disk.delete_file, marker_name)
 
     def _list_copies(self, digest: Digest) -> list[PackEntry]:
         indexed = [self.entries[digest]] if digest in self.entries else []
@@ -451,6 +507,7 @@ class PackStore:
                     result or "the content does not match the digest",
                 )
                 self._packs[entry.file_name].is_sealed = True
+                self._add_marker(entry.file_name + UNVERIFIED_SUFFIX)
                 self._demote_entry(digest)
                 if result is not None:
                     self._read_error_times[digest] = get_loop_time()
