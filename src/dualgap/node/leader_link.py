@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -12,7 +13,13 @@ from xxhash import xxh32_intdigest
 from dualgap.concurrency import Notifier, gather_results, get_loop_time
 from dualgap.consensus.known_record import KnownRecords, query_known_records
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.errors import ForeignClusterError, LostRecordError, UnavailableError
+from dualgap.errors import (
+    CollectedError,
+    ForeignClusterError,
+    LostRecordError,
+    MissingBlobError,
+    UnavailableError,
+)
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
 from dualgap.node.context import NodeContext
 from dualgap.node.duplicate_nodes import require_stopped_process
@@ -102,6 +109,8 @@ class LeaderLink:
         self._leader_address: str | None = None
         self._coordinator_addresses: list[str] = []
         self._server_set_id: tuple[int, int] | None = None
+        self._confirmation_time = -math.inf  # When the last heartbeat that a leader answered began.
+        self._confirmations = Notifier()
         self._unanswered_counts: dict[str, int] = {}
         self._is_training = False
         self._speed: float | None = None
@@ -144,6 +153,23 @@ class LeaderLink:
                 if isinstance(error, LostRecordError):
                     raise
         raise UnavailableError(f"no coordinator answered node {self.identity.node_id}")
+
+    async def run_with_current_servers(self, operation: Callable[[], Awaitable[Reply]]) -> Reply:
+        """Raise UnavailableError instead of a missing blob that may be on a newly added server."""
+        addresses = {server.address for server in self.blobs.server_set.servers}
+        try:
+            return await operation()
+        except (MissingBlobError, CollectedError) as error:
+            error_time = get_loop_time()
+            while self._confirmation_time < error_time:
+                if get_loop_time() > error_time + READ_TIMEOUT:
+                    raise UnavailableError(
+                        f"no leader has confirmed the servers: {error}"
+                    ) from error
+                await self._confirmations.wait_for_notification(HEARTBEAT_TIMEOUT)
+            if any(server.address not in addresses for server in self.blobs.server_set.servers):
+                raise UnavailableError(f"a server was added during the read: {error}") from error
+            raise
 
     async def read_known_records(self) -> KnownRecords:
         nodes = await list_registered_nodes(self._context.metadata, "coordinator")
@@ -320,4 +346,6 @@ class LeaderLink:
             if reply.server_set is not None:
                 self.blobs.server_set, self._server_set_id = reply.server_set, reply.server_set_id
                 self.received_servers.set()
+            self._confirmation_time = start_time
+            self._confirmations.notify_waiters()
             await asyncio.sleep(reply.interval_seconds)

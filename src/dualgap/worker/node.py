@@ -63,7 +63,7 @@ class Worker:
         context.router.add_handler(RunAttempt, self._run_attempt)
         context.router.add_handler(ReviseAttempt, self._revise_attempt)
         context.router.add_handler(ResendUpdate, self._resend_update)
-        add_operation_handlers(context, self.blobs, self._block_cache)
+        add_operation_handlers(context, self._link, self._block_cache)
 
     async def run(self) -> None:
         expiry = self._block_cache.run_expiry(self._release_segments)

@@ -15,6 +15,7 @@ from dualgap.data.metrics import MetricSums, compute_metric_sums, merge_metric_s
 from dualgap.node.audit_tasks import RETRY_TIMEOUT, AuditTasks
 from dualgap.node.block_groups import batch_blocks, decode_batch
 from dualgap.node.context import NodeContext
+from dualgap.node.leader_link import LeaderLink
 from dualgap.node.stored_models import read_model
 from dualgap.node.worker_calls import run_operation
 from dualgap.protocol.api import NodeStatus
@@ -49,9 +50,13 @@ CONCURRENT_BATCH_COUNT = 2
 _Handler = Callable[[Any], Coroutine[Any, Any, Any]]
 
 
-def add_operation_handlers(
-    context: NodeContext, blobs: BlobClient, block_cache: BlockCache
-) -> None:
+def add_operation_handlers(context: NodeContext, link: LeaderLink, block_cache: BlockCache) -> None:
+    async def poll_operation(handler: _Handler, request: Any) -> Any:
+        return await operations.poll_operation(
+            lambda request: link.run_with_current_servers(partial(handler, request)), request
+        )
+
+    blobs, operations = link.blobs, _PolledOperations()
     files = ImportDirectory(context, blobs)
     audits = AuditTasks(blobs, block_cache, context.thread_count)
     handlers: dict[Any, _Handler] = {
@@ -62,13 +67,11 @@ def add_operation_handlers(
         SumLosses: audits.sum_losses,
         AuditShard: partial(_audit_shard, context.network, audits),
     }
-    operations = _PolledOperations()
     for request_type, handler in handlers.items():
-        poll_operation = partial(operations.poll_operation, handler)
-        context.router.add_handler(request_type, poll_operation, Access.OPERATOR)
+        context.router.add_handler(request_type, partial(poll_operation, handler), Access.OPERATOR)
 
     async def poll_share(request: AuditShare) -> ShareResult | None:
-        if (result := await operations.poll_operation(audits.audit_share, request)) is None:
+        if (result := await poll_operation(audits.audit_share, request)) is None:
             return None
         rows, updates = result
         return ShareResult(
