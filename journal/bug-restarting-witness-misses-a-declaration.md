@@ -13,4 +13,7 @@ still refused reads after the second had started, until the command was repeated
 
 **Test.** `test_declaration_is_refused_until_a_restarting_witness_answers`.
 
-**Cost.** The declaration cannot precede the return of a paused witness either. A witness that restarts between the declaration and its catch-up still needs a repetition.
+**Cost.** The declaration cannot precede the return of a paused witness either.
+
+**Open.** A witness that restarts between the declaration and its catch-up still needs a repetition, which its error advises. No further fix was tried.
+`test_declaration_outlasts_a_restart_before_the_catch_up` is expected to fail.

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from dualgap.consensus.mark_file import SLOT_NAMES
 from dualgap.consensus.root_copies import COPY_KEY_PREFIX
 from dualgap.errors import MissingBlobError, UnavailableError
 from dualgap.protocol import api
@@ -179,3 +180,30 @@ def test_error_for_a_corrupt_root_names_its_remedy():
         assert await operator.is_worker_drained()
 
     operator.run_steps(recover_root)
+
+
+@pytest.mark.parametrize("server_count", [1, 2])
+def test_advice_for_an_old_store_recovers_a_root_that_was_collected(server_count):
+    operator = Operator(1, server_count)
+    store = operator.cluster.metadata
+
+    async def follow_advice():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True)
+        old_revisions = store.revisions[-1:]
+        await operator.commit_drains(False)
+        await asyncio.sleep(120.0)  # The old root is collected.
+        await operator.stop_machines(operator.machines)
+        store.revisions = old_revisions
+        await operator.start_machines(operator.machines)
+        for server in operator.servers:
+            advice = operator.refusals[server.node_id]
+            if f"dualgap node declare-lost {server.node_id}" in advice:
+                await operator.send_request(api.DeclareServerLost(server.node_id), 20.0)
+            for name in SLOT_NAMES:
+                assert f"marks/{name}" in advice
+                server.disks[1].delete_file(name)
+            await operator.start_machines([server])
+        assert not operator.refusals and await operator.is_worker_drained()
+
+    operator.run_steps(follow_advice)

@@ -153,8 +153,9 @@ class WitnessService:
             if mark.pointer != stored.pointer and mark.revision >= stored.revision:
                 raise ConflictError(
                     f"{difference}: use the current SQLite file, together with its -wal file. "
-                    f"{restore_remedy}. To accept the loss of the later commits, delete "
-                    "marks/mark-0 and marks/mark-1 in it"
+                    f"{restore_remedy}. To accept the loss of the later commits, run "
+                    f"`dualgap node declare-lost {self._node_id}` while a coordinator runs, then "
+                    "delete marks/mark-0 and marks/mark-1 in that directory, and start the server"
                 )
         elif self._is_member(stored.all_witnesses):
             if await self._is_mark_discarded(mark, stored):

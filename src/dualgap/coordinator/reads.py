@@ -70,8 +70,9 @@ class StateReader:
             message += ": if a backup was restored, repeat that with all servers and metadata nodes"
             if self._metadata.replica_count == 1:
                 message += (
-                    ". If a disk is damaged, stop a server, run `dualgap node declare-lost` for it "
-                    "to continue from the store's copy of the root, and start it with its disk"
+                    ". If a disk is damaged, or to accept an old SQLite file and lose the later "
+                    "commits, stop a server, run `dualgap node declare-lost` for it to continue "
+                    "from the store's copy of the root, and start it with its disk"
                 )
         raise UnavailableError(message)
 
