@@ -189,7 +189,8 @@ async def test_torn_copy_is_not_indexed_once_its_pack_is_old(method_name, is_fai
     await write_newer_packs(store)
     for _ in range(2):
         disk = disk.copy_durable_state()
-        assert (store := open_store(disk)).list_unreadable_blobs() == [blob.digest]
+        store = open_store(disk)
+        assert store.list_unreadable_blobs() == [blob.digest]
     await store.write_blobs([blob])
     assert not any(name.startswith(FIRST_PACK) for name in disk.files)
     assert open_store(disk).is_blob_durable(blob.digest)
@@ -216,7 +217,8 @@ async def test_second_start_does_not_hide_a_failed_sync():
     await open_store(disk).write_blobs([blob])
     with inject_errors(disk, "sync_file", suffix=""):
         open_store(disk)
-    assert (store := open_store(disk)).list_unsynced_blobs() == [blob.digest]
+    store = open_store(disk)
+    assert store.list_unsynced_blobs() == [blob.digest]
     await store.rewrite_unsynced_packs()
     assert list(disk.files) == [SECOND_PACK]
     assert open_store(disk).is_blob_durable(blob.digest)
