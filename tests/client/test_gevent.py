@@ -40,8 +40,9 @@ import threading, time
 from dualgap.data.parallel import run_in_order
 from dualgap.solver.kernels.threads import Threads
 
+# run_in_order starts tasks in advance, so each pool has its own barrier.
 threads, barrier = Threads(2), threading.Barrier(2, timeout=20)
-results = run_in_order(iter([barrier.wait] * 4), 2)
+results = run_in_order(iter([threading.Barrier(2, timeout=20).wait] * 4), 2)
 for _ in range(2):
     assert sorted([next(results), next(results)]) == [0, 1]
     assert sorted(threads.map_items(lambda _: barrier.wait(), range(2))) == [0, 1]
