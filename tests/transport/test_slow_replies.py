@@ -7,8 +7,12 @@ from types import SimpleNamespace
 import pytest
 
 from dualgap.client.blob_retries import RetryingBlobClient
-from dualgap.errors import CallTimeoutError
+from dualgap.client.connection import Connection
+from dualgap.data.specification import FeatureSpecification
+from dualgap.errors import CallTimeoutError, UnavailableError
 from dualgap.node import worker_calls
+from dualgap.protocol.api import GetClusterTag, GetDataset, ListDatasets
+from dualgap.protocol.records import Dataset
 from dualgap.protocol.worker_operations import AuditShare, ShareResult
 from dualgap.solver.certificate.audit import RowAudit
 from dualgap.storage.blob_messages import FindBlobs, ReadExtents
@@ -20,6 +24,7 @@ TIMEOUT = 3.0
 PACKET_SIZE, PACKET_SECONDS = 100, 0.05
 CONTENT = bytes(140 * PACKET_SIZE)
 SHARE_RESULT = ShareResult(RowAudit(1, 0, (), CONTENT), b"")
+DATASET = Dataset(FeatureSpecification(), (), used_selectors={CONTENT.decode(): ()})
 
 
 @asynccontextmanager
@@ -42,6 +47,7 @@ async def open_slow_node(max_packet_count=1000):
     tasks, writers = [], []
     async with open_service() as service:
         replies = {AuditShare: SHARE_RESULT, ReadExtents: [CONTENT], FindBlobs: []}
+        replies |= {GetClusterTag: "", GetDataset: DATASET, ListDatasets: {"rows": DATASET}}
         for request_type, reply in replies.items():
             service.router.add_handler(request_type, lambda _, reply=reply: asyncio.sleep(0, reply))
         proxy = await asyncio.start_server(accept_connection, "127.0.0.1", 0)
@@ -80,3 +86,24 @@ async def test_read_continues_while_its_only_reply_arrives():
         blobs = RetryingBlobClient(network, 15.0, lambda: asyncio.sleep(0, server_set))
         blobs.server_set = server_set
         assert await blobs.get_blob(compute_digest(CONTENT), TIMEOUT) == CONTENT
+
+
+async def read_from_coordinator(request, max_packet_count):
+    async with open_slow_node(max_packet_count) as address:
+        connection = Connection(address, None, TIMEOUT)
+        try:
+            return await connection.send_read(request)
+        finally:
+            await connection.network.close()
+
+
+@run_on_uvloop
+async def test_dataset_reads_continue_while_their_replies_arrive():
+    reads = (read_from_coordinator(item, 1000) for item in (GetDataset("rows"), ListDatasets()))
+    assert await asyncio.gather(*reads) == [DATASET, {"rows": DATASET}]
+
+
+@run_on_uvloop
+async def test_dataset_read_times_out_after_its_reply_stops():
+    with pytest.raises(UnavailableError):
+        await read_from_coordinator(GetDataset("rows"), 10)

@@ -208,10 +208,14 @@ class AddPartitions(Change[None], frozen=True):
 class ListDatasets(Request[dict[str, Dataset]], frozen=True):
     """List those whose names start with prefix. Only one with a lost record has no partitions."""
 
+    has_idle_timeout = True
+
     prefix: str = ""
 
 
 class GetDataset(Request[Dataset], frozen=True):
+    has_idle_timeout = True
+
     dataset: str
 
 
