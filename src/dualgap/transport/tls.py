@@ -11,12 +11,20 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from dualgap.errors import InvalidInputError
+from dualgap.fork_locks import delay_forks
 from dualgap.transport.calls import Access
 
 AUTHORITY_FILE = "ca.pem"
 CLIENT_AUTHORITY_FILE = "client-ca.pem"
 CERTIFICATE_FILE = "certificate.pem"
 KEY_FILE = "key.pem"
+
+
+class _ClientSslObject(ssl.SSLObject):
+    def do_handshake(self) -> None:
+        """OpenSSL holds global locks without the GIL, which a forked child would inherit."""
+        with delay_forks():
+            super().do_handshake()
 
 
 @dataclass
@@ -32,11 +40,13 @@ class TlsContext:
                 self.client = load_tls(self.directory).client
 
 
+@delay_forks()
 def load_tls(directory: Path) -> TlsContext:
     """Load one credential directory that `dualgap certs` has written."""
     client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     # The node authority signs a single identity, which every node has, at any address.
     client.check_hostname = False
+    client.sslobject_class = _ClientSslObject
     server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     server.num_tickets = 0  # No caller resumes a session.
     try:
