@@ -11,6 +11,13 @@ or `log.bak`, which is no former name of `log`. One dataset then has both, and a
 rotation, a date or a backup suffix. The message names the partition to delete. Imports are unchanged, so no rows are deleted.
 The refusals for two datasets advise deleting the shorter partition.
 
+**Second fix.** An independent model tester found that `log-20260101` was not related to `log.1`, because neither is a former name of the other.
+The search now removes the index of a rotation from each path first.
+
+**Open.** Two dated snapshots of one log, and versions with unrelated names, count twice. Names alone do not tell them from distinct files, so
+a check would read every partition of release 0.2.0, and refuse jobs that the manual has defined as valid. It was not attempted.
+`test_snapshots_with_unrelated_names_count_once` is expected to fail.
+
 Still accepted as distinct: equal files, two dated files, other names such as `site` and `site-2`, and files whose first 4,096 labels
 and nonzeros have under 128 outside of repeated rows. A sorted file of that kind can be a prefix by coincidence.
 

@@ -11,10 +11,16 @@ gave a job 600 rows, and the log after growing to 900 gave it 1,000. The gap is 
 the stored rows. It pairs them by checksums of their first 16 rows within the limit, so it does not read all pairs. The message names the
 partition to delete. This covers one dataset or several, and old clients.
 
+**Second fix.** An independent model tester found two misses. Hundreds of wider files without a filtered relative used up the budget of the search,
+which now reads only the relatives. A row with an explicit zero beyond the limit is skipped, but looks narrow once it is stored, so the
+comparison now allows one such row in 16. The tests are `test_file_with_skipped_rows_is_compared_only_with_wider_relatives` and the case `explicit_zero`.
+
 **Rejected.** Refusing every wider file of that name would also refuse a name that is reused for other rows.
 
 **Open.** To bound a submission, the leader compares 32 pairs that share those 16 rows, and reads about 2^23 values per step to find them.
 It misses a version beyond those limits, as it did before. `test_filtered_version_is_found_among_many_similar_files` is expected to fail.
+It also misses a version with more explicit zeros, or with one before its 16th row, because no partition stores them
+(`test_filtered_version_is_found_despite_an_early_zero`).
 
 **Tests.** `test_rows_kept_under_a_small_feature_count_count_once` and `test_name_of_a_filtered_file_may_be_reused`.
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import time
 import zlib
 from unittest.mock import AsyncMock
 
@@ -17,8 +18,10 @@ from dualgap.ingest import overlaps, prefix_search
 from dualgap.ingest.stored_rows import PrefixMatch, RowComparator
 from dualgap.protocol.records import Partition
 from tests.client.test_many_files import require_linear_call_count
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 SUMMARY = replace(merge_summaries([]), nonzero_count=200)
+COMMON_ROWS = " ".join(f"row{index}" for index in range(150))
 
 
 def create_partition(name, rows):
@@ -83,12 +86,76 @@ def test_partitions_of_one_dataset_are_no_overlap_between_datasets(find_overlap)
 
 def test_search_within_a_dataset_is_linear(finder):
     def search_dataset(count):
-        common = " ".join(f"row{index}" for index in range(150))
-        partitions = [create_partition("log", f"{common} {day}") for day in range(count)]
+        partitions = [create_partition("log", f"{COMMON_ROWS} {day}") for day in range(count)]
         search = type(finder)(None).find_internal_overlap
         assert asyncio.run(search({"logs": partitions}, FeatureSpecification())) is None
 
     require_linear_call_count(search_dataset)
+
+
+def test_search_is_linear_in_the_rotation_count(finder):
+    def search_rotations(count):
+        partitions = [create_partition(f"log.{index}", f"a {index}") for index in range(count)]
+        search = type(finder)(None).find_internal_overlap
+        assert asyncio.run(search({"logs": partitions}, FeatureSpecification())) is None
+
+    require_linear_call_count(search_rotations)
+
+
+def test_file_with_skipped_rows_is_compared_only_with_wider_relatives():
+    names = [f"log-2026010{day}" for day in range(1, 9)] + ["log", "other", "other.1"]
+    partitions = [
+        replace(
+            create_partition(name, name),
+            summary=replace(SUMMARY, row_count=2, feature_count=width),
+            feature_count=width,
+            invalid_row_count=int(name.startswith("log")),
+        )
+        for width, name in enumerate(names, 10)
+    ]
+    selection = overlaps._select_filtered_candidates({"logs": partitions}, float("inf"))
+    assert selection == (partitions[:8], [partitions[8]])
+
+
+@pytest.fixture
+def search_slow_servers(finder, monkeypatch):
+    """Each search stalls at its third read of up to 512 partitions. The last two overlap."""
+
+    async def map_row_ranges(_, function, ranges):
+        read_counts[-1] += 1
+        if read_counts[-1] > 2 and len(ranges) > 2:
+            await asyncio.sleep(60)
+        return [function(read_words(*item)) for item in ranges]
+
+    def search_slow_servers(timeout):
+        read_counts.append(0)
+        search = finder.find_internal_overlap(
+            {"logs": partitions}, FeatureSpecification(), time.monotonic() + timeout
+        )
+        return asyncio.run(asyncio.wait_for(search, 50))
+
+    rows = [f"{index} a" for index in range(1500)] + [COMMON_ROWS, f"{COMMON_ROWS} grown"]
+    partitions, read_counts = [create_partition("log", item) for item in rows], []
+    monkeypatch.setattr(prefix_search, "map_row_ranges", map_row_ranges)
+    return search_slow_servers
+
+
+def test_search_among_many_partitions_ends_at_its_deadline_and_resumes(search_slow_servers):
+    assert search_slow_servers(4.0) is None
+    assert search_slow_servers(40.0).partition.block_list == COMMON_ROWS
+
+
+@mark_known_issue("overlap-search-times-out-a-submission")
+def test_overlap_among_many_partitions_is_found_after_the_deadline(search_slow_servers):
+    if not search_slow_servers(0.0):
+        raise KnownIssueError("150 rows count twice")
+
+
+def test_search_among_few_partitions_ignores_its_deadline(finder):
+    partitions = [create_partition("log", COMMON_ROWS + suffix) for suffix in ("", " grown")]
+    partitions += [create_partition(f"part-{index}", f"a {index}") for index in range(2000)]
+    search = finder.find_internal_overlap({"logs": partitions}, FeatureSpecification(), 0.0)
+    assert asyncio.run(search).partition == partitions[0]
 
 
 @pytest.mark.parametrize("seed", range(10))

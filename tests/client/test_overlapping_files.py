@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from dualgap import ReadOptions, create_job_options
 from dualgap.client import imports
-from dualgap.coordinator.operations import Operations
+from dualgap.coordinator.operations import Operations, OverlapCheck
 from dualgap.data.blocks import decode_blocks
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import InvalidInputError
@@ -125,6 +125,7 @@ def test_refusal_does_not_advise_an_import_that_keeps_both_versions(
 
 WIDE_LINES = [f"{row % 2} 0:{row + 1} {500 if row % 5 else 1}:1\n" for row in range(900)]
 LATE_LINES = [f"1 0:{row + 1} 600:1\n" for row in range(5000)] + WIDE_LINES
+ZERO_LINES = [*WIDE_LINES[:200], "1 0:0.5 500:0\n", *WIDE_LINES[200:]]
 
 
 @pytest.fixture
@@ -146,8 +147,9 @@ def import_lines(shared_client, tmp_path, unique_name):
         (WIDE_LINES, 900, "log.1", 500, ""),
         (WIDE_LINES, 500, "log", 900, "-wide"),
         (LATE_LINES, 5500, "log", 5900, ""),
+        (ZERO_LINES, 500, "log", 900, ""),
     ],
-    ids=["grown", "compressed", "shorter", "other_dataset", "late_first_row"],
+    ids=["grown", "compressed", "shorter", "other_dataset", "late_first_row", "explicit_zero"],
 )
 def test_rows_kept_under_a_small_feature_count_count_once(
     shared_client, import_lines, unique_name, lines, filtered_count, name, row_count, dataset_suffix
@@ -188,6 +190,15 @@ def test_filtered_version_is_found_among_many_similar_files(
         raise KnownIssueError("100 rows count twice")
 
 
+@mark_known_issue("partial-partition-counts-twice")
+def test_filtered_version_is_found_despite_an_early_zero(shared_client, import_lines, unique_name):
+    import_lines(ZERO_LINES[190:700], feature_count=100)
+    import_lines(ZERO_LINES[190:])
+    with suppress(InvalidInputError):
+        shared_client.train_model(unique_name, unique_name, l2=1.0)
+        raise KnownIssueError("102 rows count twice")
+
+
 def test_filtered_copy_that_the_job_omits_is_accepted(shared_client, import_lines, unique_name):
     import_lines(WIDE_LINES)
     import_lines(WIDE_LINES, feature_count=100, dataset=f"{unique_name}-narrow")
@@ -195,10 +206,13 @@ def test_filtered_copy_that_the_job_omits_is_accepted(shared_client, import_line
     assert shared_client.download_model(unique_name).metadata.row_count == 900
 
 
+@pytest.mark.parametrize("log_name", ["app.log", "app.log.1"])
 @pytest.mark.parametrize("name", ["app.log-20260101", "app.log.bak", "app_old.log.gz", "app.log~"])
-def test_log_counts_once_beside_its_dated_copy(shared_client, tmp_path, unique_name, name):
+def test_log_counts_once_beside_its_dated_copy(
+    shared_client, tmp_path, unique_name, name, log_name
+):
     (copy,) = shared_client.import_files(unique_name, write_lines(tmp_path / name, 600)).added
-    shared_client.import_files(unique_name, write_lines(tmp_path / "app.log", 900))
+    shared_client.import_files(unique_name, write_lines(tmp_path / log_name, 900))
     with pytest.raises(InvalidInputError, match=f"count twice; .* --partition {copy.identity}$"):
         shared_client.train_model(unique_name, unique_name, l2=1.0)
     assert len(shared_client.get_dataset(unique_name).partitions) == 2
@@ -229,6 +243,28 @@ def test_distinct_files_of_a_dataset_are_accepted(shared_client, tmp_path, uniqu
     shared_client.train_model(unique_name, unique_name, l2=1.0)
     row_count = shared_client.download_model(unique_name).metadata.row_count
     assert row_count == sum(map(len, files.values()))
+
+
+@mark_known_issue("advised-import-counts-rows-twice")
+@pytest.mark.parametrize("names", [("log-20260101", "log-20260102"), ("clicks", "events")])
+def test_snapshots_with_unrelated_names_count_once(shared_client, tmp_path, unique_name, names):
+    for name, row_count in zip(names, (600, 900), strict=True):
+        shared_client.import_files(unique_name, write_lines(tmp_path / name, row_count))
+    with suppress(InvalidInputError):
+        shared_client.train_model(unique_name, unique_name, l2=1.0)
+        if shared_client.download_model(unique_name).metadata.row_count == 1500:
+            raise KnownIssueError("600 rows count twice")
+
+
+def test_submission_searches_again_only_if_a_dataset_has_changed():
+    options, root = create_job_options("model", "logs"), mock.Mock(datasets={"logs": "first"})
+    operations = Operations(mock.Mock())
+    operations._describe_overlap = mock.AsyncMock(return_value="repeated search")
+    asyncio.run(operations._refuse_overlaps(root, options, OverlapCheck(["first"], "")))
+    for digest, expected in ("first", "earlier search"), ("second", "repeated search"):
+        check = OverlapCheck([digest], "earlier search")
+        with pytest.raises(InvalidInputError, match=expected):
+            asyncio.run(operations._refuse_overlaps(root, options, check))
 
 
 def test_sorted_files_are_not_compared_in_pairs(shared_client, tmp_path, unique_name):

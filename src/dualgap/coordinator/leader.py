@@ -140,14 +140,15 @@ class Leader:
                 self._removal_deadline = get_loop_time() + LOST_RECORD_REMOVAL_SECONDS
             case api.AddPartitions():
                 await self._file_workers.commit_workers()
-            case api.SubmitJob():
-                await self._operations.prepare_submission(request)
         assert isinstance(request, api.Change)
         operations = self._operations
         handler = functools.partial(_CHANGE_HANDLERS[type(request)], operations)
         if isinstance(request, api.AddPartitions):  # This calls workers, so it precedes the lock.
             lost_identities = await find_lost_identities(self._term, request)
             handler = functools.partial(handler, lost_identities=lost_identities)
+        elif isinstance(request, api.SubmitJob):
+            overlap_check = await operations.prepare_submission(request)
+            handler = functools.partial(handler, overlap_check=overlap_check)
         async with self._reservations.admit_change(request):
             return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
 

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import functools
 import logging
+import time
 from collections.abc import Awaitable, Callable, Collection
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -55,6 +56,15 @@ MAX_ARCHIVED_JOBS = 500
 MAX_UNARCHIVED_JOBS = 16
 # A dataset also keeps each older selector with which a retry would select another partition.
 RETAINED_SELECTOR_COUNT = 256
+# A search for overlaps repeats under the lock if a dataset has changed. Clients retry for 15 s.
+OVERLAP_SEARCH_SECONDS, LOCKED_OVERLAP_SEARCH_SECONDS = 4.0, 2.0
+
+
+class OverlapCheck(NamedTuple):
+    """error_message is empty if the datasets with these digests showed no overlap."""
+
+    dataset_digests: list[Digest]
+    error_message: str
 
 
 def _record_response(
@@ -185,15 +195,19 @@ class Operations:
         with self._writer.hold_stamp() as stamp:
             await self._store_dataset(request, dataset.replace_origins(dataset.origins), stamp)
 
-    async def prepare_submission(self, request: api.SubmitJob) -> None:
-        """Cache the row comparisons of submit_job. Call this outside run_exclusively."""
+    async def prepare_submission(self, request: api.SubmitJob) -> OverlapCheck | None:
+        """Compare the rows for submit_job. Call this outside run_exclusively."""
         options, root = request.options, self._writer.root
         self._overlaps.evict_full_cache()
         with contextlib.suppress(InvalidInputError):  # submit_job commits the refusal.
             if options.datasets and not await self._reader.find_job(root, options.job_id):
-                await self._refuse_overlaps(root, options)
+                message = await self._describe_overlap(root, options, OVERLAP_SEARCH_SECONDS)
+                return OverlapCheck([root.datasets[name] for name in options.datasets], message)
+        return None
 
-    async def submit_job(self, request: api.SubmitJob) -> Job:
+    async def submit_job(
+        self, request: api.SubmitJob, overlap_check: OverlapCheck | None = None
+    ) -> Job:
         options, root = request.options, self._writer.root
         start_time = self._term.context.get_monotonic_time()
         validate_options(options)
@@ -216,7 +230,7 @@ class Operations:
         source = transitions.find_certified_version(root, options.model)
         source = source if options.warm_start else None
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
-        await self._refuse_overlaps(root, options)
+        await self._refuse_overlaps(root, options, overlap_check)
         first_options = options
         candidates: tuple[Candidate, ...] = ()
         held_datasets = {}
@@ -332,28 +346,43 @@ class Operations:
         for job in finished:
             self._term.submission_times.pop(job.options.job_id, None)
 
-    async def _refuse_overlaps(self, root: Root, options: JobOptions) -> None:
+    async def _refuse_overlaps(
+        self, root: Root, options: JobOptions, overlap_check: OverlapCheck | None = None
+    ) -> None:
+        if overlap_check and overlap_check.dataset_digests == [
+            root.datasets[name] for name in options.datasets
+        ]:
+            message = overlap_check.error_message
+        else:
+            message = await self._describe_overlap(root, options, LOCKED_OVERLAP_SEARCH_SECONDS)
+        if message:
+            raise InvalidInputError(message)
+
+    async def _describe_overlap(self, root: Root, options: JobOptions, timeout: float) -> str:
+        """Return the message of a refusal, or "". timeout applies only among many partitions."""
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
         _refuse_partial_duplicates(datasets)
         partitions = {name: dataset.partitions for name, dataset in datasets.items()}
         specification = datasets[options.datasets[0]].specification
-        if overlap := await self._overlaps.find_overlap(partitions, specification):
-            raise InvalidInputError(
+        arguments = partitions, specification, time.monotonic() + timeout
+        if overlap := await self._overlaps.find_overlap(*arguments):
+            return (
                 f"dataset {overlap.file_dataset!r}, {overlap.format_message()}; delete the shorter "
                 "partition"
             )
-        if overlap := await self._overlaps.find_internal_overlap(partitions, specification):
-            raise InvalidInputError(
+        if overlap := await self._overlaps.find_internal_overlap(*arguments):
+            return (
                 f"{overlap.format_message()}; omit the shorter file, or delete it from the dataset "
                 f"with --partition {overlap.partition.identity}"
             )
-        if overlap := await self._overlaps.find_filtered_overlap(partitions, specification):
+        if overlap := await self._overlaps.find_filtered_overlap(*arguments):
             part = overlap.partition
-            raise InvalidInputError(
+            return (
                 f"{overlap.format_message()}; that partition lacks the rows beyond --features "
                 f"{part.feature_count}, so delete it from the dataset with "
                 f"--partition {part.identity}"
             )
+        return ""
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:
         """Omit a temporary dataset that an earlier submission has deleted. Others must exist."""

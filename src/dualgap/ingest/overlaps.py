@@ -4,8 +4,9 @@ import asyncio
 import itertools
 import math
 import re
+import time
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Collection, Iterator, Mapping, Sequence
 from contextlib import aclosing
 from posixpath import basename
 from typing import NamedTuple
@@ -13,7 +14,7 @@ from typing import NamedTuple
 from dualgap.concurrency import run_blocking
 from dualgap.data.specification import FeatureSpecification
 from dualgap.ingest.prefix_search import Head, PrefixSearch, count_complete_rows, split_group
-from dualgap.ingest.rotated_names import RotationIndex, strip_rotation
+from dualgap.ingest.rotated_names import ROTATION_INDEX, RotationIndex, strip_rotation
 from dualgap.protocol.duplicates import (
     get_rows_digest,
     is_distinctive,
@@ -27,6 +28,8 @@ from dualgap.storage.blob_client import BlobClient
 MAX_CACHE_SIZE = 2**18
 # Bounds the duration of a submission if many filtered files start with the same rows.
 MAX_FILTERED_PAIR_COUNT = 32
+# A search among more partitions ends at its deadline, so that a submission does not time out.
+MAX_EXHAUSTIVE_PARTITION_COUNT = 2**10
 # As in log.bak, log.old.gz, log_backup.csv and log~.
 BACKUP_SUFFIX = re.compile(r"(?<=[^/])(~|[._-](bak|backup|copy|old|orig|prev|save))(?=(\.\w+)*$)")
 
@@ -55,7 +58,10 @@ class _Candidate(NamedTuple):
 
 
 class OverlapFinder:
-    """Caches what it reads, so a repeated search reads only for the partitions that are new."""
+    """Caches what it reads, so a repeated search reads only for the partitions that are new.
+
+    A deadline is a value of time.monotonic(). The next search resumes one that has reached it.
+    """
 
     def __init__(self, blobs: BlobClient) -> None:
         self._blobs, self._search = blobs, PrefixSearch(blobs)
@@ -65,38 +71,61 @@ class OverlapFinder:
             self._search = PrefixSearch(self._blobs)
 
     async def find_overlap(
-        self, datasets: Mapping[str, Sequence[Partition]], specification: FeatureSpecification
+        self,
+        datasets: Mapping[str, Sequence[Partition]],
+        specification: FeatureSpecification,
+        deadline: float = math.inf,
     ) -> Overlap | None:
         """Compare the partitions of different datasets, without enumerating pairs of datasets."""
         if len(datasets) < 2:
             return None
-        candidates = await run_blocking(_select_candidates, datasets)
-        return await self._search_candidates(candidates, specification, is_internal=False)
+        candidates = await run_blocking(_select_candidates, datasets, deadline)
+        search = self._search_candidates(candidates, specification, is_internal=False)
+        return await _run_search(search, len(candidates), deadline)
 
     async def find_internal_overlap(
-        self, datasets: Mapping[str, Sequence[Partition]], specification: FeatureSpecification
+        self,
+        datasets: Mapping[str, Sequence[Partition]],
+        specification: FeatureSpecification,
+        deadline: float = math.inf,
     ) -> Overlap | None:
         """Compare the partitions of each dataset. The overlap's file has more rows.
 
         Equal files of one dataset are distinct, and files that repeat a few rows may be.
         """
-        for name, candidates in (await run_blocking(_select_internal_candidates, datasets)).items():
-            if overlap := await self._search_candidates(
-                candidates, specification, is_internal=True
-            ):
-                shorter, longer = sorted((overlap.partition, overlap.file), key=_get_row_count)
-                return Overlap(name, shorter, name, longer)
-        return None
+
+        async def search_datasets() -> Overlap | None:
+            for name, items in candidates.items():
+                if overlap := await self._search_candidates(items, specification, is_internal=True):
+                    shorter, longer = sorted((overlap.partition, overlap.file), key=_get_row_count)
+                    return Overlap(name, shorter, name, longer)
+            return None
+
+        candidates = await run_blocking(_select_internal_candidates, datasets, deadline)
+        return await _run_search(search_datasets(), sum(map(len, candidates.values())), deadline)
 
     async def find_filtered_overlap(
-        self, datasets: Mapping[str, Sequence[Partition]], specification: FeatureSpecification
+        self,
+        datasets: Mapping[str, Sequence[Partition]],
+        specification: FeatureSpecification,
+        deadline: float = math.inf,
     ) -> Overlap | None:
         """The overlap's partition has only those rows of its file that are within --features."""
         if specification.hashing:
             return None
-        filtered, wider = await run_blocking(_select_filtered_candidates, datasets)
+        filtered, wider = await run_blocking(_select_filtered_candidates, datasets, deadline)
         if not (filtered and wider):
             return None
+        search = self._search_filtered(datasets, filtered, wider, specification)
+        return await _run_search(search, len(filtered) + len(wider), deadline)
+
+    async def _search_filtered(
+        self,
+        datasets: Mapping[str, Sequence[Partition]],
+        filtered: Sequence[Partition],
+        wider: Sequence[Partition],
+        specification: FeatureSpecification,
+    ) -> Overlap | None:
         heads = await self._search.read_heads(filtered, specification)
         filtered_by_head = defaultdict(list)
         for part, head in zip(filtered, heads, strict=True):
@@ -154,6 +183,7 @@ class OverlapFinder:
     ) -> Overlap | None:
         async with aclosing(self._iterate_pairs(group, specification)) as pairs:
             async for shorter_index, longer_index in pairs:
+                await asyncio.sleep(0)  # A large group must not block the event loop.
                 shorter, longer = group[shorter_index].partition, group[longer_index].partition
                 if is_internal and _get_row_count(shorter) == _get_row_count(longer):
                     continue
@@ -161,7 +191,6 @@ class OverlapFinder:
                 overlap = _create_overlap(group[first], group[second])
                 if overlap and await self._search.is_prefix(shorter, longer, specification):
                     return overlap
-                await asyncio.sleep(0)  # A large group must not block the event loop.
         return None
 
     async def _iterate_pairs(
@@ -182,10 +211,26 @@ class OverlapFinder:
                         yield pair
 
 
+async def _run_search(
+    search: Awaitable[Overlap | None], partition_count: int, deadline: float
+) -> Overlap | None:
+    """Return None at deadline if partition_count exceeds MAX_EXHAUSTIVE_PARTITION_COUNT."""
+    is_exhaustive = partition_count <= MAX_EXHAUSTIVE_PARTITION_COUNT or deadline == math.inf
+    try:
+        async with asyncio.timeout(
+            None if is_exhaustive else deadline - time.monotonic()
+        ) as timeout:
+            return await search
+    except TimeoutError:
+        if not timeout.expired():
+            raise
+        return None
+
+
 def _select_filtered_candidates(
-    datasets: Mapping[str, Sequence[Partition]],
+    datasets: Mapping[str, Sequence[Partition]], deadline: float
 ) -> tuple[list[Partition], list[Partition]]:
-    """Return the job's partitions that --features may have filtered, and those that are wider."""
+    """Return the job's partitions that --features may have filtered, and their wider relatives."""
 
     def may_be_filtered(part: Partition) -> bool:
         has_limit = part.stated_feature_count > 0 or part.lacks_read_options()
@@ -197,12 +242,19 @@ def _select_filtered_candidates(
     )
     if all(part.summary.feature_count <= limit for part in partitions):
         return [], []
-    candidates = [
-        _Candidate(part, {part.identity}, {part.identity}) for part in remove_duplicates(partitions)
-    ]
-    related = [item.partition for item in _select_by_name(candidates)]
-    wider = [part for part in related if part.summary.feature_count > limit]
-    return list(filter(may_be_filtered, related)), wider
+    paths = [(part, _get_path(part)) for part in remove_duplicates(partitions)]
+    limits, widths = defaultdict[str, float](lambda: math.inf), defaultdict[str, int](int)
+    for part, path in paths:
+        widths[path] = max(widths[path], part.summary.feature_count)
+        if may_be_filtered(part):
+            limits[path] = min(limits[path], part.feature_count)
+    related_limits, related_widths = limits.copy(), widths.copy()
+    for path, other in _iterate_related_paths(widths, deadline):
+        related_limits[path] = min(related_limits[path], limits[other])
+        related_widths[path] = max(related_widths[path], widths[other])
+    narrower = [part for part, path in paths if part.feature_count < related_widths[path]]
+    wider = [part for part, path in paths if part.summary.feature_count > related_limits[path]]
+    return list(filter(may_be_filtered, narrower)), wider
 
 
 def _find_dataset(datasets: Mapping[str, Sequence[Partition]], partition: Partition) -> str:
@@ -210,7 +262,7 @@ def _find_dataset(datasets: Mapping[str, Sequence[Partition]], partition: Partit
 
 
 def _select_internal_candidates(
-    datasets: Mapping[str, Sequence[Partition]],
+    datasets: Mapping[str, Sequence[Partition]], deadline: float
 ) -> dict[str, list[_Candidate]]:
     """Each set of equal files takes the role of a dataset."""
     candidates = {}
@@ -218,13 +270,15 @@ def _select_internal_candidates(
         copies = defaultdict(list)
         for part in partitions:
             copies[get_rows_digest(part)].append(part)
-        candidates[name] = _select_candidates(copies)
+        candidates[name] = _select_candidates(copies, deadline)
     return candidates
 
 
-def _select_candidates(datasets: Mapping[str, Sequence[Partition]]) -> list[_Candidate]:
+def _select_candidates(
+    datasets: Mapping[str, Sequence[Partition]], deadline: float
+) -> list[_Candidate]:
     """Omit the partitions whose records rule out an overlap."""
-    return _select_by_name(_select_by_first_row(_select_unmatched(datasets)))
+    return _select_by_name(_select_by_first_row(_select_unmatched(datasets)), deadline)
 
 
 def _select_unmatched(datasets: Mapping[str, Sequence[Partition]]) -> list[_Candidate]:
@@ -257,26 +311,49 @@ def _select_by_first_row(candidates: Sequence[_Candidate]) -> list[_Candidate]:
     ]
 
 
-def _select_by_name(candidates: Sequence[_Candidate]) -> list[_Candidate]:
-    datasets, related_datasets = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
-    for item in candidates:
-        datasets[_get_path(item.partition)] |= item.datasets
-    names = list(datasets)
-    rotation_index = RotationIndex(enumerate(names))
-    for name in names:
-        for index, _ in rotation_index.find_former_names(name):
-            related_datasets[name] |= datasets[names[index]]
-            related_datasets[names[index]] |= datasets[name]
-    return [
-        item
-        for item in candidates
-        if not related_datasets[_get_path(item.partition)] <= item.duplicate_datasets
-    ]
+def _select_by_name(
+    candidates: Sequence[_Candidate], deadline: float = math.inf
+) -> list[_Candidate]:
+    paths = [(item, _get_path(item.partition)) for item in candidates]
+    datasets = defaultdict[str, set[str]](set)
+    for item, path in paths:
+        datasets[path] |= item.datasets
+    # No duplicate_datasets includes this many, so larger sets need not be copied in full.
+    max_count = 1 + max((len(item.duplicate_datasets) for item in candidates), default=0)
+    related_datasets = {path: set(names) for path, names in datasets.items()}
+    for path, other in _iterate_related_paths(datasets, deadline):
+        related_datasets[path].update(itertools.islice(datasets[other], max_count))
+    return [item for item, path in paths if not related_datasets[path] <= item.duplicate_datasets]
+
+
+def _iterate_related_paths(
+    paths: Collection[str], deadline: float = math.inf
+) -> Iterator[tuple[str, str]]:
+    """Yield the pairs of distinct paths that may name one log, in both orders."""
+
+    def is_before_deadline(_: object) -> bool:
+        return len(paths) <= MAX_EXHAUSTIVE_PARTITION_COUNT or time.monotonic() < deadline
+
+    groups = defaultdict(list)
+    for path in itertools.takewhile(is_before_deadline, paths):
+        groups[_get_log_name(path)].append(path)
+    for group in groups.values():
+        if len(group) > 1:
+            rotation_index = RotationIndex(
+                itertools.takewhile(is_before_deadline, enumerate(group))
+            )
+            for path in itertools.takewhile(is_before_deadline, group):
+                for index, _ in rotation_index.find_former_names(path):
+                    if group[index] != path:
+                        yield from ((path, group[index]), (group[index], path))
 
 
 def _group_by_head(candidates: Sequence[tuple[_Candidate, Head]]) -> list[list[_Candidate]]:
     """Return the groups with related names and equal first rows, each in the given order."""
-    keys = [(_get_log_name(item.partition), int(head.checksums[0])) for item, head in candidates]
+    keys = [
+        (_get_log_name(_get_path(item.partition)), int(head.checksums[0]))
+        for item, head in candidates
+    ]
     groups = []
     for members in split_group(candidates, keys):
         row_count = min(
@@ -298,22 +375,20 @@ def _create_overlap(first: _Candidate, second: _Candidate) -> Overlap | None:
 
 
 def _have_related_names(first: Partition, second: Partition) -> bool:
-    is_same_log = _get_log_name(first) == _get_log_name(second)
-    return is_same_log and (_has_former_name(first, second) or _has_former_name(second, first))
+    paths = {_get_path(first), _get_path(second)}
+    return len(paths) == 1 or any(_iterate_related_paths(paths))
 
 
-def _has_former_name(partition: Partition, former: Partition) -> bool:
-    return any(RotationIndex([(0, _get_path(former))]).find_former_names(_get_path(partition)))
-
-
-def _get_log_name(partition: Partition) -> str:
-    path = _get_path(partition)
+def _get_log_name(path: str) -> str:
     return basename(strip_rotation(path) or strip_compression(path))
 
 
 def _get_path(partition: Partition) -> str:
-    """Return the path of its file, or of the original if that file is a backup."""
-    return BACKUP_SUFFIX.sub("", partition.name)
+    """Return the path of its file before a backup, a compression and rotations with an index."""
+    path, index_count = BACKUP_SUFFIX.sub("", partition.name), 1
+    while index_count:
+        path, index_count = ROTATION_INDEX.subn("", strip_compression(path))
+    return path
 
 
 def _get_row_count(partition: Partition) -> int:

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from dualgap.concurrency import run_blocking
 from dualgap.data.rows import Rows
 from dualgap.data.specification import FeatureSpecification
 from dualgap.ingest.row_prefixes import Checksums, compute_row_checksums, mix_checksums
@@ -24,9 +25,13 @@ from dualgap.storage.blob_client import BlobClient
 MAX_COMPARED_VALUE_COUNT = 2**22
 MAX_FILTERED_VALUE_COUNT = 2**23
 WINDOW_ROW_COUNT = 16
+# --features also skips a row for an explicit zero, which no partition stores.
+MAX_UNMATCHED_ROW_FRACTION = 1 / 16
 HEAD_VALUE_COUNT = 2**12
 # Each step of a search multiplies the number of hashed rows by this.
 STEP_FACTOR = 8
+# A cancelled search discards the results of at most this many ranges.
+CACHE_UPDATE_RANGE_COUNT = 2**9
 Member = TypeVar("Member")
 Result = TypeVar("Result")
 
@@ -144,11 +149,14 @@ class PrefixSearch:
             if first is None or second is None:
                 return None
             (expected, _, _), (checksums, indices, row_count) = first, second
-            count = min(len(expected), len(checksums))
-            scanned_count = int(indices[count - 1]) + 1 if count == len(expected) else row_count
-            skipped_count = scanned_count - count
-            if skipped_count > filtered.invalid_row_count or np.any(
-                expected[:count] != checksums[:count]
+            count, unmatched_count = await run_blocking(_match_subsequence, expected, checksums)
+            is_complete = count == len(expected)
+            scanned_count = (
+                int(indices[count + unmatched_count - 1]) + 1 if is_complete else row_count
+            )
+            if (
+                scanned_count - count > filtered.invalid_row_count
+                or unmatched_count > MAX_UNMATCHED_ROW_FRACTION * count
             ):
                 return False
             if value_count < MAX_COMPARED_VALUE_COUNT:
@@ -256,11 +264,14 @@ class PrefixSearch:
         cache = self._caches[function_key]
         keys = [(item.partition.block_list, item.start) for item in ranges]
         missing = {key: item for key, item in zip(keys, ranges, strict=True) if key not in cache}
-        results = await map_row_ranges(self._blobs, function, list(missing.values()))
-        cache.update(
-            (key, item) for key, item in zip(missing, results, strict=True) if item is not None
-        )
-        self.cache_size += result_size * len(missing)
+        missing_keys = list(missing)
+        for start in range(0, len(missing), CACHE_UPDATE_RANGE_COUNT):
+            batch = missing_keys[start : start + CACHE_UPDATE_RANGE_COUNT]
+            results = await map_row_ranges(self._blobs, function, [missing[key] for key in batch])
+            cache.update(
+                (key, item) for key, item in zip(batch, results, strict=True) if item is not None
+            )
+            self.cache_size += result_size * len(batch)
         return list(map(cache.get, keys))
 
 
@@ -268,6 +279,22 @@ def _accumulate_checksums(checksums: Checksums) -> Checksums:
     """Return a checksum of each prefix, which depends on the order of its rows."""
     positions = np.arange(len(checksums), dtype=np.uint64)
     return np.cumsum(mix_checksums(np.add(checksums, positions)))
+
+
+def _match_subsequence(expected: Checksums, checksums: Checksums) -> tuple[int, int]:
+    """Return how many of checksums match expected in order, and how many do not, until one ends."""
+    count = min(len(expected), len(checksums))
+    if np.array_equal(expected[:count], checksums[:count]):
+        return count, 0
+    count, unmatched_count, expected_checksums = 0, 0, expected.tolist()
+    for checksum in checksums.tolist():
+        if count == len(expected_checksums):
+            break
+        if checksum == expected_checksums[count]:
+            count += 1
+        else:
+            unmatched_count += 1
+    return count, unmatched_count
 
 
 def _compute_row_widths(rows: Rows) -> NDArray[np.int64]:
