@@ -11,12 +11,11 @@ model after it. The simulator rejected every restart and stall, so `test_cold_re
 |---|---|
 | Simulator, restart | A job that the test names, whose committed state proves the stall, that is warm and has 200 rounds left. The new plan, manifest and job must equal those of a cold start of the same problem |
 | Simulator, failure | Such a stall if the job cannot restart, and its last model has a gap. A stall in a seed's workload is still a violation |
-| Fault tests | One restart of a warm start, after round 1,000 and with 200 rounds left. Its first model must be published at once, and have the constant model's objective. Rounds without a model take no version number |
 
 The injected stall now advances the safeguard's step count, so the product raises the error itself.
 
-**Tests.** `tests/simulation/test_cold_restart.py` has 13 changed builds or undeclared stalls, and `tests/faults/test_withholding_checker.py` the altered histories.
-On real processes with 100 readers, a warm start with an unreachable gap restarted after round 1,461, and the history had no violation.
+**Tests.** `tests/simulation/test_cold_restart.py` has 13 changed builds or undeclared stalls.
 
-**Limits.** Responses lack the estimate of the gap that defines progress, so the fault checks require only enough rounds for a stall.
-They compare a restart's first model with the constant one only if it has a gap or was downloaded.
+**Undone for the fault tests.** 9345fd1 also let their checks accept one restart of any warm start after round 1,000. On real processes with 100 readers,
+a restart after round 1,461 passed them. But responses cannot prove a stall, and an independent model reviewer showed three wrong histories that
+they newly accepted, such as a restart while the gap fell by 1% per round. No fault workload stalls, so those checks reject every restart again.

@@ -21,4 +21,5 @@ a limit of half the constant model's objective, and publication without an evalu
 
 **Result.** No bug of the product appeared in 3,000 seeds with both extensions, in two runs of 240 s with random faults, or in 40 jobs with slow workers.
 
-**Cost.** About two minutes of CPU time in the test suite.
+**Limits.** The checker rejects a warm start that stalls and restarts cold, because its constant model can lack a gap or follow a round without
+a model. No fault test has such a job. **Cost.** About two minutes of CPU time in the test suite.

@@ -1,20 +1,18 @@
 """The checks of version numbers and withheld models, on histories that are written as strings."""
 
 import pytest
-from scipy.stats import bernoulli
 
 from tests.faults.checks import observations
 from tests.faults.checks.jobs import check_jobs
 from tests.faults.checks.report import Report
 from tests.faults.checks.withholding import check_withheld_models
 from tests.faults.history import History
-from tests.faults.test_checker import LABELS, OPTIONS, WEIGHTS, ExampleHistory
+from tests.faults.test_checker import WEIGHTS, ExampleHistory
 from tests.faults.workload import get_last_version
 
 # A letter is a round whose model is good, diverged or unevaluated, and published if in upper case.
 # "C" calibrates the intercept, and "." has no model. The constant model's objective is 0.69.
-# "K" is that model, and a restart discards the evaluation of "x".
-PRIMALS = {"G": 1.3, "C": 1.3, "D": 1.4, "U": None, "K": float(bernoulli.entropy(LABELS.mean()))}
+PRIMALS = {"G": 1.3, "C": 1.3, "D": 1.4, "U": None}
 
 
 @pytest.fixture
@@ -70,73 +68,6 @@ def list_violated_rules(run):
 )
 def test_complete_history(run, letters, fields, expected_rules):
     add_job(run, letters, **fields)
-    assert list_violated_rules(run) == expected_rules
-
-
-@pytest.fixture
-def warm_fields(monkeypatch):
-    """Return the fields of a warm start that may restart cold after the rounds 3 to 7."""
-    monkeypatch.setattr(observations, "STALL_ROUND_COUNT", 2)
-    return {"warm_start_version": 1, "options": OPTIONS | {"max_rounds": 207}}
-
-
-@pytest.mark.parametrize(
-    ("letters", "expected_rules"),
-    [
-        ("GGxKG", []),
-        ("GGxUG", []),
-        ("GGx..KdG", []),
-        ("GGx..UuG", []),
-        ("GGx..", []),
-        ("GGx", []),
-        ("GGGGGGxKG", []),
-        ("GxKG", ["version_withheld"]),
-        ("GGGGGGGxKG", ["version_withheld"]),
-        ("GGxKGxKG", ["version_withheld"]),
-        ("GGxKGx.KG", ["round_sequence", "version_withheld"]),
-        ("GGxGG", ["restart_not_cold"]),
-        ("GGx.GG", ["restart_not_cold"]),
-        ("GGx.dG", ["round_sequence", "version_withheld"]),
-        ("GGgKG", ["version_withheld"]),
-        ("GGG.KG", ["round_sequence"]),
-        ("GGu.KG", ["round_sequence"]),
-        ("GGuUG", ["unevaluated_version"]),
-        ("GGxKUG", ["unevaluated_version"]),
-        ("GGxK.G", ["round_sequence"]),
-    ],
-)
-@pytest.mark.parametrize("state", ["running", "cancelled"])
-def test_cold_restart(run, warm_fields, letters, state, expected_rules):
-    add_job(run, letters, state=state, **warm_fields)
-    assert list_violated_rules(run) == expected_rules
-
-
-def test_cold_job_does_not_restart(run, warm_fields):
-    add_job(run, "GGx.KG", **warm_fields | {"warm_start_version": None})
-    assert list_violated_rules(run) == ["round_sequence", "version_withheld"]
-
-
-@pytest.mark.parametrize("difference", [-1, 1])
-def test_restart_takes_no_version_number(run, warm_fields, difference):
-    job = add_job(run, "GGx.K", **warm_fields)
-    job["round_history"][-1]["version"]["version"] += difference
-    assert list_violated_rules(run) == ["round_sequence"]
-
-
-def test_downloaded_restart_without_a_gap_is_compared_with_the_constant_model(run, warm_fields):
-    add_job(run, "GGx.UG", **warm_fields)
-    run.add_download(1, 3, WEIGHTS[3])
-    assert list_violated_rules(run) == ["restart_not_cold"]
-
-
-@pytest.mark.parametrize(
-    ("letters", "expected_rules"),
-    [("GuuuuxKG", []), ("GuuuuuxKG", ["too_many_unevaluated_models"])],
-)
-def test_discarded_model_is_not_counted_as_unevaluated(run, warm_fields, letters, expected_rules):
-    add_job(run, letters, **warm_fields)
-    for time in range(13):
-        run.add_status(time, [2, 2, 2]).response["leader"] = "first"
     assert list_violated_rules(run) == expected_rules
 
 

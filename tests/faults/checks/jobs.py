@@ -8,7 +8,6 @@ from tests.faults.checks.observations import (
     HighWaterMark,
     Record,
     Rounds,
-    find_restart_rounds,
     is_model_withheld,
     is_round_omitted,
     list_committed_versions,
@@ -90,20 +89,16 @@ def check_round_history(event: Event, job: Record, recorded_rounds: Rounds, repo
 
 
 def has_consecutive_versions(job: Record, recorded_rounds: Rounds) -> bool:
-    """From the first model on, each round takes the next number, is withheld or restarts cold."""
+    """From the first model on, each round takes the next number or is recorded as withheld."""
     records = job["round_history"]
-    rounds = recorded_rounds | {record["round"]: record for record in list_final_rounds(job)}
-    all_rounds = {record["round"]: record for record in records[-1:]} | rounds
-    statistics_rounds = find_restart_rounds(job, all_rounds)[:-1]
     for record in itertools.dropwhile(lambda record: not record["version"], records):
-        expected_round = None if record["round"] in statistics_rounds else record["round"]
-        if (record["version"] and record["version"]["round"]) != expected_round:
+        if not record["version"] or record["version"]["round"] != record["round"]:
             return False
-    withheld_rounds = [number for number in rounds if is_model_withheld(rounds[number])]
-    unnumbered_rounds = sorted([*withheld_rounds, *statistics_rounds])
+    rounds = recorded_rounds | {record["round"]: record for record in list_final_rounds(job)}
+    withheld_rounds = sorted(number for number in rounds if is_model_withheld(rounds[number]))
     versions = list_committed_versions({"round_history": [*rounds.values(), *records[-1:]]})
     offsets = {
-        version["version"] - version["round"] + bisect.bisect(unnumbered_rounds, version["round"])
+        version["version"] - version["round"] + bisect.bisect(withheld_rounds, version["round"])
         for version in versions
     }
     return len(offsets) <= 1

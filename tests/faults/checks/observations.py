@@ -12,8 +12,6 @@ from tests.faults.history import Event, History
 Record = dict[str, Any]
 Rounds = dict[int, Record]
 COMPLETE_ROUND_COUNT = 500
-# A stall takes more than the first count of rounds, and a restart needs the second to be left.
-STALL_ROUND_COUNT, MIN_COLD_ROUND_COUNT = 1000, 200
 
 
 class HighWaterMark:
@@ -65,30 +63,6 @@ def merge_rounds(history: History) -> dict[str, Rounds]:
 
 def is_model_withheld(record: Record | None) -> bool:
     return bool(record and record["version"] and not record["version"]["version"])
-
-
-def find_restart_rounds(job: Record, rounds: Rounds) -> range:
-    """Return the rounds of a valid cold restart, up to its first model, or an empty range.
-
-    A restart discards the evaluation of a warm start's withheld model. The next rounds evaluate
-    nothing, and publish their first model at once. A job has at most one restart.
-    """
-    if job.get("warm_start_version") is None:
-        return range(0)
-    for number, record in sorted(rounds.items()):
-        if (
-            is_model_withheld(record)
-            and record["version"]["primal"] is None
-            and STALL_ROUND_COUNT < number <= job["options"]["max_rounds"] - MIN_COLD_ROUND_COUNT
-            and number + 1 in rounds
-            and not rounds[number + 1]["unevaluated_block_count"]
-        ):
-            last_number = number + 1
-            while last_number in rounds and not rounds[last_number]["version"]:
-                last_number += 1
-            if not is_model_withheld(rounds.get(last_number)):
-                return range(number + 1, last_number + 1)
-    return range(0)
 
 
 def list_committed_versions(job: Record) -> list[Record]:

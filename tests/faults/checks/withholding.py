@@ -10,7 +10,6 @@ from tests.faults.checks.gaps import find_job_datasets, read_model
 from tests.faults.checks.observations import (
     Record,
     Rounds,
-    find_restart_rounds,
     get_job_options,
     is_model_withheld,
     list_job_observations,
@@ -44,18 +43,14 @@ def check_withheld_models(history: History, datasets: Mapping[str, Path], report
             objective = reference.resolve_objective(options[job_id], dataset.weight_sum)
             limit = MAX_OBJECTIVE_RATIO * reference.compute_constant_objective(dataset, objective)
         models = [record["version"] for record in rounds.values() if record["version"]]
-        restart_rounds = find_restart_rounds(job, rounds)
-        report.counts["cold_restarts"] += bool(restart_rounds)
         for model in models:
             if not model["version"]:
                 report.counts["withheld_models"] += 1
-                is_discarded = model["round"] + 1 in restart_rounds
-                if not (is_discarded or is_withholding_justified(job, rounds, model, limit)):
+                if not is_withholding_justified(job, rounds, model, limit):
                     report.add_violation("version_withheld", str(model))
                 continue
             primal, path = model["primal"], paths.get((model["model"], model["version"]))
-            is_restart = model["round"] in restart_rounds
-            if primal is None and not (is_restart or may_lack_bounds(job, rounds, model["round"])):
+            if primal is None and not may_lack_bounds(job, rounds, model["round"]):
                 report.add_violation("unevaluated_version", str(model))
             if primal is None and dataset and path:
                 (primal,) = reference.compute_objectives(dataset, objective, [read_model(path)[:2]])
@@ -63,12 +58,8 @@ def check_withheld_models(history: History, datasets: Mapping[str, Path], report
                 report.counts["versions_compared_with_limit"] += 1
                 if not primal <= limit * (1 + RELATIVE_TOLERANCE) + model["target_gap"]:
                     report.add_violation("diverged_version", f"{primal=}, {limit=}: {model}")
-                ratio = MAX_OBJECTIVE_RATIO * primal / limit
-                if is_restart and not math.isclose(ratio, 1, rel_tol=RELATIVE_TOLERANCE):
-                    message = f"{model} has {ratio} times the constant model's objective"
-                    report.add_violation("restart_not_cold", message)
         check_unrecorded_rounds(job, rounds, models, report)
-        check_unevaluated_runs(history, statuses, job_id, rounds, restart_rounds, report)
+        check_unevaluated_runs(history, statuses, job_id, rounds, report)
 
 
 def is_withholding_justified(
@@ -108,19 +99,13 @@ def check_unrecorded_rounds(
 
 
 def check_unevaluated_runs(
-    history: History,
-    statuses: list[Event],
-    job_id: str,
-    rounds: Rounds,
-    restart_rounds: range,
-    report: Report,
+    history: History, statuses: list[Event], job_id: str, rounds: Rounds, report: Report
 ) -> None:
     """More than MAX_UNEVALUATED_MODEL_COUNT in a row require an absent worker or a new leader."""
     run_length = 0
     for number, record in sorted(rounds.items()):
         is_unevaluated = is_model_withheld(record) and record["version"]["primal"] is None
-        has_evaluation = number + 1 in rounds and number + 1 not in restart_rounds
-        run_length = run_length + 1 if is_unevaluated and has_evaluation else 0
+        run_length = run_length + 1 if is_unevaluated and number + 1 in rounds else 0
         if run_length <= MAX_UNEVALUATED_MODEL_COUNT:
             continue
         report.counts["models_beyond_unevaluated_limit"] += 1
