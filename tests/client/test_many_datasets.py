@@ -119,11 +119,11 @@ def test_file_with_skipped_rows_is_compared_only_with_wider_relatives():
 
 @pytest.fixture
 def search_slow_servers(finder, monkeypatch):
-    """Each search stalls at its third read of up to 512 partitions. The last two overlap."""
+    """Each search stalls at its fifth read of up to 256 partitions. The last two overlap."""
 
     async def map_row_ranges(_, function, ranges):
         read_counts[-1] += 1
-        if read_counts[-1] > 2 and len(ranges) > 2:
+        if read_counts[-1] > 4 and len(ranges) > 2:
             await asyncio.sleep(60)
         return [function(read_words(*item)) for item in ranges]
 
@@ -149,6 +149,13 @@ def test_search_among_many_partitions_ends_at_its_deadline_and_resumes(search_sl
 def test_overlap_among_many_partitions_is_found_after_the_deadline(search_slow_servers):
     if not search_slow_servers(0.0):
         raise KnownIssueError("150 rows count twice")
+
+
+@pytest.mark.parametrize(("partition_count", "expected"), [(16, True), (17, False)])
+def test_deadline_applies_to_fewer_partitions_if_they_are_large(partition_count, expected):
+    part = replace(create_partition("log", "a"), summary=replace(SUMMARY, nonzero_count=10**9))
+    search = overlaps._run_search(asyncio.sleep(0.01, True), [part] * partition_count, 0.0)
+    assert bool(asyncio.run(search)) == expected
 
 
 def test_search_among_few_partitions_ignores_its_deadline(finder):

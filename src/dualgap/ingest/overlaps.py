@@ -6,7 +6,15 @@ import math
 import re
 import time
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Awaitable, Collection, Iterator, Mapping, Sequence
+from collections.abc import (
+    AsyncGenerator,
+    Awaitable,
+    Collection,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from contextlib import aclosing
 from posixpath import basename
 from typing import NamedTuple
@@ -30,6 +38,8 @@ MAX_CACHE_SIZE = 2**18
 MAX_FILTERED_PAIR_COUNT = 32
 # A search among more partitions ends at its deadline, so that a submission does not time out.
 MAX_EXHAUSTIVE_PARTITION_COUNT = 2**10
+# A search reads whole blocks, so a partition counts once more for this many nonzeros.
+NONZEROS_PER_PARTITION, MAX_PARTITION_WEIGHT = 2**20, 64
 # As in log.bak, log.old.gz, log_backup.csv and log~.
 BACKUP_SUFFIX = re.compile(r"(?<=[^/])(~|[._-](bak|backup|copy|old|orig|prev|save))(?=(\.\w+)*$)")
 
@@ -81,7 +91,7 @@ class OverlapFinder:
             return None
         candidates = await run_blocking(_select_candidates, datasets, deadline)
         search = self._search_candidates(candidates, specification, is_internal=False)
-        return await _run_search(search, len(candidates), deadline)
+        return await _run_search(search, (item.partition for item in candidates), deadline)
 
     async def find_internal_overlap(
         self,
@@ -102,7 +112,8 @@ class OverlapFinder:
             return None
 
         candidates = await run_blocking(_select_internal_candidates, datasets, deadline)
-        return await _run_search(search_datasets(), sum(map(len, candidates.values())), deadline)
+        partitions = (item.partition for items in candidates.values() for item in items)
+        return await _run_search(search_datasets(), partitions, deadline)
 
     async def find_filtered_overlap(
         self,
@@ -117,7 +128,7 @@ class OverlapFinder:
         if not (filtered and wider):
             return None
         search = self._search_filtered(datasets, filtered, wider, specification)
-        return await _run_search(search, len(filtered) + len(wider), deadline)
+        return await _run_search(search, filtered + wider, deadline)
 
     async def _search_filtered(
         self,
@@ -212,10 +223,14 @@ class OverlapFinder:
 
 
 async def _run_search(
-    search: Awaitable[Overlap | None], partition_count: int, deadline: float
+    search: Awaitable[Overlap | None], partitions: Iterable[Partition], deadline: float
 ) -> Overlap | None:
-    """Return None at deadline if partition_count exceeds MAX_EXHAUSTIVE_PARTITION_COUNT."""
-    is_exhaustive = partition_count <= MAX_EXHAUSTIVE_PARTITION_COUNT or deadline == math.inf
+    """Return None at deadline if partitions weigh more than MAX_EXHAUSTIVE_PARTITION_COUNT."""
+    weight = sum(
+        min(1 + part.summary.nonzero_count // NONZEROS_PER_PARTITION, MAX_PARTITION_WEIGHT)
+        for part in partitions
+    )
+    is_exhaustive = weight <= MAX_EXHAUSTIVE_PARTITION_COUNT or deadline == math.inf
     try:
         async with asyncio.timeout(
             None if is_exhaustive else deadline - time.monotonic()

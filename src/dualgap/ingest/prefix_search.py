@@ -31,7 +31,7 @@ HEAD_VALUE_COUNT = 2**12
 # Each step of a search multiplies the number of hashed rows by this.
 STEP_FACTOR = 8
 # A cancelled search discards the results of at most this many ranges.
-CACHE_UPDATE_RANGE_COUNT = 2**9
+CACHE_UPDATE_RANGE_COUNT = 2**8
 Member = TypeVar("Member")
 Result = TypeVar("Result")
 
