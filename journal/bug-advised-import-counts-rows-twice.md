@@ -12,9 +12,10 @@ rotation, a date or a backup suffix. The message names the partition to delete. 
 The refusals for two datasets advise deleting the shorter partition.
 
 **Second fix.** An independent model tester found that `log-20260101` was not related to `log.1`, because neither is a former name of the other.
-The search now removes the index of a rotation from each path first.
+The search now removes the index of a rotation from each path first, and knows `log.bak-20260101`. The refusal says that later imports
+must omit the shorter file.
 
-**Open.** Two dated snapshots of one log, and versions with unrelated names, count twice. Names alone do not tell them from distinct files, so
+**Open.** Two dated snapshots of one log, and versions with unrelated names or directories, count twice. Names alone do not tell them from distinct files, so
 a check would read every partition of release 0.2.0, and refuse jobs that the manual has defined as valid. It was not attempted.
 `test_snapshots_with_unrelated_names_count_once` is expected to fail.
 

@@ -14,6 +14,7 @@ partition to delete. This covers one dataset or several, and old clients.
 **Second fix.** An independent model tester found two misses. Hundreds of wider files without a filtered relative used up the budget of the search,
 which now reads only the relatives. A row with an explicit zero beyond the limit is skipped, but looks narrow once it is stored, so the
 comparison now allows one such row in 16. The tests are `test_file_with_skipped_rows_is_compared_only_with_wider_relatives` and the case `explicit_zero`.
+The refusal also advises importing the longer file, which may be the filtered one (`test_advice_keeps_the_rows_of_a_longer_filtered_file`).
 
 **Rejected.** Refusing every wider file of that name would also refuse a name that is reused for other rows.
 

@@ -165,6 +165,20 @@ def test_rows_kept_under_a_small_feature_count_count_once(
     assert shared_client.download_model(unique_name).metadata.row_count == row_count + 1
 
 
+def test_advice_keeps_the_rows_of_a_longer_filtered_file(shared_client, import_lines, unique_name):
+    filtered = import_lines(WIDE_LINES, "log.1", 100)
+    shorter = import_lines(WIDE_LINES[:500], "log", 1000)
+    with pytest.raises(InvalidInputError, match=r"import the longer file .* after deleting"):
+        shared_client.train_model(unique_name, unique_name, l2=1.0)
+    shared_client.delete_dataset(unique_name, [filtered.identity])
+    import_lines(WIDE_LINES, "log.1", 1000)
+    with pytest.raises(InvalidInputError, match=f"omit the shorter file, .* {shorter.identity}$"):
+        shared_client.train_model(unique_name, unique_name, l2=1.0)
+    shared_client.delete_dataset(unique_name, [shorter.identity])
+    shared_client.train_model(unique_name, unique_name, l2=1.0)
+    assert shared_client.download_model(unique_name).metadata.row_count == 900
+
+
 @pytest.mark.parametrize(
     "lines",
     [WIDE_LINES[400:], WIDE_LINES[:400] + WIDE_LINES[410:], WIDE_LINES[:300] + LATE_LINES[:600]],
@@ -207,13 +221,18 @@ def test_filtered_copy_that_the_job_omits_is_accepted(shared_client, import_line
 
 
 @pytest.mark.parametrize("log_name", ["app.log", "app.log.1"])
-@pytest.mark.parametrize("name", ["app.log-20260101", "app.log.bak", "app_old.log.gz", "app.log~"])
+@pytest.mark.parametrize(
+    "name",
+    ["app.log-20260101", "app.log.bak", "app.log.bak-20260101", "app_old.log.gz", "app.log~"],
+)
 def test_log_counts_once_beside_its_dated_copy(
     shared_client, tmp_path, unique_name, name, log_name
 ):
     (copy,) = shared_client.import_files(unique_name, write_lines(tmp_path / name, 600)).added
     shared_client.import_files(unique_name, write_lines(tmp_path / log_name, 900))
-    with pytest.raises(InvalidInputError, match=f"count twice; .* --partition {copy.identity}$"):
+    with pytest.raises(
+        InvalidInputError, match=f"from later imports, .* --partition {copy.identity}$"
+    ):
         shared_client.train_model(unique_name, unique_name, l2=1.0)
     assert len(shared_client.get_dataset(unique_name).partitions) == 2
     shared_client.delete_dataset(unique_name, [copy.identity])
@@ -246,8 +265,11 @@ def test_distinct_files_of_a_dataset_are_accepted(shared_client, tmp_path, uniqu
 
 
 @mark_known_issue("advised-import-counts-rows-twice")
-@pytest.mark.parametrize("names", [("log-20260101", "log-20260102"), ("clicks", "events")])
+@pytest.mark.parametrize(
+    "names", [("log-20260101", "log-20260102"), ("clicks", "events"), ("backup/log", "log")]
+)
 def test_snapshots_with_unrelated_names_count_once(shared_client, tmp_path, unique_name, names):
+    (tmp_path / "backup").mkdir()
     for name, row_count in zip(names, (600, 900), strict=True):
         shared_client.import_files(unique_name, write_lines(tmp_path / name, row_count))
     with suppress(InvalidInputError):

@@ -372,15 +372,15 @@ class Operations:
             )
         if overlap := await self._overlaps.find_internal_overlap(*arguments):
             return (
-                f"{overlap.format_message()}; omit the shorter file, or delete it from the dataset "
-                f"with --partition {overlap.partition.identity}"
+                f"{overlap.format_message()}; omit the shorter file, also from later imports, and "
+                f"delete it from a stored dataset with --partition {overlap.partition.identity}"
             )
         if overlap := await self._overlaps.find_filtered_overlap(*arguments):
             part = overlap.partition
             return (
                 f"{overlap.format_message()}; that partition lacks the rows beyond --features "
-                f"{part.feature_count}, so delete it from the dataset with "
-                f"--partition {part.identity}"
+                f"{part.feature_count}, so import the longer file with a larger --features after "
+                f"deleting that partition with --partition {part.identity}"
             )
         return ""
 

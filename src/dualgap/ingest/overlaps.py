@@ -40,8 +40,10 @@ MAX_FILTERED_PAIR_COUNT = 32
 MAX_EXHAUSTIVE_PARTITION_COUNT = 2**10
 # A search reads whole blocks, so a partition counts once more for this many nonzeros.
 NONZEROS_PER_PARTITION, MAX_PARTITION_WEIGHT = 2**20, 64
-# As in log.bak, log.old.gz, log_backup.csv and log~.
-BACKUP_SUFFIX = re.compile(r"(?<=[^/])(~|[._-](bak|backup|copy|old|orig|prev|save))(?=(\.\w+)*$)")
+# As in log.bak, log.old.gz, log_backup.csv, log~ and log.bak-20260101.
+BACKUP_SUFFIX = re.compile(
+    r"(?<=[^/])(~|[._-](bak|backup|copy|old|orig|prev|save))(?=([_-]\d{4}[\d:T+_-]*)?(\.\w+)*$)"
+)
 
 
 class Overlap(NamedTuple):
