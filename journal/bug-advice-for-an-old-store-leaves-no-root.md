@@ -4,12 +4,12 @@
 
 **Symptom.** A server refused a store that was a minute old, and advised to delete its marks. After that, every election ended with "no server has Root".
 
-**Cause.** The server had collected the old root, and the store's copy is read only after a declaration of loss.
+**Cause.** The server had collected the old root, and the store's copy was read only after a declaration of loss.
 
-**Fix.** The advice begins with `node declare-lost`, which is accepted because the server has exited. The error for a missing root names this case too.
+**Fix.** [The copy is now read if all servers lack the root](bug-corrupt-root-has-no-remedy.md), and the advice includes the marks in `blobs/`.
 
-**Rejected.** Reading the copy automatically: if a server has lost its marks by accident, only the missing root keeps an old store from collecting later commits.
+**Failed attempt.** Advising `declare-lost` first worked, but lets the other servers treat intact blobs as lost until that server starts.
 
-**Test.** `test_advice_for_an_old_store_recovers_a_root_that_was_collected`.
+**Test.** `test_old_store_without_its_root_is_served_once_all_marks_are_deleted`.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ digest. A failed start quotes only the output of its own launch.
 **Tests.** `tests/node/test_lost_root.py` and `tests/cli/test_lost_sqlite_root.py`.
 
 **Rejected.** A replica on every live server: there may be only one. Reading the copy without `declare-lost`: a missing root
-also keeps an outdated store from collecting the blobs of later commits.
+also keeps an outdated store from collecting the blobs of later commits. [A later fix](bug-corrupt-root-has-no-remedy.md) leaves that to the marks.
 
 **Cost.** With SQLite, one more synced write per commit, concurrent with the write to the server. None with etcd. A root has no copy if
 an earlier release committed it, or if SQLite refused that write and accepted the swap; the next commit writes one.

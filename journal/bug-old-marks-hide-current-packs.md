@@ -6,7 +6,7 @@
 
 **Cause.** `verify_history` compared only the mark in `marks/` with the store, and not its copy in `blobs/`.
 
-**Fix.** It compares the newer one. If `marks/` has no mark file, the copy is ignored, since deleting those files is how an operator accepts an old store.
+**Fix.** It compares the newer one. An operator accepts an old store by deleting the marks in both directories.
 
 **Test.** `test_current_packs_refuse_an_old_store_with_old_marks`.
 

@@ -6,7 +6,9 @@ import pytest
 
 from dualgap.consensus.mark_file import SLOT_NAMES
 from dualgap.consensus.root_copies import COPY_KEY_PREFIX
+from dualgap.consensus.root_register import ROOT_KEY
 from dualgap.errors import MissingBlobError, UnavailableError
+from dualgap.node.disk_registration import DRAINED, RELEASE_KEY_PREFIX
 from dualgap.protocol import api
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import compute_digest
@@ -160,30 +162,30 @@ def test_first_root_of_a_term_has_a_copy_in_a_store_with_space_for_two(monkeypat
     operator.run_steps(replace_disk)
 
 
-def test_error_for_a_corrupt_root_names_its_remedy():
-    operator = Operator(1, 1)
-    (server,) = operator.servers
+@pytest.mark.parametrize("server_count", [1, 2])
+def test_cluster_continues_from_the_copy_of_a_corrupt_root(server_count):
+    operator = Operator(1, server_count)
 
     async def recover_root():
         await operator.start_machines(operator.machines)
         await operator.commit_drains(True)
         await operator.stop_machines(operator.machines)
-        for name, size in server.disks[0].list_files().items():
-            if name.endswith(".pack"):
-                server.disks[0].corrupt_byte(name, size - 1)
+        for server in operator.servers:
+            for name, size in server.disks[0].list_files().items():
+                if name.endswith(".pack"):
+                    server.disks[0].corrupt_byte(name, size - 1)
         await operator.start_machines(operator.machines)
-        with pytest.raises(UnavailableError, match=r"stop a server, run .*declare-lost"):
-            await operator.send_request(api.ListDatasets(), 20.0)
-        await operator.stop_machines([server])
-        await operator.send_request(api.DeclareServerLost(server.node_id))
-        await operator.start_machines([server])
         assert await operator.is_worker_drained()
+        await operator.commit_drains(False)
 
     operator.run_steps(recover_root)
 
 
+@pytest.mark.parametrize("has_restarted", [False, True])
 @pytest.mark.parametrize("server_count", [1, 2])
-def test_advice_for_an_old_store_recovers_a_root_that_was_collected(server_count):
+def test_old_store_without_its_root_is_served_once_all_marks_are_deleted(
+    server_count, has_restarted
+):
     operator = Operator(1, server_count)
     store = operator.cluster.metadata
 
@@ -191,19 +193,54 @@ def test_advice_for_an_old_store_recovers_a_root_that_was_collected(server_count
         await operator.start_machines(operator.machines)
         await operator.commit_drains(True)
         old_revisions = store.revisions[-1:]
+        if has_restarted:
+            await operator.stop_machines(operator.servers)
+            await operator.start_machines(operator.servers)
         await operator.commit_drains(False)
         await asyncio.sleep(120.0)  # The old root is collected.
         await operator.stop_machines(operator.machines)
         store.revisions = old_revisions
         await operator.start_machines(operator.machines)
         for server in operator.servers:
-            advice = operator.refusals[server.node_id]
-            if f"dualgap node declare-lost {server.node_id}" in advice:
+            for disk in reversed(server.disks):  # The loss of marks/ alone accepts no old store.
+                assert "mark-0 and mark-1 in both" in operator.refusals[server.node_id]
+                with pytest.raises(UnavailableError):
+                    await operator.send_request(api.ListDatasets(), 10.0)
+                for name in SLOT_NAMES:
+                    disk.delete_file(name)
+                await operator.start_machines([server])
+        if has_restarted:  # The old store lacks the servers' disk ids.
+            for server in operator.servers:
                 await operator.send_request(api.DeclareServerLost(server.node_id), 20.0)
-            for name in SLOT_NAMES:
-                assert f"marks/{name}" in advice
-                server.disks[1].delete_file(name)
-            await operator.start_machines([server])
+                await operator.start_machines([server])
         assert not operator.refusals and await operator.is_worker_drained()
 
     operator.run_steps(follow_advice)
+
+
+@pytest.mark.parametrize("has_late_release", [False, True])
+def test_drain_of_the_last_server_requires_the_disk_with_its_root(has_late_release, monkeypatch):
+    operator = Operator(1, 2)
+    (server, other_server), store = operator.servers, operator.cluster.metadata
+    key, swap_value = RELEASE_KEY_PREFIX + server.node_id, MetadataClient.swap_value
+
+    async def release_before_root_swap(client, swapped_key, expected, value):
+        if swapped_key == ROOT_KEY:  # A scan releases the disk while the old root is current.
+            await client.put_value(key, DRAINED)
+        return await swap_value(client, swapped_key, expected, value)
+
+    async def start_with_empty_disk():
+        await operator.start_machines(operator.machines)
+        await operator.send_request(api.DrainNode(server.node_id))
+        await asyncio.sleep(60.0)
+        assert store.list_values(key) == {key: DRAINED}
+        if has_late_release:
+            monkeypatch.setattr(MetadataClient, "swap_value", release_before_root_swap)
+        await operator.send_request(api.DrainNode(other_server.node_id))
+        await operator.stop_machines(operator.machines)
+        monkeypatch.undo()
+        erase_disks(server)
+        await operator.start_machines([server])
+        assert operator.refusals.keys() == {server.node_id}
+
+    operator.run_steps(start_with_empty_disk)

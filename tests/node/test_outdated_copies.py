@@ -171,8 +171,8 @@ def test_current_packs_refuse_an_old_store_with_old_marks(remedy):
             store.revisions = current_revisions
             mark_disk.restore_snapshot(current_marks)
         else:
-            for name in SLOT_NAMES:
-                mark_disk.delete_file(name)
+            for disk, name in itertools.product(server.disks, SLOT_NAMES):
+                disk.delete_file(name)
         for _ in range(2):
             await operator.start_machines(operator.machines)
             assert not operator.refusals

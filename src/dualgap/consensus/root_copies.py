@@ -1,7 +1,7 @@
 """Without replicas, the metadata store has a copy of the root, which survives the root's server.
 
-A copy is read only after an operator has declared a server lost. Otherwise a missing root may mean
-that the store is outdated, and a leader would then delete the blobs of later commits.
+A copy is read if all servers lack the root, or after an operator has declared a server lost. Its
+pointer must come from the RootRegister, which awaits the servers whose marks refuse an old store.
 """
 
 import contextlib
@@ -46,9 +46,13 @@ async def delete_root_copies(metadata: MetadataStore, committed_epoch: int) -> N
 async def recover_root_copy(metadata: MetadataStore) -> None:
     """Make the copy of the current root available to read_recovered_root."""
     digest = (await read_root_record(metadata)).pointer.digest
-    for content in (await metadata.list_values(COPY_KEY_PREFIX)).values():
-        if compute_digest(content) == digest:
-            await metadata.put_value(RECOVERED_ROOT_KEY, content)
+    if digest and (content := await read_root_copy(metadata, digest)):
+        await metadata.put_value(RECOVERED_ROOT_KEY, content)
+
+
+async def read_root_copy(metadata: MetadataStore, digest: Digest) -> bytes | None:
+    copies = await metadata.list_values(COPY_KEY_PREFIX) if metadata.replica_count == 1 else {}
+    return next((item for item in copies.values() if compute_digest(item) == digest), None)
 
 
 async def read_recovered_root(metadata: MetadataStore, digest: Digest) -> bytes | None:

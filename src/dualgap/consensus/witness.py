@@ -138,10 +138,8 @@ class WitnessService:
         is no witness replaces a mark of another epoch, which may be of a discarded history.
         """
         await self._loaded.wait()
-        mark = self._state.mark
-        if self.has_mark or self._file.has_corrupt_slot:  # Deleted marks accept an old store.
-            marks = mark, *(copy.mark for copy in self._copies)
-            mark = max(marks, key=lambda item: item.revision)
+        marks = self._state.mark, *(copy.mark for copy in self._copies)
+        mark = max(marks, key=lambda item: item.revision)
         stored = await read_root_record(self._metadata)
         difference = (
             f"server {self._node_id} has the commit with sequence={mark.pointer.sequence}, which "
@@ -153,9 +151,8 @@ class WitnessService:
             if mark.pointer != stored.pointer and mark.revision >= stored.revision:
                 raise ConflictError(
                     f"{difference}: use the current SQLite file, together with its -wal file. "
-                    f"{restore_remedy}. To accept the loss of the later commits, run "
-                    f"`dualgap node declare-lost {self._node_id}` while a coordinator runs, then "
-                    "delete marks/mark-0 and marks/mark-1 in that directory, and start the server"
+                    f"{restore_remedy}. To accept the loss of the later commits, delete "
+                    "mark-0 and mark-1 in both its marks/ and its blobs/"
                 )
         elif self._is_member(stored.all_witnesses):
             if await self._is_mark_discarded(mark, stored):

@@ -27,15 +27,24 @@ async def read_awaited_ids(metadata: MetadataStore) -> set[str]:
 
 
 class AwaitedServerCheck:
-    """Surrounds one swap. drained_ids are those of the root that it replaces."""
+    """Surrounds one swap. drained_ids are those of the root that it replaces.
+
+    new_drained_ids are those of the new root, which select the servers for its blobs.
+    """
 
     def __init__(
-        self, metadata: MetadataStore, blobs: BlobClient, drained_ids: Container[str]
+        self,
+        metadata: MetadataStore,
+        blobs: BlobClient,
+        drained_ids: Container[str],
+        new_drained_ids: Container[str],
     ) -> None:
         self.skipped_ids: set[str] = set()  # Unwritable servers whose drain is complete.
         self._metadata = metadata
         self._blobs = blobs
         self._drained_ids = drained_ids
+        self._new_drained_ids = new_drained_ids
+        self._holder_ids: Collection[str] = ()
         self._stored_ids: set[str] = set()
         self._reused_ids: set[str] = set()  # Released servers, if all servers are drained.
         self._undrained_ids: set[str] = set()
@@ -51,6 +60,9 @@ class AwaitedServerCheck:
         if all(key in self._drained_ids for key in servers):
             self._drained_ids = ()  # They store blobs again.
             self._reused_ids = servers.keys() & released_ids
+        elif all(key in self._new_drained_ids for key in servers):
+            # Until the swap, a scan may still release any of them.
+            self._reused_ids = {key for key in servers if key in self._drained_ids}
         required_ids = servers.keys() - released_ids
         self.skipped_ids = {
             key
@@ -66,6 +78,7 @@ class AwaitedServerCheck:
 
     async def require_disks(self, node_ids: Collection[str], nonce: str) -> None:
         """If all servers are drained, revoke the releases of node_ids, which store this commit."""
+        self._holder_ids = node_ids
         for node_id in sorted(self._reused_ids.intersection(node_ids)):
             await revoke_drain_release(self._metadata, node_id, nonce)
 
@@ -74,7 +87,8 @@ class AwaitedServerCheck:
 
         If all servers are drained, nonce revokes the releases of marked_ids.
         """
-        await self.require_disks(marked_ids, nonce)
+        # Another nonce also fails a release that has read the value of the first revocation.
+        await self.require_disks({*marked_ids, *self._holder_ids}, f"{nonce} swapped")
         self._undrained_ids |= self._reused_ids.intersection(marked_ids)
         if self._awaited and self._awaited.keys().isdisjoint(marked_ids):
             await self._require_running_server()

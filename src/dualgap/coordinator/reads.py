@@ -7,7 +7,7 @@ import msgspec
 
 from dualgap.concurrency import gather_results
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.consensus.root_copies import read_recovered_root
+from dualgap.consensus.root_copies import read_recovered_root, read_root_copy
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.references import list_references
@@ -67,13 +67,9 @@ class StateReader:
             if await self._is_record_expected(digest, record_type):
                 raise LostRecordError(message)
         if record_type is Root:
+            if content := await read_root_copy(self._metadata, digest):
+                return decode_record(content, record_type)
             message += ": if a backup was restored, repeat that with all servers and metadata nodes"
-            if self._metadata.replica_count == 1:
-                message += (
-                    ". If a disk is damaged, or to accept an old SQLite file and lose the later "
-                    "commits, stop a server, run `dualgap node declare-lost` for it to continue "
-                    "from the store's copy of the root, and start it with its disk"
-                )
         raise UnavailableError(message)
 
     async def _read_cached_record(self, digest: Digest, record_type: type[Record]) -> Record:

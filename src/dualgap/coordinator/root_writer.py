@@ -175,7 +175,9 @@ class RootWriter:
             root = replace(root, sequence=self.pointer.sequence + 1, servers=self._list_servers())
             encoded = EncodedRecord.create(root)
             copy_write = self._save_root_copy(root, encoded)
-            server_check = AwaitedServerCheck(self._metadata, self._blobs, self.root.drained_nodes)
+            server_check = AwaitedServerCheck(
+                self._metadata, self._blobs, self.root.drained_nodes, root.drained_nodes
+            )
             holder_ids: set[str] = set()
             blob_write = self._store_new_blobs(root, [encoded, *records], holder_ids)
             await gather_results([blob_write, copy_write, server_check.prepare_swap()])
