@@ -10,4 +10,4 @@
 
 **Test.** `test_connect_timeouts_after_a_slow_transfer_get_the_retry_timeout`.
 
-**Cost.** A put that keeps failing slowly can be retried for the duration of its first attempt longer. Attempts under 6 s count towards the default timeout, as in 0.2.0.
+**Cost.** A put that keeps failing slowly can be retried for the duration of its first attempt longer.

@@ -9,7 +9,7 @@ from dualgap.client.blob_retries import RetryingBlobClient
 from dualgap.concurrency import get_loop_time
 from dualgap.errors import DiskFailureError, UnavailableError
 from dualgap.ingest import importer
-from dualgap.node.retries import retry_unavailable
+from dualgap.node.retries import MAX_BACKOFF_SECONDS, retry_unavailable
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import MAX_REPLY_SIZE, FindBlobs, PutBlob
 from dualgap.storage.digests import compute_digest
@@ -137,3 +137,17 @@ async def test_connect_timeouts_after_a_slow_transfer_get_the_retry_timeout(
         return "digest"
 
     assert await retry_unavailable(send_put, retry_timeout, 120) == "digest"
+
+
+@pytest.mark.parametrize(("outage_seconds", "outage_count"), [(14, 1), (6, 2)])
+@use_virtual_time
+async def test_short_transfer_does_not_count_as_an_outage(outage_seconds, outage_count):
+    delays = iter([5.0, *[0.0] * int(outage_seconds / MAX_BACKOFF_SECONDS)] * outage_count)
+
+    async def send_put():
+        if (delay := next(delays, None)) is not None:
+            await asyncio.sleep(delay)
+            raise UnavailableError("stored on 0 of 1 required servers")
+        return "digest"
+
+    assert await retry_unavailable(send_put, 15, 120) == "digest"

@@ -1,0 +1,13 @@
+# Up to 6 s of a healthy put counted towards `--retry-timeout`
+
+**Found by** an independent model tester of clients and connectors. A regression of the fix for [short outages](bug-short-outage-fails-a-slow-import.md).
+
+**Symptom.** A put had run for 5 s when connections were refused for 12 s. With a timeout of 15 s, the import exited with 4 after 10 s.
+
+**Cause.** To exclude connect timeouts, no attempt under 6 s counted as a slow transfer.
+
+**Fix.** Two attempts of 1 s or more are exempt again. Only after a third do those under 6 s count.
+
+**Test.** `test_short_transfer_does_not_count_as_an_outage`.
+
+**Limit.** A put that is reset within 6 s and then meets two connect timeouts looks like one that keeps failing slowly, so its first attempt still counts.
