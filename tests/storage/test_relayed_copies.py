@@ -31,5 +31,5 @@ async def test_leader_relays_the_copies_between_disconnected_servers(monkeypatch
         return DurabilityCheck(cluster, cluster.get_server_set(), ProtectedStamps(1), digests)
 
     assert not await (check := create_check()).query_servers()
-    assert await measure_duration(check.add_replicas(2)) < failure_seconds + 1.0
+    assert await measure_duration(check.add_replicas(2)) < min(failure_seconds + 1.0, 4.0)
     assert await create_check().query_servers()
