@@ -1,11 +1,14 @@
 """A server that sends heartbeats, but is cut off from other nodes, in the simulator."""
 
 import asyncio
+import itertools
 
 import pytest
 
 from dualgap.concurrency import get_loop_time
 from dualgap.protocol import api
+from dualgap.protocol.records import JobOptions
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.node.test_failing_workers import run_job
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
@@ -51,3 +54,49 @@ def test_slow_workers_in_the_first_round_suspend_no_server(monkeypatch, slow_mes
     simulation.cluster.bus.rules.append(delay_messages)
     simulation.run_scenario(lambda: run_job(simulation, "job", gap=0.01))
     assert "CountReachableNodes" in sent_names and not suspensions
+
+
+def run_rounds_with_zone_cut(worker_count):
+    """Return the job after 45 s in which zones 1 and 2 are disconnected. Each zone has a shard."""
+    scenario = Scenario(
+        0,
+        coordinator_count=1,
+        worker_count=worker_count,
+        zone_count=3,
+        activities=(),
+        initial_partitions=("p2", "large"),
+        read_seconds=50.0,
+        constants={"protocol.planning.MIN_SHARD_FEATURES": 2},
+    )
+    simulation = Simulation(scenario)
+    states, rules = simulation.history.states, simulation.cluster.bus.rules
+
+    def delay_messages(source, target, name):
+        node_ids = [key for key in (source, target) if key.startswith(("server", "worker"))]
+        return 1000 * ({int(key[-1]) % 3 for key in node_ids} == {1, 2})
+
+    async def run_rounds():
+        await wait_until(lambda: states[-1].datasets)
+        rules.append(delay_messages)
+        options = JobOptions("job", "model", ("window",), l2=1e-6, gap=1e-12, method="cocoa+")
+        await simulation.client.send_change(api.SubmitJob(options))
+        await asyncio.sleep(45.0)
+        jobs.append(states[-1].find_job("job"))
+        rules.clear()
+        await simulation.client.send_change(api.CancelJob("job"))
+
+    jobs = []
+    simulation.run_scenario(run_rounds)
+    return jobs[0]
+
+
+@pytest.mark.parametrize("worker_count", [3, 6])
+def test_rounds_continue_with_a_cut_between_two_zones(worker_count):
+    assert run_rounds_with_zone_cut(worker_count).round_count >= 20
+
+
+@mark_known_issue("cut-between-two-zones-stalls-rounds")
+def test_cut_between_two_zones_delays_only_the_first_round():
+    times = [record.elapsed_seconds for record in run_rounds_with_zone_cut(3).recent_rounds]
+    if max(end - start for start, end in itertools.pairwise(times)) > 3.0:
+        raise KnownIssueError("a round waits for a transfer timeout after the suspension ends")
