@@ -8,6 +8,7 @@ import pytest
 from dualgap.storage import pack_store
 from dualgap.storage.blob_messages import FindBlobs, ProtectedStamps
 from dualgap.storage.blob_service import PURGE_INTERVAL
+from dualgap.storage.durability import DurabilityCheck
 from dualgap.storage.maintenance import maintain_blobs
 from dualgap.storage.pack_format import encode_header
 from dualgap.storage.pack_store import LARGE_WRITE_SIZE
@@ -139,6 +140,16 @@ async def test_unsynced_copy_is_a_source_but_no_replica():
         for horizon in 2, 3:
             assert (await maintain_blobs(client, [digest], horizon)).under_replicated_count == 0
         assert list(await cluster.list_stamps(digest)) == ["s1"]
+
+
+@use_virtual_time
+async def test_unsynced_blob_is_neither_durable_nor_lost():
+    cluster, client, digest = await create_single_server(b"content")
+    with inject_errors(cluster.disks["s0"], "sync_file"):
+        cluster.start_server("s0", cluster.disks["s0"])
+        arguments = client.network, client.server_set, ProtectedStamps(0), [digest]
+        assert not await DurabilityCheck(*arguments).query_servers()
+        assert await DurabilityCheck(*arguments).find_lost_blobs() == []
 
 
 @use_virtual_time

@@ -74,7 +74,8 @@ class ReadExtents(Request[list[memoryview | None]], frozen=True):
 class FindBlobs(Request[list[Digest]], frozen=True):
     """Return those of digests that the server stores.
 
-    With protected_stamps, return only those that are readable, synced and have one of these stamps.
+    With protected_stamps, return only those that are readable and have one of these stamps, and
+    unless includes_unsynced, are synced.
     Otherwise includes_recoverable repeats failed reads, and adds the blobs that a read error may
     hide. Release 0.2.0 omits that field, and reports every blob that is not returned as missing.
     """
@@ -82,6 +83,7 @@ class FindBlobs(Request[list[Digest]], frozen=True):
     digests: list[Digest]
     protected_stamps: ProtectedStamps | None = None
     includes_recoverable: bool = True
+    includes_unsynced: bool = False
 
 
 class CheckDisk(Request[None], frozen=True):

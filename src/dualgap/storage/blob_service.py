@@ -256,7 +256,8 @@ class BlobService:
         def is_stored(digest: Digest) -> bool:
             if stamps is None:
                 return digest in entries or self._store.has_recent_read_error(digest)
-            return self._store.is_blob_durable(digest) and entries[digest].stamp in stamps
+            is_accepted = request.includes_unsynced or self._store.is_blob_durable(digest)
+            return is_accepted and digest in entries and entries[digest].stamp in stamps
 
         return list(filter(is_stored, request.digests))
 

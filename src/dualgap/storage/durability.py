@@ -64,7 +64,9 @@ class DurabilityCheck:
     async def find_lost_blobs(self) -> list[Digest]:
         """Return the blobs that no live server has, or none if too many of those do not answer."""
         servers = [server for server in self._server_set.servers if server.is_live]
-        await self._find_holders(self._holders, servers, 1, self._protected_stamps)
+        await self._find_holders(
+            self._holders, servers, 1, self._protected_stamps, includes_unsynced=True
+        )
         if len(self.list_silent_ids(servers)) >= self._server_set.majority_count:
             return []
         return [digest for digest, holders in self._holders.items() if not holders]
@@ -112,9 +114,12 @@ class DurabilityCheck:
         servers: Sequence[ServerInfo],
         holder_count: int,
         stamps: ProtectedStamps | None,
+        includes_unsynced: bool = False,
     ) -> None:
         """Fill holders until each blob has holder_count, or no further answer is due."""
-        request = FindBlobs(list(holders), stamps, includes_recoverable=False)
+        request = FindBlobs(
+            list(holders), stamps, includes_recoverable=False, includes_unsynced=includes_unsynced
+        )
 
         async def query_server(server: ServerInfo) -> None:
             with contextlib.suppress(UnavailableError):
