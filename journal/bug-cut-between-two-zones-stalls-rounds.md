@@ -7,7 +7,7 @@
 **Cause.** The workers of B waited for the shard in C and the reverse, so no attempt had a quorum before its transfer timeout. A server was suspended
 only if over a third of the workers reported it, and each had exactly a third. The slow rounds then lengthened the next timeouts.
 
-**Fix.** If over a third of the workers report servers, the most reported one is suspended. On real processes, 20 rounds then took 19 s, of which the first took 16 s.
+**Fix.** If over a third of the workers report servers, the most reported one is suspended. On real processes, 20 rounds then took 18, 19 and 34 s. In the run of 19 s, the first took 16 s.
 
 **Test.** `test_rounds_continue_with_a_cut_between_two_zones`.
 
