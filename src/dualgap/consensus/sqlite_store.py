@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import pickle
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -21,6 +22,7 @@ Result = TypeVar("Result")
 
 RETRY_INTERVAL = 0.005
 RETRYABLE_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL)
+MIN_FREE_BYTE_COUNT = 64 << 10  # Opening a closed database creates its -shm and -wal files.
 
 
 def _is_retryable(error: sqlite3.DatabaseError | OSError) -> bool:
@@ -107,6 +109,14 @@ class SqliteStore:
             await run_blocking(self._writer.close)
             await run_blocking(self._reader.close)
 
+    def _describe_error(self, error: Exception) -> str:
+        """SQLite reports a -shm file that does not fit as a generic I/O error."""
+        message = f"SQLite database {self._path}: {error}"
+        with contextlib.suppress(OSError):
+            if shutil.disk_usage(self._path.resolve().parent).free < MIN_FREE_BYTE_COUNT:
+                message += "; its disk is full, so free some space"
+        return message
+
     async def _run_write(self, name: str, *arguments: object) -> bytes | None:
         return await self._run_operation(
             self._write_lock, lambda: self._writer.call_method(name, *arguments)
@@ -125,5 +135,5 @@ class SqliteStore:
                 # SQLite bypasses its busy handler where waiting could deadlock, as when two
                 # processes enable WAL mode at once, so the retry loop is here.
                 if not _is_retryable(error) or get_loop_time() >= deadline:
-                    raise UnavailableError(f"SQLite database {self._path}: {error}") from error
+                    raise UnavailableError(self._describe_error(error)) from error
             await asyncio.sleep(RETRY_INTERVAL)

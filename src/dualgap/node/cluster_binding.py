@@ -66,6 +66,7 @@ class ClusterBinding:
         self._has_marks = context.metadata.replica_count > 1
         self._store_id = ""
         self._is_bound = False
+        self._store_error = ""
         self._proven_ids: set[str] | None = None  # None unless there are blobs without an id.
         self._is_id_durable = False
         self._is_save_pending = False
@@ -84,7 +85,11 @@ class ClusterBinding:
 
         verify_disks may call other nodes, and raises to refuse the store too.
         """
-        store_id = await self._context.metadata.read_store_id()
+        try:
+            store_id, self._store_error = await self._context.metadata.read_store_id(), ""
+        except UnavailableError as error:
+            self._store_error = str(error)
+            raise
         if self._disks is not None:
             await run_disk_operation(self._load_cluster_id, self._disks, store_id)
         await self.verify_store()
@@ -116,7 +121,8 @@ class ClusterBinding:
         """Raise UnavailableError unless the caller belongs to this cluster, or names no cluster."""
         node_id, network = self._context.node_id, self._context.network
         if not self._is_bound:
-            raise UnavailableError(f"node {node_id} has not reached the metadata store yet")
+            cause = self._store_error and f": {self._store_error}"
+            raise UnavailableError(f"node {node_id} has not reached the metadata store yet{cause}")
         if cluster_tag == network.cluster_tag and self.cluster_id and not self._is_save_pending:
             return
         if cluster_tag and not await self._reconcile_tag(cluster_tag):
