@@ -9,11 +9,15 @@
 set -euo pipefail
 
 # Runs share their datasets and models, so each waits until the running one has ended.
-# A caller's `flock LOG_DIRECTORY` passes on its descriptor, and another one would wait for it.
+# If the caller has locked LOG_DIRECTORY, only its own runs remain, and they need another lock.
+lock_directory=$1
 for path in /proc/$$/fd/*; do
-  [[ $path -ef $1 ]] && lock_descriptor=${path##*/}
+  if [[ $path -ef $1 ]] && grep -q FLOCK "/proc/$$/fdinfo/${path##*/}"; then
+    lock_directory=${TMPDIR:-/tmp}/dualgap-retrain-lock-$UID
+    mkdir -p "$lock_directory"
+  fi
 done
-[[ -v lock_descriptor ]] || exec {lock_descriptor}<"$1" || exit 2
+exec {lock_descriptor}<"$lock_directory" || exit 2
 flock "$lock_descriptor"
 
 files=("$1"/*.tsv)

@@ -1,5 +1,6 @@
 """Runs of an example script share datasets and models, so they must not overlap."""
 
+import fcntl
 import os
 import shutil
 import subprocess
@@ -30,15 +31,29 @@ def environment(tmp_path):
         (tmp_path / name).chmod(0o755)
     for name in ("calls", "1.tsv", "2.tsv"):
         (tmp_path / name).touch()
-    return os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    return os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}", "TMPDIR": str(tmp_path)}
+
+
+@pytest.fixture(params=["none", "open", "locked"])
+def inherited_descriptors(request, tmp_path):
+    """A scheduler's descriptor of the log directory, which all its runs share."""
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    if request.param == "locked":
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    yield [] if request.param == "none" else [descriptor]
+    os.close(descriptor)
 
 
 @pytest.mark.parametrize("command", COMMANDS)
-def test_second_run_waits_for_the_first(tmp_path, environment, command):
+def test_second_run_waits_for_the_first(tmp_path, environment, inherited_descriptors, command):
     def start_run(run_id):
         script, *arguments = command.format(run_id).split()
         process = subprocess.Popen(
-            [EXAMPLES / script, *arguments], cwd=tmp_path, env=environment, stdin=subprocess.PIPE
+            [EXAMPLES / script, *arguments],
+            cwd=tmp_path,
+            env=environment,
+            stdin=subprocess.PIPE,
+            pass_fds=inherited_descriptors,
         )
         stack.callback(process.stdin.close)
         return process
