@@ -144,6 +144,29 @@ def test_partitions_with_one_sampling_rate_share_their_bins(
     assert sum(bool(item.summary.offset_bins) for item in plan.partitions) == 1
 
 
+def test_weight_scales_do_not_turn_class_labels_into_rates(
+    monkeypatch, tmp_path, shared_client, unique_name
+):
+    """Two datasets differ only in the values of their two labels."""
+    client, (labels, offsets), target_gaps = shared_client, generate_labels_and_offsets(), []
+    monkeypatch.setattr(importer, "merge_summaries", merge_like_second_release)
+    for negative_label, positive_label in (0.0, 1.0), (0.1, 0.9):
+        name, matrix = f"{unique_name}-{len(target_gaps)}", sparse.eye_array(2000, 2, format="csr")
+        matrix.data[:] = zlib.crc32(name.encode()) / 2**32  # Imports reuse equal partitions.
+        for index in range(2):
+            np.savez(
+                path := tmp_path / f"day{index}.npz",
+                **{key: getattr(matrix, key) for key in ("data", "indices", "indptr", "shape")},
+                labels=np.where(labels[index::10], positive_label, negative_label),
+                offsets=offsets[index::10],
+            )
+            client.import_files(name, path, negative_sampling_rate=0.1)
+        options = create_job_options(name, name, name, loss="hinge", half_life=2.0, max_rounds=1)
+        target_gaps.append(client.submit_job(options).target_gap)
+        client.wait_for_job(name)
+    assert target_gaps[1] == pytest.approx(target_gaps[0], rel=0.01)
+
+
 def test_weights_of_a_sample_are_unbiased(monkeypatch):
     """A tenth of the blocks has a 20 times larger weight scale, and is sampled far more often."""
     monkeypatch.setattr(offset_sampling, "MAX_SAMPLE_SIZE", 4000)

@@ -126,7 +126,7 @@ def _merge_samples(
     }
     completed = complete_summaries(groups, samples, plan.problem.class_labels)
     partitions += (replace(item, summary=completed[item.identity]) for item in groups.values())
-    return merge_offset_bins(partitions, scales + [1.0] * len(groups), plan.problem.objective.loss)
+    return merge_offset_bins(partitions, scales + [1.0] * len(groups), plan.problem)
 
 
 def complete_summaries(

@@ -122,10 +122,11 @@ def compute_weight_sum(options: JobOptions, datasets: Mapping[str, Dataset]) -> 
 
 
 def merge_offset_bins(
-    partitions: Sequence[Partition], weight_scales: Sequence[float], loss: Loss
+    partitions: Sequence[Partition], weight_scales: Sequence[float], problem: Problem
 ) -> tuple[OffsetBin, ...]:
     """Return the bins of a job's rows, after its corrections for negative sampling."""
-    return _summarize_partitions(partitions, weight_scales, loss)[0].offset_bins
+    loss, class_labels = problem.objective.loss, problem.class_labels
+    return _summarize_partitions(partitions, weight_scales, loss, class_labels)[0].offset_bins
 
 
 def find_partition_classes(partitions: Sequence[Partition], loss: Loss) -> ClassLabels | None:
@@ -261,10 +262,14 @@ def _list_retired_partitions(
 
 
 def _summarize_partitions(
-    partitions: Sequence[Partition], weight_scales: Sequence[float], loss: Loss
+    partitions: Sequence[Partition],
+    weight_scales: Sequence[float],
+    loss: Loss,
+    class_labels: ClassLabels | None = None,
 ) -> tuple[RowSummary, ClassLabels | None]:
+    """A classification needs class_labels unless the summaries have the stored weights."""
     summaries = [partition.summary for partition in partitions]
-    class_labels = find_partition_classes(partitions, loss)
+    class_labels = class_labels or find_partition_classes(partitions, loss)
     for index, partition in enumerate(partitions):
         if (rate := partition.negative_sampling_rate) != 1:
             if class_labels is None:
