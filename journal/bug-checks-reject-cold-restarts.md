@@ -5,7 +5,7 @@
 **Symptom.** The fault checks took the model that a restart discards for one that was withheld without a reason, and rejected the rounds without a
 model after it. The simulator rejected every restart and stall, so `test_cold_restart.py` and `test_stalled_job.py` replaced or disabled its checks.
 
-**Fix.** No test replaces a check.
+**Fix.** No test replaces a check. The one that skips round numbers exempts only the two messages about them.
 
 | Checker | Accepts |
 |---|---|

@@ -11,10 +11,12 @@ from dualgap.protocol.records import Job, JobOptions
 from dualgap.solver.controller import rules
 from dualgap.solver.controller.safeguard import FAILURE_TIMEOUT, StalledJobError, observe_progress
 from dualgap.solver.problem import Problem
-from tests.simulation.history import STALL_REASON, History
+from tests.simulation import history as history_module
+from tests.simulation import round_checks
+from tests.simulation.history import STALL_REASON
 from tests.simulation.runner import Simulation, wait_until
 from tests.simulation.scenario import Scenario
-from tests.simulation.violations import Violation
+from tests.simulation.violations import Violation, require_property
 
 
 def inject_stall(monkeypatch, does_cold_start_stall=False, step_count=FAILURE_TIMEOUT):
@@ -86,8 +88,13 @@ def test_warm_start_near_its_round_limit_does_not_restart_without_a_stall(monkey
         return replace(manifest, round=3998) if is_skipped else manifest
 
     monkeypatch.setattr(job_runner.JobRunner, "_create_manifest", skip_rounds)
-    # This check requires consecutive rounds. Every version is still audited.
-    monkeypatch.setattr(History, "_check_jobs", lambda *_: None)
+
+    def require_except_skipped_rounds(condition, check, message):
+        prefixes = "round 3998 does not extend", "job second has rounds [1, "
+        require_property(condition or message.startswith(prefixes), check, message)
+
+    for module in history_module, round_checks:
+        monkeypatch.setattr(module, "require_property", require_except_skipped_rounds)
     job, restart_rounds = run_warm_start(monkeypatch, may_stall=False, gap=1e-8, max_rounds=5000)
     assert (job.state, restart_rounds) == ("certified", []) and job.round_count > 4000
 
