@@ -151,6 +151,11 @@ def add_old_clients(scenario):
     )
 
 
+def add_delayed_submissions(scenario):
+    scenario = add_old_clients(scenario)
+    return replace(scenario, activities=(*scenario.activities, "delay_submission"))
+
+
 def add_coordinator_disk_faults(scenario):
     generator = random.Random(f"coordinator_disks/{scenario.seed}")
     faults = tuple(
@@ -161,7 +166,11 @@ def add_coordinator_disk_faults(scenario):
 
 
 # These are separate from generate_scenario, so that a seed alone keeps its workload and faults.
-EXTENSIONS = {"old_clients": add_old_clients, "coordinator_disks": add_coordinator_disk_faults}
+EXTENSIONS = {
+    "old_clients": add_old_clients,
+    "delayed_submissions": add_delayed_submissions,
+    "coordinator_disks": add_coordinator_disk_faults,
+}
 
 
 def _generate_fault(generator, kinds, durations):

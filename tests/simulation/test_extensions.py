@@ -67,6 +67,7 @@ def test_overtaken_submission_of_an_old_client_is_caught(monkeypatch):
     with pytest.raises(Violation) as failure:
         send_overtaken_submission()
     assert failure.value.check == "linearizability"
+    require_violation("delayed_submissions", "linearizability")
 
 
 def test_unhandled_write_error_of_a_known_record_is_caught(monkeypatch):

@@ -37,6 +37,7 @@ class Workload:
             "edit_datasets": self._edit_datasets,
             "race_jobs": self._race_jobs,
             "edit_models": self._edit_models,
+            "delay_submission": self._delay_submission,
         }
         await gather_results(activities[name]() for name in self._scenario.activities)
 
@@ -162,6 +163,16 @@ class Workload:
 
         await self._wait_random_time()
         await gather_results([self._run_job(options), self._run_job(options), cancel_job()])
+
+    async def _delay_submission(self):
+        """Deliver a submission only after a later job of its model has ended or was refused."""
+        client, model = self._client, self._random.choice(MODELS)
+        await self._wait_random_time()
+        request = client.open_request(api.SubmitJob(self._create_options(model)))
+        await self._run_job(self._create_options(model))
+        await client.send_request(request)
+        self._history.open_requests.remove(request)
+        await client.send_change(api.CancelJob(request.options.job_id))
 
     async def _edit_models(self):
         for _ in range(3):
