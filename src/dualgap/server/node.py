@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any
 
 from dualgap.concurrency import gather_results, run_disk_operation
 from dualgap.consensus.witness import WitnessService
@@ -37,6 +40,8 @@ from dualgap.storage.digests import Digest
 from dualgap.storage.disk import Disk
 from dualgap.tasks import TaskCache
 
+_Handler = Callable[[Any], Awaitable[Any]]
+
 
 class Server:
     def __init__(self, context: NodeContext, blob_disk: Disk, mark_disk: Disk) -> None:
@@ -68,11 +73,15 @@ class Server:
         self._plans = TaskCache[Digest, Plan](1)
         self._hosts: dict[int, ShardHost] = {}
         self._last_bases: dict[int, StoredState | None] = {}
-        context.router.add_handler(PullParts, self._pull_parts)
-        context.router.add_handler(PullModel, self._pull_model)
-        context.router.add_handler(PushUpdate, self._push_update)
-        context.router.add_handler(SumUpdates, self._sum_updates)
-        context.router.add_handler(ApplyStep, self._apply_step)
+        shard_handlers: dict[Any, _Handler] = {
+            PullParts: self._pull_parts,
+            PullModel: self._pull_model,
+            PushUpdate: self._push_update,
+            SumUpdates: self._sum_updates,
+            ApplyStep: self._apply_step,
+        }
+        for request_type, handler in shard_handlers.items():
+            context.router.add_handler(request_type, partial(self._handle_shard_request, handler))
 
     async def run(self) -> None:
         await gather_results(
@@ -151,6 +160,9 @@ class Server:
 
     def _get_load(self) -> NodeLoad:
         return NodeLoad(self._disk.get_free_byte_count(), self._blob_service.is_writable)
+
+    async def _handle_shard_request(self, handler: _Handler, request: Any) -> Any:
+        return await self._link.run_with_current_servers(partial(handler, request))
 
     async def _pull_parts(self, request: PullParts) -> list[memoryview]:
         return await (await self._get_host(request.attempt_id, request.shard)).pull_parts(request)

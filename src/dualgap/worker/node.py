@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable
+from functools import partial
 
 from dualgap.concurrency import await_with_check, gather_results, get_loop_time, start_shared_task
 from dualgap.errors import UnavailableError
@@ -114,7 +115,8 @@ class Worker:
         self._load_start_times.append(start_time)
         try:
             job = await self._open_job(request)
-            return LoadReport(await job.load_blocks(request), get_loop_time() - start_time)
+            byte_count = await self._link.run_with_current_servers(lambda: job.load_blocks(request))
+            return LoadReport(byte_count, get_loop_time() - start_time)
         finally:
             self._load_start_times.remove(start_time)
 
@@ -182,7 +184,8 @@ class Worker:
             self._cancel_attempt()
             self._attempt_id = request.attempt_id
             self._control = AttemptControl(request, self._context.get_monotonic_time)
-            self._attempt = start_shared_task(job.run_attempt(self._control))
+            run_attempt = partial(job.run_attempt, self._control)
+            self._attempt = start_shared_task(self._link.run_with_current_servers(run_attempt))
         if request.attempt_id == self._attempt_id and (attempt := self._attempt) is not None:
             await asyncio.wait([attempt])
             if not attempt.cancelled():
