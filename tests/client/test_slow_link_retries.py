@@ -15,6 +15,7 @@ from dualgap.storage.blob_messages import MAX_REPLY_SIZE, FindBlobs, PutBlob
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.placement import ServerInfo, ServerSet
 from dualgap.transport.tcp import TcpNetwork
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.storage.fakes import use_virtual_time
 
 SERVER_SET = ServerSet((ServerInfo("server-0", "host:0", ""),), 1)
@@ -151,3 +152,21 @@ async def test_short_transfer_does_not_count_as_an_outage(outage_seconds, outage
         return "digest"
 
     assert await retry_unavailable(send_put, 15, 120) == "digest"
+
+
+@mark_known_issue("short-transfer-counts-as-an-outage")
+@use_virtual_time
+async def test_connect_timeouts_after_a_short_transfer_get_the_retry_timeout():
+    """The put is reset after 5.5 s, and the outage lasts for two connect timeouts of 5 s."""
+    delays = iter([5.5, 5.0, 5.0])
+
+    async def send_put():
+        if delay := next(delays, None):
+            await asyncio.sleep(delay)
+            raise UnavailableError("stored on 0 of 1 required servers")
+        return "digest"
+
+    try:
+        assert await retry_unavailable(send_put, 15, 120) == "digest"
+    except UnavailableError as error:
+        raise KnownIssueError from error
