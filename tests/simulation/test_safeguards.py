@@ -319,9 +319,11 @@ def repair_only_referenced_blobs(monkeypatch):
 
 
 def run_duplicate_of_the_only_server():
+    """Message delays decide whether a commit refers to the duplicate, as it does in most seeds."""
     fault = Fault("duplicate_node", "RunAttempt", 1, "server", 3.0)
-    scenario = Scenario(0, replica_count=1, server_count=1, fault_sequences=((fault,),))
-    Simulation(scenario).run_scenario()
+    for seed in range(4):
+        scenario = Scenario(seed, replica_count=1, server_count=1, fault_sequences=((fault,),))
+        Simulation(scenario).run_scenario()
 
 
 def read_from_deposed_leader():
