@@ -12,7 +12,8 @@ during the fifth walk, and if only one of two workers with a shared file system 
 
 **Fix.** A worker reports such files as `unproven_removals`. The client applies the evidence of a loss to them as to proven ones, and deletes none of them.
 
-**Limit.** A file on a file system that is unmounted, or whose worker is absent, is not marked when another disk is lost at the same time.
+**Limit.** A file on a file system that is unmounted, or whose worker is absent, was not marked when another disk was lost at the same time.
+[A later fix](bug-hidden-source-disk-discards-loss-evidence.md) marks it.
 
 **Tests.** `tests/client/test_withheld_removals.py`.
 

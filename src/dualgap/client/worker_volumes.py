@@ -29,6 +29,8 @@ if TYPE_CHECKING:  # Its module imports Numba.
 MAX_EXPIRED_FILE_COUNT = 1024
 EXPIRED_DIGEST_LENGTH = 12
 
+VolumeKey = tuple[str, str]  # A node id and a mount point.
+
 
 def assign_origins(
     dataset: Dataset | None, node_ids: Collection[str]
@@ -130,8 +132,9 @@ class WorkerVolumes:
         """seen has the files of this import, by the identity of their partition in dataset."""
         updated, matched = {}, _match_identical_files(dataset, seen)
         self._record_unrestored_files(dataset, seen)
-        if self._has_lost_volume():
-            self._record_possible_moves({file for key in seen for file in matched[key]})
+        if lost_volumes := self._find_lost_volumes():
+            files_with_copies = {file for key in seen for file in matched[key]}
+            self._record_possible_moves(lost_volumes, files_with_copies)
         for identity, stored in matched.items():
             files = seen.get(identity, ())
             workers = _collect_workers(files)
@@ -210,27 +213,43 @@ class WorkerVolumes:
         """A directory that was replaced before it had a file is ephemeral, until it has one."""
         listing, previous = self._listings[node_id], self._history.volumes.get(node_id)
         has_marker = any(volume.marker_id for volume in (*(previous or ()), *listing.volumes))
-        was_replaced = listing.has_lost_volume or previous == ()
+        was_replaced = bool(listing.lost_mount_points) or previous == ()
         return () if was_replaced and not (has_marker or listing.origins) else listing.volumes
 
-    def _record_possible_moves(self, files_with_copies: set[FileOrigin]) -> None:
-        """A file that was unlinked since the last listing may have been moved to a lost volume."""
+    def _record_possible_moves(
+        self, lost_volumes: set[VolumeKey], files_with_copies: set[FileOrigin]
+    ) -> None:
+        """A file that was unlinked since the last listing may have been moved to a lost volume.
+
+        So may one that no worker can check, unless only its own volume is in lost_volumes.
+        """
+        unlisted = {
+            file
+            for file in self._checked
+            if not self.has_file(file) and not lost_volumes <= _get_volume_keys(file)
+        }
         removed_earlier = set(self._history.removed_files)
         inode_ids = {"", *(origin.inode_id for origin in self._current.values())}
         self._lost.update(
             file
-            for file in self._missing - files_with_copies
+            for file in (self._missing | unlisted) - files_with_copies
             if file.inode_id not in inode_ids and file.fingerprint not in removed_earlier
         )
         self._removed -= self._lost
 
-    def _has_lost_volume(self) -> bool:
-        """Whether a volume of the last listing is gone, or has left with its worker."""
+    def _find_lost_volumes(self) -> set[VolumeKey]:
+        """Return the volumes of the last listing that are gone, or have left with their worker."""
         absent_workers = self._history.volumes.keys() - self.node_ids
-        return any(listing.has_lost_volume for listing in self._listings.values()) or any(
-            absent_workers.intersection(origin.workers) and not self.has_file(origin)
+        return {
+            (node_id, mount_point)
+            for node_id, listing in self._listings.items()
+            for mount_point in listing.lost_mount_points
+        } | {
+            (node_id, origin.mount_point)
             for origin in self._checked - self._removed
-        )
+            for node_id in absent_workers.intersection(origin.workers)
+            if not self.has_file(origin)
+        }
 
     def _record_unrestored_files(self, dataset: Dataset, seen: PartitionOrigins) -> None:
         """A file's successor has its fingerprint, its rows, or its name and modification time."""
@@ -283,6 +302,10 @@ class WorkerVolumes:
         has_restarted = origin.incarnation not in self._incarnations
         is_restored = (newest.name, newest.modification_time) in rewritten
         return (has_restarted or is_restored) and sort_by_age([origin, newest])[-1] is origin
+
+
+def _get_volume_keys(origin: FileOrigin) -> set[VolumeKey]:
+    return {(node_id, origin.mount_point) for node_id in origin.workers}
 
 
 def _hash_expired_file(node_id: str, partition: Partition) -> str:

@@ -47,7 +47,7 @@ async def find_lost_identities(term: Term, request: AddPartitions) -> set[str]:
     present = {file.fingerprint for listing in listings.values() for file in listing.origins}
     lost = set[str]()
     for node_id, listing in listings.items():
-        if listing.has_lost_volume:
+        if listing.lost_mount_points:
             lost |= {file.fingerprint for file in assigned[node_id]} - set(listing.removed_files)
     return {
         identity

@@ -28,7 +28,7 @@ class FileListing(msgspec.Struct, frozen=True):
     removed_files were removed or overwritten on a file system whose marker has recorded them, or in
     an object store. A file that is unreadable or has no bytes left is in neither.
     unproven_removals are not in removed_files, but a later listing may report them there.
-    has_lost_volume means that one of the request's stored_volumes was replaced, unmounted or
+    lost_mount_points are those of the request's stored_volumes that were replaced, unmounted or
     reverted.
 
     For a client of release 0.2.0, stored_files are those of the request's stored_names that exist,
@@ -41,7 +41,7 @@ class FileListing(msgspec.Struct, frozen=True):
     removed_files: tuple[Digest, ...] = ()
     devices: dict[str, int] = {}
     volumes: tuple[VolumeState, ...] = ()
-    has_lost_volume: bool = False
+    lost_mount_points: tuple[str, ...] = ()
     stored_files: tuple[SourceFile, ...] = ()
     unproven_removals: tuple[Digest, ...] = ()
 

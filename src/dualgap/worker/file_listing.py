@@ -133,7 +133,7 @@ def _list_files(
         tuple(origin.fingerprint for origin in removed),
         devices,
         tuple(volumes),
-        len(intact_volumes) < len(request.stored_volumes),
+        tuple(item.mount_point for item in request.stored_volumes if item not in intact_volumes),
         tuple(stored_files),
         tuple(origin.fingerprint for origin in {*unproven, *absent}.difference(removed)),
     )
