@@ -3,6 +3,7 @@
 import os
 import ssl
 import threading
+import time
 
 import pytest
 
@@ -37,3 +38,25 @@ def test_fork_waits_for_openssl(tmp_path, monkeypatch, owner, name):
     for thread in threads:
         thread.join()
     assert has_waited and all(has_waited)
+
+
+def test_overlapping_handshakes_do_not_starve_a_fork(tmp_path, monkeypatch):
+    context = load_tls(create_certificates(tmp_path / "tls", [])[Access.NODE]).client
+    monkeypatch.setattr(ssl.SSLObject, "do_handshake", lambda _: time.sleep(0.1))
+    stop_event = threading.Event()
+
+    def run_handshakes():
+        while not stop_event.wait(0.001):
+            context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO()).do_handshake()
+
+    threads = [threading.Thread(target=run_handshakes) for _ in range(8)]
+    threads.append(threading.Thread(target=fork_child))
+    for thread in threads:
+        thread.start()
+        time.sleep(0.0125)
+    threads[-1].join(20)
+    is_starved = threads[-1].is_alive()
+    stop_event.set()
+    for thread in threads:
+        thread.join()
+    assert not is_starved
