@@ -6,7 +6,8 @@
 
 **Cause.** `Path("")` is `Path(".")`.
 
-**Fix.** `list_locations`, which receives the file arguments of imports, jobs and scoring, refuses an empty name.
+**Fix.** `list_locations`, which receives the file arguments of imports, jobs and scoring, refuses an empty name,
+and `file://` without a path, which another tester found.
 
 **Test.** `test_empty_file_name_is_not_the_working_directory`.
 

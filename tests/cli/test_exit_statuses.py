@@ -132,10 +132,11 @@ def test_paused_node_ends_a_call_after_retry_timeout(
         "predict --weights _model.npz",
     ],
 )
+@pytest.mark.parametrize("file_name", ["", "file://"])
 def test_empty_file_name_is_not_the_working_directory(
-    shared_cluster, model, tmp_path, monkeypatch, capsys, command
+    shared_cluster, model, tmp_path, monkeypatch, capsys, command, file_name
 ):
     monkeypatch.chdir(tmp_path)
     name, *options = command.format(model=model, url=shared_cluster.url).split()
-    assert main([name, "", *options]) == 2
+    assert main([name, file_name, *options]) == 2
     assert "a file name is empty" in capsys.readouterr().err

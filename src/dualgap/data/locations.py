@@ -201,7 +201,8 @@ def parse_location(location: AnyLocation) -> Location:
 
 def list_locations(paths: AnyLocation | Iterable[AnyLocation]) -> list[AnyLocation]:
     listed = [paths] if isinstance(paths, str) or not isinstance(paths, Iterable) else list(paths)
-    if "" in listed:  # pathlib would read it as ".", but it is usually an unset variable.
+    # pathlib would read an empty path as ".", but it is usually an unset variable.
+    if "" in listed or "file://" in listed:
         raise InvalidInputError("a file name is empty; pass '.' for the whole directory")
     return listed
 
