@@ -135,6 +135,7 @@ class WorkerVolumes:
         if lost_volumes := self._find_lost_volumes():
             files_with_copies = {file for key in seen for file in matched[key]}
             self._record_possible_moves(lost_volumes, files_with_copies)
+        has_concurrent_loss = self._has_concurrent_loss(dataset)
         for identity, stored in matched.items():
             files = seen.get(identity, ())
             workers = _collect_workers(files)
@@ -145,7 +146,12 @@ class WorkerVolumes:
                     has_moved or origin in self._removed or not workers.isdisjoint(origin.workers)
                 )
                 if origin.fingerprint in self._current:
-                    origins[origin.fingerprint] = self._current[origin.fingerprint]
+                    # The listing may precede a loss that a concurrent import has recorded.
+                    is_lost = has_concurrent_loss and (
+                        origin.is_lost or identity not in dataset.origins
+                    )
+                    current = self._current[origin.fingerprint]
+                    origins[origin.fingerprint] = replace(current, is_lost=is_lost)
                 # An origin that was not checked is from a concurrent import, and may be newer.
                 elif not has_successor or origin not in self._checked:
                     is_lost = origin.is_lost or origin in self._lost
@@ -250,6 +256,19 @@ class WorkerVolumes:
             for node_id in absent_workers.intersection(origin.workers)
             if not self.has_file(origin)
         }
+
+    def _has_concurrent_loss(self, dataset: Dataset) -> bool:
+        """Whether a concurrent import has set is_lost, or recorded the loss of a volume."""
+        volumes = (dataset.listing_history or self._history).volumes
+        return any(
+            origin.is_lost and origin not in self._checked
+            for origins in dataset.origins.values()
+            for origin in origins
+        ) or not all(
+            any(volume.is_successor_of(previous) for volume in volumes.get(node_id, ()))
+            for node_id, previous_volumes in self._history.volumes.items()
+            for previous in previous_volumes
+        )
 
     def _record_unrestored_files(self, dataset: Dataset, seen: PartitionOrigins) -> None:
         """A file's successor has its fingerprint, its rows, or its name and modification time."""

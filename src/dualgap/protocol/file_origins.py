@@ -40,6 +40,15 @@ class VolumeState(msgspec.Struct, frozen=True, array_like=True):
     marker_id: str
     marker_byte_count: int
 
+    def is_successor_of(self, previous: "VolumeState") -> bool:
+        """Whether the volume was neither replaced, unmounted nor reverted since previous."""
+        return (
+            previous.mount_point == self.mount_point
+            and previous.directory_id in ("", self.directory_id)
+            and previous.marker_id in ("", self.marker_id)
+            and previous.marker_byte_count <= self.marker_byte_count
+        )
+
 
 class ListingHistory(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the imports of a dataset have seen on workers, apart from its partitions' files.

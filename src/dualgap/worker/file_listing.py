@@ -157,12 +157,7 @@ def _inspect_volume(root: Path, mount_point: str) -> VolumeState:
 
 
 def _is_volume_intact(root: Path, stored: VolumeState) -> bool:
-    current = _inspect_volume(root, stored.mount_point)
-    return (
-        stored.directory_id in ("", current.directory_id)
-        and stored.marker_id in ("", current.marker_id)
-        and stored.marker_byte_count <= current.marker_byte_count
-    )
+    return _inspect_volume(root, stored.mount_point).is_successor_of(stored)
 
 
 def _update_markers(
