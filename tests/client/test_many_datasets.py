@@ -113,7 +113,7 @@ def test_file_with_skipped_rows_is_compared_only_with_wider_relatives():
         )
         for width, name in enumerate(names, 10)
     ]
-    selection = overlaps._select_filtered_candidates({"logs": partitions}, float("inf"))
+    selection = overlaps._select_filtered_candidates({"logs": partitions})
     assert selection == (partitions[:8], [partitions[8]])
 
 
@@ -163,6 +163,60 @@ def test_search_among_few_partitions_ignores_its_deadline(finder):
     partitions += [create_partition(f"part-{index}", f"a {index}") for index in range(2000)]
     search = finder.find_internal_overlap({"logs": partitions}, FeatureSpecification(), 0.0)
     assert asyncio.run(search).partition == partitions[0]
+
+
+def test_search_that_ends_at_its_deadline_is_logged(search_slow_servers, caplog):
+    assert search_slow_servers(0.0) is None
+    assert "among 1502 partitions timed out" in caplog.text
+
+
+@pytest.mark.parametrize("name_format", ["clicks-2026{:06}", "host{}/views.2"])
+def test_rotation_in_another_dataset_is_found_after_the_deadline(finder, monkeypatch, name_format):
+    async def map_row_ranges(_, function, ranges):
+        await asyncio.sleep(0.001)
+        return [function(read_words(*item)) for item in ranges]
+
+    monkeypatch.setattr(prefix_search, "map_row_ranges", map_row_ranges)
+    history = [create_partition(name_format.format(index), f"{index} a") for index in range(1100)]
+    history.append(create_partition("views-20260101", "a b grown"))
+    recent = [create_partition("clicks.1", "c d"), create_partition("views", "a b")]
+    search = finder.find_overlap({"history": history, "recent": recent}, FeatureSpecification(), 0)
+    assert asyncio.run(search) == ("history", history[-1], "recent", recent[-1])
+
+
+def test_names_are_related_after_the_deadline(finder):
+    partitions = [create_partition("log", COMMON_ROWS)]
+    partitions += [create_partition("log-20260101", f"{COMMON_ROWS} grown")]
+    partitions += [create_partition(f"part-{index}", f"a {index}") for index in range(2000)]
+    search = finder.find_internal_overlap({"logs": partitions}, FeatureSpecification(), 0.0)
+    assert asyncio.run(search).partition == partitions[0]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "ad_copy.svm-20260101",
+        "ad_copy.2026-01-01.svm",
+        "ad_copy-2026-01-01T10:00:00Z.svm.gz",
+        "ad_copy.svm~",
+        "ad_copy_bak.svm",
+    ],
+)
+def test_log_name_may_end_in_a_backup_suffix(finder, find_overlap, name):
+    log, copy = (
+        create_partition("ad_copy.svm", f"{COMMON_ROWS} a"),
+        create_partition(name, COMMON_ROWS),
+    )
+    assert find_overlap({"first": [copy], "second": [log]})
+    assert asyncio.run(finder.find_internal_overlap({"logs": [copy, log]}, FeatureSpecification()))
+
+
+def test_search_among_datasets_is_linear_in_the_rotation_count(find_overlap):
+    def search_rotations(count):
+        partitions = [create_partition(f"log.{index}", f"a {index}") for index in range(count)]
+        assert find_overlap({"first": partitions[::2], "second": partitions[1::2]}) is None
+
+    require_linear_call_count(search_rotations)
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import math
 import re
 import time
@@ -9,8 +10,8 @@ from collections import defaultdict
 from collections.abc import (
     AsyncGenerator,
     Awaitable,
+    Callable,
     Collection,
-    Iterable,
     Iterator,
     Mapping,
     Sequence,
@@ -22,7 +23,12 @@ from typing import NamedTuple
 from dualgap.concurrency import run_blocking
 from dualgap.data.specification import FeatureSpecification
 from dualgap.ingest.prefix_search import Head, PrefixSearch, count_complete_rows, split_group
-from dualgap.ingest.rotated_names import ROTATION_INDEX, RotationIndex, strip_rotation
+from dualgap.ingest.rotated_names import (
+    ROTATION_DATE,
+    ROTATION_INDEX,
+    RotationIndex,
+    strip_rotation,
+)
 from dualgap.protocol.duplicates import (
     get_rows_digest,
     is_distinctive,
@@ -33,6 +39,8 @@ from dualgap.protocol.duplicates import (
 from dualgap.protocol.records import Partition
 from dualgap.storage.blob_client import BlobClient
 
+logger = logging.getLogger(__name__)
+
 MAX_CACHE_SIZE = 2**18
 # Bounds the duration of a submission if many filtered files start with the same rows.
 MAX_FILTERED_PAIR_COUNT = 32
@@ -40,9 +48,11 @@ MAX_FILTERED_PAIR_COUNT = 32
 MAX_EXHAUSTIVE_PARTITION_COUNT = 2**10
 # A search reads whole blocks, so a partition counts once more for this many nonzeros.
 NONZEROS_PER_PARTITION, MAX_PARTITION_WEIGHT = 2**20, 64
-# As in log.bak, log.old.gz, log_backup.csv, log~ and log.bak-20260101.
+# As in log.bak, log.old.gz, log_backup.csv, log~ and log.bak-20260101. It must also match in each
+# rotation of a name that it matches, as in ad_copy.svm and ad_copy.svm-20260101.
 BACKUP_SUFFIX = re.compile(
-    r"(?<=[^/])(~|[._-](bak|backup|copy|old|orig|prev|save))(?=([_-]\d{4}[\d:T+_-]*)?(\.\w+)*$)"
+    r"(?<=[^/])(~|[._-](bak|backup|copy|old|orig|prev|save))"
+    r"(?=([_-]\d{4}[\d:T+_-]*Z?)?(\.[\w:+-]+)*$)"
 )
 
 
@@ -62,9 +72,13 @@ class Overlap(NamedTuple):
 
 
 class _Candidate(NamedTuple):
-    """datasets have partition, and duplicate_datasets have its rows under any name."""
+    """datasets have partition, and duplicate_datasets have its rows under any name.
+
+    path is the normalized name by which a search relates partition to others.
+    """
 
     partition: Partition
+    path: str
     datasets: set[str]
     duplicate_datasets: set[str]
 
@@ -88,12 +102,18 @@ class OverlapFinder:
         specification: FeatureSpecification,
         deadline: float = math.inf,
     ) -> Overlap | None:
-        """Compare the partitions of different datasets, without enumerating pairs of datasets."""
+        """Compare the partitions of different datasets, without enumerating pairs of datasets.
+
+        deadline does not apply to the pairs in which one name is a former name of the other.
+        """
         if len(datasets) < 2:
             return None
-        candidates = await run_blocking(_select_candidates, datasets, deadline)
+        candidates = await run_blocking(_select_candidates, datasets, _reset_rotation_index)
+        if overlap := await self._search_candidates(candidates, specification, is_internal=False):
+            return overlap
+        candidates = await run_blocking(_select_candidates, datasets, _get_path)
         search = self._search_candidates(candidates, specification, is_internal=False)
-        return await _run_search(search, (item.partition for item in candidates), deadline)
+        return await _run_search(search, [item.partition for item in candidates], deadline)
 
     async def find_internal_overlap(
         self,
@@ -113,8 +133,8 @@ class OverlapFinder:
                     return Overlap(name, shorter, name, longer)
             return None
 
-        candidates = await run_blocking(_select_internal_candidates, datasets, deadline)
-        partitions = (item.partition for items in candidates.values() for item in items)
+        candidates = await run_blocking(_select_internal_candidates, datasets)
+        partitions = [item.partition for items in candidates.values() for item in items]
         return await _run_search(search_datasets(), partitions, deadline)
 
     async def find_filtered_overlap(
@@ -126,7 +146,7 @@ class OverlapFinder:
         """The overlap's partition has only those rows of its file that are within --features."""
         if specification.hashing:
             return None
-        filtered, wider = await run_blocking(_select_filtered_candidates, datasets, deadline)
+        filtered, wider = await run_blocking(_select_filtered_candidates, datasets)
         if not (filtered and wider):
             return None
         search = self._search_filtered(datasets, filtered, wider, specification)
@@ -159,9 +179,8 @@ class OverlapFinder:
         for part, file in await run_blocking(
             lambda: list(itertools.islice(pairs, MAX_FILTERED_PAIR_COUNT))
         ):
-            if _have_related_names(part, file) and await self._search.is_filtered_version(
-                part, file, specification
-            ):
+            is_related = _are_related_paths(_get_path(part), _get_path(file))
+            if is_related and await self._search.is_filtered_version(part, file, specification):
                 return Overlap(
                     _find_dataset(datasets, part), part, _find_dataset(datasets, file), file
                 )
@@ -225,7 +244,7 @@ class OverlapFinder:
 
 
 async def _run_search(
-    search: Awaitable[Overlap | None], partitions: Iterable[Partition], deadline: float
+    search: Awaitable[Overlap | None], partitions: Collection[Partition], deadline: float
 ) -> Overlap | None:
     """Return None at deadline if partitions weigh more than MAX_EXHAUSTIVE_PARTITION_COUNT."""
     weight = sum(
@@ -241,11 +260,16 @@ async def _run_search(
     except TimeoutError:
         if not timeout.expired():
             raise
+        logger.warning(
+            "the search for overlaps among %d partitions timed out, so rows may count twice; "
+            "the next submission resumes it",
+            len(partitions),
+        )
         return None
 
 
 def _select_filtered_candidates(
-    datasets: Mapping[str, Sequence[Partition]], deadline: float
+    datasets: Mapping[str, Sequence[Partition]],
 ) -> tuple[list[Partition], list[Partition]]:
     """Return the job's partitions that --features may have filtered, and their wider relatives."""
 
@@ -266,7 +290,7 @@ def _select_filtered_candidates(
         if may_be_filtered(part):
             limits[path] = min(limits[path], part.feature_count)
     related_limits, related_widths = limits.copy(), widths.copy()
-    for path, other in _iterate_related_paths(widths, deadline):
+    for path, other in _iterate_related_paths(widths):
         related_limits[path] = min(related_limits[path], limits[other])
         related_widths[path] = max(related_widths[path], widths[other])
     narrower = [part for part, path in paths if part.feature_count < related_widths[path]]
@@ -279,7 +303,7 @@ def _find_dataset(datasets: Mapping[str, Sequence[Partition]], partition: Partit
 
 
 def _select_internal_candidates(
-    datasets: Mapping[str, Sequence[Partition]], deadline: float
+    datasets: Mapping[str, Sequence[Partition]],
 ) -> dict[str, list[_Candidate]]:
     """Each set of equal files takes the role of a dataset."""
     candidates = {}
@@ -287,18 +311,20 @@ def _select_internal_candidates(
         copies = defaultdict(list)
         for part in partitions:
             copies[get_rows_digest(part)].append(part)
-        candidates[name] = _select_candidates(copies, deadline)
+        candidates[name] = _select_candidates(copies, _get_path)
     return candidates
 
 
 def _select_candidates(
-    datasets: Mapping[str, Sequence[Partition]], deadline: float
+    datasets: Mapping[str, Sequence[Partition]], get_path: Callable[[Partition], str]
 ) -> list[_Candidate]:
     """Omit the partitions whose records rule out an overlap."""
-    return _select_by_name(_select_by_first_row(_select_unmatched(datasets)), deadline)
+    return _select_by_name(_select_by_first_row(_select_unmatched(datasets, get_path)))
 
 
-def _select_unmatched(datasets: Mapping[str, Sequence[Partition]]) -> list[_Candidate]:
+def _select_unmatched(
+    datasets: Mapping[str, Sequence[Partition]], get_path: Callable[[Partition], str]
+) -> list[_Candidate]:
     """A job counts a partition once if all datasets have the same rows."""
     candidates: dict[tuple[str, ...], _Candidate] = {}
     datasets_by_digest = defaultdict(set)
@@ -309,7 +335,9 @@ def _select_unmatched(datasets: Mapping[str, Sequence[Partition]]) -> list[_Cand
             is_matrix = not part.first_row_digest and not part.lacks_read_options()
             if is_distinctive(part) and not is_matrix:
                 key = part.name, *digests
-                candidates.setdefault(key, _Candidate(part, set(), set())).datasets.add(name)
+                if key not in candidates:
+                    candidates[key] = _Candidate(part, get_path(part), set(), set())
+                candidates[key].datasets.add(name)
     for (_, *digests), candidate in candidates.items():
         candidate.duplicate_datasets.update(*(datasets_by_digest[digest] for digest in digests))
     return [item for item in candidates.values() if len(item.duplicate_datasets) < len(datasets)]
@@ -328,38 +356,29 @@ def _select_by_first_row(candidates: Sequence[_Candidate]) -> list[_Candidate]:
     ]
 
 
-def _select_by_name(
-    candidates: Sequence[_Candidate], deadline: float = math.inf
-) -> list[_Candidate]:
-    paths = [(item, _get_path(item.partition)) for item in candidates]
+def _select_by_name(candidates: Sequence[_Candidate]) -> list[_Candidate]:
     datasets = defaultdict[str, set[str]](set)
-    for item, path in paths:
-        datasets[path] |= item.datasets
+    for item in candidates:
+        datasets[item.path] |= item.datasets
     # No duplicate_datasets includes this many, so larger sets need not be copied in full.
     max_count = 1 + max((len(item.duplicate_datasets) for item in candidates), default=0)
     related_datasets = {path: set(names) for path, names in datasets.items()}
-    for path, other in _iterate_related_paths(datasets, deadline):
+    for path, other in _iterate_related_paths(datasets):
         related_datasets[path].update(itertools.islice(datasets[other], max_count))
-    return [item for item, path in paths if not related_datasets[path] <= item.duplicate_datasets]
+    return [
+        item for item in candidates if not related_datasets[item.path] <= item.duplicate_datasets
+    ]
 
 
-def _iterate_related_paths(
-    paths: Collection[str], deadline: float = math.inf
-) -> Iterator[tuple[str, str]]:
+def _iterate_related_paths(paths: Collection[str]) -> Iterator[tuple[str, str]]:
     """Yield the pairs of distinct paths that may name one log, in both orders."""
-
-    def is_before_deadline(_: object) -> bool:
-        return len(paths) <= MAX_EXHAUSTIVE_PARTITION_COUNT or time.monotonic() < deadline
-
     groups = defaultdict(list)
-    for path in itertools.takewhile(is_before_deadline, paths):
+    for path in paths:
         groups[_get_log_name(path)].append(path)
     for group in groups.values():
         if len(group) > 1:
-            rotation_index = RotationIndex(
-                itertools.takewhile(is_before_deadline, enumerate(group))
-            )
-            for path in itertools.takewhile(is_before_deadline, group):
+            rotation_index = RotationIndex(enumerate(group))
+            for path in group:
                 for index, _ in rotation_index.find_former_names(path):
                     if group[index] != path:
                         yield from ((path, group[index]), (group[index], path))
@@ -367,10 +386,7 @@ def _iterate_related_paths(
 
 def _group_by_head(candidates: Sequence[tuple[_Candidate, Head]]) -> list[list[_Candidate]]:
     """Return the groups with related names and equal first rows, each in the given order."""
-    keys = [
-        (_get_log_name(_get_path(item.partition)), int(head.checksums[0]))
-        for item, head in candidates
-    ]
+    keys = [(_get_log_name(item.path), int(head.checksums[0])) for item, head in candidates]
     groups = []
     for members in split_group(candidates, keys):
         row_count = min(
@@ -386,14 +402,13 @@ def _create_overlap(first: _Candidate, second: _Candidate) -> Overlap | None:
     part, file = first.partition, second.partition
     names = first.datasets - second.duplicate_datasets
     other_names = second.datasets - first.duplicate_datasets
-    if names and other_names and _have_related_names(part, file):
+    if names and other_names and _are_related_paths(first.path, second.path):
         return Overlap(min(names), part, min(other_names), file)
     return None
 
 
-def _have_related_names(first: Partition, second: Partition) -> bool:
-    paths = {_get_path(first), _get_path(second)}
-    return len(paths) == 1 or any(_iterate_related_paths(paths))
+def _are_related_paths(first: str, second: str) -> bool:
+    return first == second or any(_iterate_related_paths((first, second)))
 
 
 def _get_log_name(path: str) -> str:
@@ -402,10 +417,19 @@ def _get_log_name(path: str) -> str:
 
 def _get_path(partition: Partition) -> str:
     """Return the path of its file before a backup, a compression and rotations with an index."""
-    path, index_count = BACKUP_SUFFIX.sub("", partition.name), 1
-    while index_count:
+    path, match_count = partition.name, 1
+    while match_count:
+        path, suffix_count = BACKUP_SUFFIX.subn("", path)
         path, index_count = ROTATION_INDEX.subn("", strip_compression(path))
+        match_count = suffix_count + index_count
     return path
+
+
+def _reset_rotation_index(partition: Partition) -> str:
+    """Return log.0 for each log.N, so that a search does not enumerate the pairs of rotations."""
+    stem = strip_compression(partition.name)
+    path, index_count = ROTATION_INDEX.subn("", stem)
+    return f"{path}.0" if index_count and not ROTATION_DATE.search(stem) else partition.name
 
 
 def _get_row_count(partition: Partition) -> int:
