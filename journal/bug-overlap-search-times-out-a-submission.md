@@ -9,7 +9,7 @@ every wider one was hashed for dozens of limits. The search ran again under the 
 
 **Fix.** The rotations of a log share one path. Only the wider relatives of a partition with skipped rows are hashed. The result from before
 the lock is used if the datasets have not changed. A search among more than 1,024 partitions, or fewer large ones, ends after 4 s, or 2 s under the lock. It caches
-its results for 256 partitions at a time, so the next submission resumes it.
+its results for 256 partitions at a time, so the next submission resumes it. `bug-overlap-timeout-hides-a-rotation.md` exempts rotations in different datasets.
 
 **Open.** A job is accepted, as in release 0.2.0, if that timeout ends the search before it reaches an overlap. Release 0.2.0 recorded
 no first rows, so a complete search must read every related partition, which can outlast the 15 s for which clients retry.

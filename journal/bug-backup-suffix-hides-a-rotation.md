@@ -1,0 +1,14 @@
+# A log named like a backup counted twice beside its dated rotation
+
+**Found by** an independent model tester of overlaps. It was a regression of d5f7fbe.
+
+**Symptom.** A job on `ad_copy.svm` and the longer `ad_copy.svm-20260101` certified 1,500 rows instead of 900.
+
+**Cause.** `BACKUP_SUFFIX` removed `_copy` only from the first name, so the names were unrelated.
+
+**Fix.** The pattern also matches before an extension with a date, and is applied until nothing matches. The search between datasets also
+compares the names with their suffixes.
+
+**Test.** `test_log_name_may_end_in_a_backup_suffix`.
+
+**Cost.** None measured.
