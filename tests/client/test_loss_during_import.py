@@ -9,7 +9,7 @@ from dualgap.client import imports
 from tests.client.worker_disks import write_rows
 
 
-def import_with_delayed_commit(disks, run_before_commit, replace):
+def import_with_delayed_commit(disks, run_before_commit, paths, replace=True):
     commit_with_lease = imports.commit_with_lease
 
     async def commit_late(connection, plan_change, dataset):
@@ -24,7 +24,7 @@ def import_with_delayed_commit(disks, run_before_commit, replace):
 
     with pytest.MonkeyPatch.context() as patches:
         patches.setattr(imports, "commit_with_lease", commit_late)
-        return disks.import_files(replace=replace)
+        return disks.import_files(paths, replace)
 
 
 @pytest.mark.parametrize("replace", [False, True])
@@ -52,7 +52,7 @@ def test_file_that_moves_before_the_commit_is_kept_if_a_disk_is_lost(
         write_rows(disks / "a/logs/hour-4", 7)
         disks.import_files(replace=False)
 
-    assert import_with_delayed_commit(disks, move_file_and_import, replace) == [3, 5, 6, 7]
+    assert import_with_delayed_commit(disks, move_file_and_import, "logs", replace) == [3, 5, 6, 7]
     assert disks.import_files() == [3] * is_lost + [5, 6, 7]
     expired.unlink()
     assert disks.import_files() == [3] * is_lost + [6, 7]

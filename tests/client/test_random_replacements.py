@@ -7,15 +7,14 @@ import gzip
 import itertools
 import random
 import shutil
-from asyncio import to_thread
 from collections import Counter, defaultdict
 from contextlib import suppress
 
 import pytest
 
-from dualgap.client import imports
 from dualgap.errors import InvalidInputError
 from dualgap.worker.volume_markers import MARKER_NAME
+from tests.client.test_loss_during_import import import_with_delayed_commit
 from tests.client.worker_disks import NODE_IDS, write_rows
 
 STEP_COUNT = 120
@@ -219,7 +218,6 @@ class FileModel:
 
     def import_concurrently(self):
         """Files change, and another import commits, between a listing and its commit."""
-        commit_with_lease = imports.commit_with_lease
 
         def run_other_import():
             for _ in range(3):
@@ -227,20 +225,9 @@ class FileModel:
             self.import_files(replace=self.random.random() < 0.5)
             self.run_step()
 
-        async def commit_late(connection, plan_change, dataset):
-            async def plan_and_wait(*arguments):
-                request = await plan_change(*arguments)
-                if request and imports.commit_with_lease is commit_late:
-                    patch.undo()
-                    await to_thread(run_other_import)
-                return request
-
-            return await commit_with_lease(connection, plan_and_wait, dataset)
-
         self.import_files(replace=False)
-        with pytest.MonkeyPatch.context() as patch, suppress(InvalidInputError):
-            patch.setattr(imports, "commit_with_lease", commit_late)
-            self.disks.import_files(self.path)  # It fails if it must read a file that has changed.
+        with suppress(InvalidInputError):  # It fails if it must read a file that has changed.
+            import_with_delayed_commit(self.disks, run_other_import, self.path)
         assert set(self.disks.list_row_counts()) >= self.lost.union(*self.seen.values())
 
 
