@@ -248,3 +248,11 @@ def test_cache_is_evicted_only_when_it_is_full(finder, monkeypatch):
     monkeypatch.setattr(overlaps, "MAX_CACHE_SIZE", 19)
     finder.evict_full_cache()
     assert not finder._search.cache_size
+
+
+@pytest.mark.parametrize("name", ["log.0.svm-20260101", "log.0-20260101.svm.gz"])
+def test_log_name_may_have_an_index_before_its_date(finder, find_overlap, name):
+    log = create_partition("log.0.svm", COMMON_ROWS)
+    copy = create_partition(name, f"{COMMON_ROWS} a")
+    assert find_overlap({"first": [copy], "second": [log]})
+    assert asyncio.run(finder.find_internal_overlap({"logs": [copy, log]}, FeatureSpecification()))

@@ -2,6 +2,7 @@
 
 import asyncio
 import gzip
+import time
 from contextlib import suppress
 from unittest import mock
 
@@ -353,3 +354,36 @@ def test_row_ranges_are_read_in_batches_and_skip_lost_rows(shared_client, tmp_pa
     assert get_ranges.call_count == 6
     lost = row_ranges.RowRange(replace(part, block_list="0" * len(part.block_list)), 0, 1)
     assert map_ranges([ranges[0], lost, ranges[1]]) == [expected[0], None, expected[1]]
+
+
+@pytest.mark.parametrize(
+    "dataset_suffixes",
+    [
+        ("-a", "-b"),
+        ("-b", "-a"),
+        pytest.param(("", ""), marks=mark_known_issue("truncated-last-row-hides-an-overlap")),
+    ],
+)
+def test_versions_that_differ_in_a_truncated_last_row_count_once(
+    shared_client, import_lines, unique_name, dataset_suffixes
+):
+    datasets = [unique_name + suffix for suffix in dataset_suffixes]
+    truncated_lines = [*WIDE_LINES[:-1], WIDE_LINES[-1].removesuffix(" 500:1\n")]
+    import_lines(truncated_lines, "log-20260101", dataset=datasets[0])
+    import_lines(WIDE_LINES, "log", dataset=datasets[1])
+    with pytest.raises(InvalidInputError, match="would count twice"):
+        shared_client.train_model(unique_name, sorted(set(datasets)), l2=1.0)
+        raise KnownIssueError("900 rows count twice")
+
+
+def test_leader_passes_a_deadline_to_each_search():
+    operations = Operations(term := mock.Mock())
+    term.reader.read_dataset = mock.AsyncMock(return_value=Dataset(FeatureSpecification(), ()))
+    operations._overlaps = finder = mock.AsyncMock()
+    searches = finder.find_overlap, finder.find_internal_overlap, finder.find_filtered_overlap
+    for search in searches:
+        search.return_value = None
+    start_time = time.monotonic()
+    asyncio.run(operations._describe_overlap(None, create_job_options("model", "logs"), 4.0))
+    for search in searches:
+        assert start_time + 4.0 <= search.call_args.args[2] <= time.monotonic() + 4.0

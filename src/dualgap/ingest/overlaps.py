@@ -217,11 +217,17 @@ class OverlapFinder:
             async for shorter_index, longer_index in pairs:
                 await asyncio.sleep(0)  # A large group must not block the event loop.
                 shorter, longer = group[shorter_index].partition, group[longer_index].partition
-                if is_internal and _get_row_count(shorter) == _get_row_count(longer):
+                has_equal_row_count = _get_row_count(shorter) == _get_row_count(longer)
+                if is_internal and has_equal_row_count:
                     continue
                 first, second = sorted((shorter_index, longer_index))
                 overlap = _create_overlap(group[first], group[second])
-                if overlap and await self._search.is_prefix(shorter, longer, specification):
+                is_prefix = self._search.is_prefix
+                if overlap and (
+                    await is_prefix(shorter, longer, specification)
+                    # The last row of either may be truncated.
+                    or (has_equal_row_count and await is_prefix(longer, shorter, specification))
+                ):
                     return overlap
         return None
 
@@ -417,7 +423,16 @@ def _get_log_name(path: str) -> str:
 
 def _get_path(partition: Partition) -> str:
     """Return the path of its file before a backup, a compression and rotations with an index."""
-    path, match_count = partition.name, 1
+    path = _strip_version_suffixes(partition.name)
+    if date := ROTATION_DATE.search(path):  # A date hides the suffixes that precede it.
+        undated_path = path[: date.start()] + path[date.end() :]
+        if (log_path := _strip_version_suffixes(undated_path)) != undated_path:
+            return log_path + date[0]
+    return path
+
+
+def _strip_version_suffixes(path: str) -> str:
+    match_count = 1
     while match_count:
         path, suffix_count = BACKUP_SUFFIX.subn("", path)
         path, index_count = ROTATION_INDEX.subn("", strip_compression(path))
