@@ -11,12 +11,14 @@ from msgspec.structs import replace
 
 from dualgap import ReadOptions, create_job_options
 from dualgap.client import imports
+from dualgap.coordinator.leader import Leader
 from dualgap.coordinator.operations import Operations, OverlapCheck
 from dualgap.data.blocks import decode_blocks
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import InvalidInputError
 from dualgap.ingest import overlaps, row_ranges, stored_rows
 from dualgap.ingest.stored_rows import RowComparator
+from dualgap.protocol.api import SubmitJob
 from dualgap.protocol.records import Dataset
 from tests.client.test_grown_files import LINES, write_lines
 from tests.client.worker_disks import write_rows
@@ -387,3 +389,14 @@ def test_leader_passes_a_deadline_to_each_search():
     asyncio.run(operations._describe_overlap(None, create_job_options("model", "logs"), 4.0))
     for search in searches:
         assert start_time + 4.0 <= search.call_args.args[2] <= time.monotonic() + 4.0
+
+
+def test_leader_passes_the_result_of_its_search_to_the_submission():
+    leader = mock.AsyncMock(_reservations=mock.MagicMock())
+    operations = leader._operations
+    operations.run_exclusively = lambda function: function()
+    asyncio.run(
+        Leader.handle_request(leader, SubmitJob(options=create_job_options("model", "logs")))
+    )
+    _, handler = operations.apply_once.call_args.args
+    assert handler.keywords == {"overlap_check": operations.prepare_submission.return_value}
