@@ -6,10 +6,13 @@
 
 **Cause.** The leader counts only the replicas that it can query, and asked one of the two servers to copy from the other in every attempt.
 
-**Fix.** If that copy takes over 1 s, or fails, and not on a disk, the leader reads the blobs from the source and writes them to the target.
+**Fix.** If that copy fails, and not on a disk, the leader reads the blobs from the source and writes them to the target.
 
 **Test.** `test_leader_relays_the_copies_between_disconnected_servers`.
 
-**Cost.** If the link drops packets, each such commit first waits 1 s for the direct copy: 20 rounds committed in 32 s, against about 20 per second
-without the cuts, and 8 in 90 s with a relay only after the failure. Draining the leader ends that. A copy that is merely slow is also sent through the leader.
-A commit whose source or target stops during the copy fails up to 5 s later.
+**Open.** If the link drops packets, each such commit first waits 10 s for the direct copy: 8 rounds committed in 90 s, against about 20 per second
+without the cuts. f43e12c has no such delay. Draining the leader ends it. `test_relay_does_not_wait_for_the_timeout_of_a_direct_copy` is expected to fail.
+
+**Failed attempt.** b87ecd6 also relayed a copy that was late by 1 s, which gave 20 rounds in 32 s. It [failed valid imports](bug-early-relay-fails-imports.md), and was undone.
+
+**Cost.** A commit whose source or target stops during the copy fails up to 5 s later.

@@ -1,10 +1,9 @@
 """Confirms that blobs are durable on enough servers for a commit to reference them."""
 
-import asyncio
 import contextlib
 from collections.abc import Container, Sequence
 
-from dualgap.concurrency import gather_results, has_task_failed
+from dualgap.concurrency import gather_results
 from dualgap.errors import DiskFailureError, DiskFullError, ExpiredStampError, UnavailableError
 from dualgap.storage.blob_messages import FindBlobs, ProtectedStamps, PutBlob, ReplicateBlobs
 from dualgap.storage.digests import Buffer, Digest
@@ -17,7 +16,6 @@ from dualgap.transport.calls import Network
 HEDGE_DELAY = 0.25
 QUERY_TIMEOUT = 5.0
 COPY_TIMEOUT = 15.0
-RELAY_DELAY = 1.0
 COPY_BATCH_SIZE = 16
 
 # The servers that have each blob, by address.
@@ -146,26 +144,11 @@ class DurabilityCheck:
         for start in range(0, len(digests), COPY_BATCH_SIZE):
             request = ReplicateBlobs(digests[start : start + COPY_BATCH_SIZE], source, stamp)
             try:
-                await self._copy_batch(target, request)
+                await self._network.call(target, request, COPY_TIMEOUT)
             except UnavailableError as error:
                 if target == source or isinstance(error, DiskFailureError | DiskFullError):
                     raise
                 return await self._relay_blobs(target, source, digests[start:], stamp)
-
-    async def _copy_batch(self, target: str, request: ReplicateBlobs) -> None:
-        """Hedge a late copy with a relay, because a link that drops packets fails only slowly."""
-        source = request.source_address
-        with TaskSet() as tasks:
-            copy = tasks.start_task(self._network.call(target, request, COPY_TIMEOUT))
-            await asyncio.wait([copy], timeout=RELAY_DELAY)
-            if not copy.done() and target != source:
-                relay = tasks.start_task(
-                    self._relay_blobs(target, source, request.digests, request.stamp)
-                )
-                await asyncio.wait([copy, relay], return_when=asyncio.FIRST_COMPLETED)
-                if relay.done() and not has_task_failed(relay):
-                    return
-            await copy
 
     async def _relay_blobs(
         self, target: str, source: str, digests: list[Digest], stamp: int
