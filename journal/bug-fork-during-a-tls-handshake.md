@@ -11,4 +11,4 @@ of 40 runs of the tester's script, where four of four series had one before.
 
 **Test.** `test_fork_waits_for_openssl`.
 
-**Cost.** The threads of one process compute their handshakes and load their credentials in turn. Not timed. The use of OpenSSL by other libraries is not covered.
+**Cost.** A process with TLS always has the audit hook of `fork_locks.py`. Not timed. The use of OpenSSL by other libraries is not covered.

@@ -18,8 +18,6 @@ from typing import ParamSpec, TypeVar
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
-# Unlike delay_forks it is exclusive, so frequent TLS handshakes cannot starve a fork.
-OPENSSL_LOCK = threading.RLock()
 _CONDITION = threading.Condition()
 _DELAYING_THREAD_IDS: list[int] = []
 _HELD_LOCKS = ExitStack()
@@ -63,7 +61,7 @@ def _hold_locks() -> Iterator[None]:
     with _CONDITION:
         _CONDITION.wait_for(lambda: set(_DELAYING_THREAD_IDS) <= {threading.get_ident()})
         module = sys.modules.get("numba.core.compiler_lock")
-        with getattr(module, "global_compiler_lock", nullcontext()), OPENSSL_LOCK:
+        with getattr(module, "global_compiler_lock", nullcontext()):
             yield
 
 

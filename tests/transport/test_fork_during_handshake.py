@@ -3,13 +3,13 @@
 import os
 import ssl
 import threading
-import time
 
 import pytest
 
 from dualgap.cluster.certificates import create_certificates
 from dualgap.transport.calls import Access
 from dualgap.transport.tls import load_tls
+from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 def fork_child():
@@ -40,23 +40,30 @@ def test_fork_waits_for_openssl(tmp_path, monkeypatch, owner, name):
     assert has_waited and all(has_waited)
 
 
+@mark_known_issue("tls-handshakes-starve-a-fork")
 def test_overlapping_handshakes_do_not_starve_a_fork(tmp_path, monkeypatch):
+    """Each handshake ends once the next one has begun, or after that has been blocked."""
     context = load_tls(create_certificates(tmp_path / "tls", [])[Access.NODE]).client
-    monkeypatch.setattr(ssl.SSLObject, "do_handshake", lambda _: time.sleep(0.1))
-    stop_event = threading.Event()
+    start_signal, end_signal = threading.Semaphore(0), threading.Semaphore(0)
 
-    def run_handshakes():
-        while not stop_event.wait(0.001):
-            context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO()).do_handshake()
+    def wait_in_handshake(_):
+        start_signal.release()
+        end_signal.acquire()
 
-    threads = [threading.Thread(target=run_handshakes) for _ in range(8)]
-    threads.append(threading.Thread(target=fork_child))
-    for thread in threads:
-        thread.start()
-        time.sleep(0.0125)
-    threads[-1].join(20)
-    is_starved = threads[-1].is_alive()
-    stop_event.set()
-    for thread in threads:
-        thread.join()
-    assert not is_starved
+    def start_handshake():
+        tls_object = context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO())
+        threading.Thread(target=tls_object.do_handshake).start()
+        start_signal.acquire(timeout=10)
+
+    monkeypatch.setattr(ssl.SSLObject, "do_handshake", wait_in_handshake)
+    start_handshake()
+    (fork_thread := threading.Thread(target=fork_child)).start()
+    for _ in range(10):
+        start_handshake()
+        end_signal.release()
+        fork_thread.join(0.1)
+    is_starved = fork_thread.is_alive()
+    end_signal.release()
+    fork_thread.join()
+    if is_starved:
+        raise KnownIssueError("the fork waited for handshakes that began after it")

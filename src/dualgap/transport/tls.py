@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from dualgap.errors import InvalidInputError
-from dualgap.fork_locks import OPENSSL_LOCK
+from dualgap.fork_locks import delay_forks
 from dualgap.transport.calls import Access
 
 AUTHORITY_FILE = "ca.pem"
@@ -23,7 +23,7 @@ KEY_FILE = "key.pem"
 class _ClientSslObject(ssl.SSLObject):
     def do_handshake(self) -> None:
         """OpenSSL holds global locks without the GIL, which a forked child would inherit."""
-        with OPENSSL_LOCK:
+        with delay_forks():
             super().do_handshake()
 
 
@@ -40,13 +40,9 @@ class TlsContext:
                 self.client = load_tls(self.directory).client
 
 
+@delay_forks()
 def load_tls(directory: Path) -> TlsContext:
     """Load one credential directory that `dualgap certs` has written."""
-    with OPENSSL_LOCK:
-        return _create_contexts(directory)
-
-
-def _create_contexts(directory: Path) -> TlsContext:
     client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     # The node authority signs a single identity, which every node has, at any address.
     client.check_hostname = False
