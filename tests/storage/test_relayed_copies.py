@@ -29,7 +29,8 @@ async def measure_relayed_copies(monkeypatch, failure_seconds, batch_count):
     def create_check():
         return DurabilityCheck(cluster, cluster.get_server_set(), ProtectedStamps(1), digests)
 
-    assert not await (check := create_check()).query_servers()
+    check = create_check()
+    assert not await check.query_servers()
     duration = await measure_duration(check.add_replicas(2))
     assert await create_check().query_servers()
     return duration
