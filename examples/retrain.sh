@@ -9,16 +9,20 @@
 set -euo pipefail
 
 # Runs share their datasets and models, so each waits until the running one has ended.
-# If the caller has locked LOG_DIRECTORY, only its own runs remain, and they need another lock.
-lock_directory=$1
+# A run whose caller has locked LOG_DIRECTORY takes only a second lock, which other runs then take too.
+second_lock=${TMPDIR:-/tmp}/dualgap-retrain-lock-$UID-$(stat -Lc %d-%i "$1") || exit 2
+lock_directories=("$1")
 for path in /proc/$$/fd/*; do
   if [[ $path -ef $1 ]] && grep -q FLOCK "/proc/$$/fdinfo/${path##*/}"; then
-    lock_directory=${TMPDIR:-/tmp}/dualgap-retrain-lock-$UID
-    mkdir -p "$lock_directory"
+    lock_directories=()
+    mkdir -p "$second_lock"
   fi
 done
-exec {lock_descriptor}<"$lock_directory" || exit 2
-flock "$lock_descriptor"
+for directory in "${lock_directories[@]}" "$second_lock"; do
+  [[ $directory == "$second_lock" && ! -d $directory ]] && continue
+  exec {lock_descriptor}<"$directory" || exit 2
+  flock "$lock_descriptor"
+done
 
 files=("$1"/*.tsv)
 window_size=${2:-24}

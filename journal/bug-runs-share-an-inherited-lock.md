@@ -8,6 +8,9 @@
 
 **Fix.** Each run opens [its own](bug-retrain-deadlocks-under-flock.md).
 
-**Test.** `test_second_run_waits_for_the_first` with an open and a locked descriptor.
+a7fed35 took only one of the two locks. Another tester showed that runs then overlapped if the scheduler released its lock after starting the first.
+Every run now also takes the lock in `$TMPDIR`, once that exists.
 
-**Cost.** Under a caller's lock, one user's runs on different log directories also wait for each other.
+**Test.** `test_second_run_waits_for_the_first` with an open, a locked and a released descriptor.
+
+**Cost.** An empty directory in `$TMPDIR`, only under a caller's lock. If the caller releases that early, only runs with the same user and `$TMPDIR` wait.

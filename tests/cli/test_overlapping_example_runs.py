@@ -34,18 +34,20 @@ def environment(tmp_path):
     return os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}", "TMPDIR": str(tmp_path)}
 
 
-@pytest.fixture(params=["none", "open", "locked"])
+@pytest.fixture(params=["none", "open", "locked", "released"])
 def inherited_descriptors(request, tmp_path):
     """A scheduler's descriptor of the log directory, which all its runs share."""
     descriptor = os.open(tmp_path, os.O_RDONLY)
-    if request.param == "locked":
+    if request.param in ("locked", "released"):
         fcntl.flock(descriptor, fcntl.LOCK_EX)
     yield [] if request.param == "none" else [descriptor]
     os.close(descriptor)
 
 
 @pytest.mark.parametrize("command", COMMANDS)
-def test_second_run_waits_for_the_first(tmp_path, environment, inherited_descriptors, command):
+def test_second_run_waits_for_the_first(
+    request, tmp_path, environment, inherited_descriptors, command
+):
     def start_run(run_id):
         script, *arguments = command.format(run_id).split()
         process = subprocess.Popen(
@@ -67,6 +69,8 @@ def test_second_run_waits_for_the_first(tmp_path, environment, inherited_descrip
         # A mirror or a retention job removes what the runs create among the logs.
         for path in tmp_path.glob(".*"):
             shutil.rmtree(path)
+        if request.node.callspec.params["inherited_descriptors"] == "released":
+            fcntl.flock(inherited_descriptors[0], fcntl.LOCK_UN)
         second = start_run(2)
         wait_until(lambda: count_imports() == 2 or is_waiting_for_lock(second))
         concurrent_count = count_imports()
