@@ -10,7 +10,7 @@
 **Failed attempt.** The error advised to stop a server, declare it lost, and start it with its disk. An independent model tester of storage showed the harm with
 two servers: the declaration unregisters the server, so active jobs failed, and the records of finished jobs were deleted, before it returned.
 
-**Fix.** The copy is read whenever all servers report that they lack the root. The marks refuse an old store, and every read of the pointer awaits that check.
+**Fix.** The copy is read whenever all servers report that they lack the root. The marks refuse an old store, and are [compared again](bug-old-store-is-served-beside-a-running-server.md) before that read.
 To replace the guard of a missing root, a server now refuses an old store also if only `blobs/` still has a mark.
 
 **Test.** `test_cluster_continues_from_the_copy_of_a_corrupt_root`, and for the guard, `test_old_store_without_its_root_is_served_once_all_marks_are_deleted`.

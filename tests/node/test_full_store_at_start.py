@@ -10,6 +10,10 @@ import pytest
 from dualgap.consensus.sqlite_store import SqliteStore
 from dualgap.errors import UnavailableError
 from dualgap.node.cluster_binding import ClusterBinding
+from dualgap.protocol import api
+from tests.known_issues import KnownIssueError, mark_known_issue
+from tests.node.test_restored_history import Operator
+from tests.simulation.metadata import MetadataClient
 
 
 @pytest.mark.parametrize("free_byte_count", [0, 1 << 30])
@@ -31,3 +35,25 @@ def test_error_names_a_full_disk(tmp_path, monkeypatch, free_byte_count):
         await store.close()
 
     asyncio.run(start_node())
+
+
+@mark_known_issue("nearly-full-store-at-a-start-names-no-cause")
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_error_names_a_full_disk_if_the_store_opens_but_takes_no_write(monkeypatch):
+    operator = Operator(1, 1)
+
+    async def refuse_write(*_):
+        raise UnavailableError("database or disk is full")
+
+    async def start_with_full_store():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines(operator.machines)
+        for name in "put_value", "swap_value":
+            monkeypatch.setattr(MetadataClient, name, refuse_write)
+        await operator.start_machines(operator.machines)
+        with pytest.raises(UnavailableError) as error:
+            await operator.send_request(api.DrainNode("worker-0"), 10.0)
+        if "full" not in str(error.value):
+            raise KnownIssueError(str(error.value))
+
+    operator.run_steps(start_with_full_store)

@@ -12,6 +12,7 @@ from dualgap.node.disk_registration import DRAINED, RELEASE_KEY_PREFIX
 from dualgap.protocol import api
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import compute_digest
+from tests.known_issues import KnownIssueError, mark_known_issue
 from tests.node.test_restored_history import Operator, erase_disks
 from tests.simulation.metadata import MetadataClient
 from tests.simulation.network import LOST
@@ -162,6 +163,35 @@ def test_first_root_of_a_term_has_a_copy_in_a_store_with_space_for_two(monkeypat
     operator.run_steps(replace_disk)
 
 
+def corrupt_last_blobs(servers):
+    for server in servers:
+        for name, size in server.disks[0].list_files().items():
+            if name.endswith(".pack"):
+                server.disks[0].corrupt_byte(name, size - 1)
+
+
+@mark_known_issue("corrupt-root-stays-missing-while-idle")
+def test_idle_leader_replaces_a_corrupt_root():
+    operator = Operator(1, 1)
+
+    async def count_missing_blobs():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True)
+        await asyncio.sleep(120.0)  # The last horizon is committed.
+        await operator.stop_machines(operator.servers)
+        corrupt_last_blobs(operator.servers)
+        await operator.start_machines(operator.servers)
+        await asyncio.sleep(120.0)
+        idle_count = (await operator.send_request(api.GetStatus())).missing_blob_count
+        await operator.commit_drains(False)
+        await asyncio.sleep(120.0)
+        assert (await operator.send_request(api.GetStatus())).missing_blob_count == 0
+        if idle_count:
+            raise KnownIssueError(f"missing_blob_count={idle_count}")
+
+    operator.run_steps(count_missing_blobs)
+
+
 @pytest.mark.parametrize("server_count", [1, 2])
 def test_cluster_continues_from_the_copy_of_a_corrupt_root(server_count):
     operator = Operator(1, server_count)
@@ -170,10 +200,7 @@ def test_cluster_continues_from_the_copy_of_a_corrupt_root(server_count):
         await operator.start_machines(operator.machines)
         await operator.commit_drains(True)
         await operator.stop_machines(operator.machines)
-        for server in operator.servers:
-            for name, size in server.disks[0].list_files().items():
-                if name.endswith(".pack"):
-                    server.disks[0].corrupt_byte(name, size - 1)
+        corrupt_last_blobs(operator.servers)
         await operator.start_machines(operator.machines)
         assert await operator.is_worker_drained()
         await operator.commit_drains(False)

@@ -30,12 +30,18 @@ class _StoredMark(RootRecord, frozen=True):
 
 class MarkFile:
     """Overwrites two files alternately: a torn write keeps the previous state, and a write needs
-    one fdatasync and no free space. Methods block."""
+    one fdatasync and no free space. Methods block.
 
-    def __init__(self, disk: Disk) -> None:
+    Without has_votes, a mark only proves that a commit exists. So it counts even if its sync fails,
+    and the highest revision wins, since write_count restarts after a load that read no slot.
+    """
+
+    def __init__(self, disk: Disk, has_votes: bool = True) -> None:
+        self.io_errors: list[OSError] = []  # Of the last load without has_votes.
         self.has_corrupt_slot = False  # Then the loaded state may not be the last one saved.
         self.mark = INITIAL_RECORD  # The one that was last loaded or saved.
         self._disk = disk
+        self._has_votes = has_votes
         self._next_slot_index = 0
         self._write_count = 0
 
@@ -46,16 +52,21 @@ class MarkFile:
 
     def load_state(self) -> WitnessState:
         state = WitnessState()
+        self.io_errors, self.has_corrupt_slot, self._write_count = [], False, 0
+        io_errors = None if self._has_votes else self.io_errors
         for index, name in enumerate(SLOT_NAMES):
-            stored = read_record_file(self._disk, name, _StoredMark)
+            stored = read_record_file(self._disk, name, _StoredMark, io_errors)
             self.has_corrupt_slot |= stored is None and name in self._disk.list_files()
-            newest = self._write_count, state.mark.revision
-            if stored is not None and (stored.write_count, stored.revision) > newest:
+            newest = self._get_sort_key(self._write_count, state.mark.revision)
+            if stored and self._get_sort_key(stored.write_count, stored.revision) > newest:
                 *fields, promised_ballot, generations, self._write_count = astuple(stored)
                 state = WitnessState(RootRecord(*fields), promised_ballot, generations)
                 self._next_slot_index = 1 - index
         self.mark = state.mark
         return state
+
+    def _get_sort_key(self, write_count: int, revision: int) -> tuple[int, int]:
+        return (write_count, revision) if self._has_votes else (revision, write_count)
 
     def save_state(self, state: WitnessState) -> None:
         stored = _StoredMark(

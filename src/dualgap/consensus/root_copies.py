@@ -1,15 +1,19 @@
 """Without replicas, the metadata store has a copy of the root, which survives the root's server.
 
-A copy is read if all servers lack the root, or after an operator has declared a server lost. Its
-pointer must come from the RootRegister, which awaits the servers whose marks refuse an old store.
+A copy is read if all servers lack the root and none has a later mark, or after an operator has
+declared a server lost. A later mark means that the store is old, and that its root was collected.
 """
 
 import contextlib
 import logging
+from collections.abc import Iterable
 
 from dualgap.consensus.metadata import MetadataStore
+from dualgap.consensus.root_record import MarkReply, PeekMark
 from dualgap.consensus.root_register import read_root_record
+from dualgap.consensus.witness_client import PEEK_TIMEOUT, WitnessClient
 from dualgap.errors import UnavailableError
+from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.digests import Digest, compute_digest
 
 logger = logging.getLogger(__name__)
@@ -53,6 +57,30 @@ async def recover_root_copy(metadata: MetadataStore) -> None:
 async def read_root_copy(metadata: MetadataStore, digest: Digest) -> bytes | None:
     copies = await metadata.list_values(COPY_KEY_PREFIX) if metadata.replica_count == 1 else {}
     return next((item for item in copies.values() if compute_digest(item) == digest), None)
+
+
+async def require_stored_marks(metadata: MetadataStore, replies: Iterable[MarkReply]) -> None:
+    """Without witnesses, raise UnavailableError if the store lacks the mark of one of replies."""
+    stored = await read_root_record(metadata)
+    for reply in replies:
+        if reply.mark.is_missing_from(stored):
+            raise UnavailableError(
+                f"the metadata store at sequence={stored.pointer.sequence} lacks the commit with "
+                f"sequence={reply.mark.pointer.sequence} of server {reply.node_id}: stop all "
+                "nodes, and use the current SQLite file, together with its -wal file"
+            )
+
+
+async def require_all_marks(metadata: MetadataStore, blobs: BlobClient) -> None:
+    """Like require_stored_marks, for all known servers, each of which must answer."""
+    addresses = dict.fromkeys(server.address for server in blobs.server_set.servers)
+    replies = await WitnessClient(blobs).call_servers(addresses, PeekMark(), PEEK_TIMEOUT)
+    await require_stored_marks(metadata, replies.values())
+    if not replies or len(replies) < len(addresses):
+        raise UnavailableError(
+            f"no server has the root, and only {len(replies)} of {len(addresses)} servers have "
+            "confirmed that the metadata store is current: start the others"
+        )
 
 
 async def read_recovered_root(metadata: MetadataStore, digest: Digest) -> bytes | None:

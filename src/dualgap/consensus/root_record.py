@@ -111,6 +111,11 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
         is_child = self.revision == other.revision + 1 and self.previous_pointer == other.pointer
         return self.revision > other.revision and not is_child
 
+    def is_missing_from(self, stored: "RootRecord") -> bool:
+        """Without witnesses, return whether stored, which was read after this mark, lacks it."""
+        # An earlier release omits the fields that it does not know.
+        return self.pointer != stored.pointer and self.revision >= stored.revision
+
     def contradicts(self, other: "RootRecord") -> bool:
         """Like is_beyond, and also true if both have one revision but different parents."""
         has_other_parent = self.previous_pointer != other.previous_pointer

@@ -72,8 +72,9 @@ class WitnessService:
     ) -> None:
         self._read_known_records = read_known_records
         self._node_id = node_id
-        self._file = MarkFile(disk)
-        self._copies = [MarkFile(blob_disk)] if blob_disk and metadata.replica_count == 1 else []
+        has_votes = metadata.replica_count > 1
+        self._file = MarkFile(disk, has_votes)
+        self._copies = [MarkFile(blob_disk, has_votes)] if blob_disk and not has_votes else []
         self._metadata = metadata
         self._blobs = blobs
         self._client = WitnessClient(blobs)
@@ -95,10 +96,7 @@ class WitnessService:
         router.add_handler(SkipHolder, self._skip_witness)
 
     async def run(self) -> None:
-        self._state = await run_disk_operation(self._file.load_state)
-        for copy in self._copies:
-            await run_disk_operation(copy.load_state)
-        self._generations = self._state.generations
+        await self._load_marks()
         self._loaded.set()
         while True:
             await self._requested.wait()
@@ -109,6 +107,18 @@ class WitnessService:
                     logger.warning("mark_catch_up_delayed error=%r", str(error))
                 self._catch_up_error = str(error)
                 await asyncio.sleep(CATCH_UP_RETRY_INTERVAL)
+
+    async def _load_marks(self) -> None:
+        self._state = await run_disk_operation(self._file.load_state)
+        for copy in self._copies:
+            await run_disk_operation(copy.load_state)
+        self._generations = self._state.generations
+
+    def _find_load_error(self) -> OSError | None:
+        """Without witnesses, return an I/O error of the last load, if no file gave a mark."""
+        files = self._file, *self._copies
+        errors = (error for file in files for error in file.io_errors)
+        return None if any(file.mark.revision for file in files) else next(errors, None)
 
     @property
     def has_mark(self) -> bool:
@@ -138,6 +148,13 @@ class WitnessService:
         is no witness replaces a mark of another epoch, which may be of a discarded history.
         """
         await self._loaded.wait()
+        if self._find_load_error():  # Only deleted marks may accept an old store.
+            await self._load_marks()
+        if error := self._find_load_error():
+            raise UnavailableError(
+                f"server {self._node_id} cannot read its marks ({error}): if that is permanent, "
+                "and the SQLite file is current, delete mark-0 and mark-1 in marks/ and blobs/"
+            )
         marks = self._state.mark, *(copy.mark for copy in self._copies)
         mark = max(marks, key=lambda item: item.revision)
         stored = await read_root_record(self._metadata)
@@ -147,11 +164,11 @@ class WitnessService:
         )
         restore_remedy = "If a backup without this server was restored, empty its data directory"
         if self._metadata.replica_count == 1:
-            # An earlier release omits the fields that it does not know.
-            if mark.pointer != stored.pointer and mark.revision >= stored.revision:
+            if mark.is_missing_from(stored):
                 raise ConflictError(
                     f"{difference}: use the current SQLite file, together with its -wal file. "
-                    f"{restore_remedy}. To accept the loss of the later commits, delete "
+                    f"{restore_remedy}. To accept the loss of the later commits, and of the "
+                    "whole datasets, weights and job records that they changed or deleted, delete "
                     "mark-0 and mark-1 in both its marks/ and its blobs/"
                 )
         elif self._is_member(stored.all_witnesses):

@@ -7,7 +7,7 @@ import msgspec
 
 from dualgap.concurrency import gather_results
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.consensus.root_copies import read_recovered_root, read_root_copy
+from dualgap.consensus.root_copies import read_recovered_root, read_root_copy, require_all_marks
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.references import list_references
@@ -68,6 +68,7 @@ class StateReader:
                 raise LostRecordError(message)
         if record_type is Root:
             if content := await read_root_copy(self._metadata, digest):
+                await require_all_marks(self._metadata, self._blobs)
                 return decode_record(content, record_type)
             message += ": if a backup was restored, repeat that with all servers and metadata nodes"
         raise UnavailableError(message)

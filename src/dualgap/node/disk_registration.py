@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable, Collection
 
 from dualgap.concurrency import get_loop_time, run_disk_operation
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.consensus.root_copies import recover_root_copy
+from dualgap.consensus.root_copies import recover_root_copy, require_stored_marks
 from dualgap.consensus.root_record import NO_BALLOT, PeekMark
 from dualgap.consensus.root_register import read_root_record
 from dualgap.consensus.witness_client import PEEK_TIMEOUT, WitnessClient
@@ -122,11 +122,13 @@ async def _read_drained_ids(metadata: MetadataStore, blobs: BlobClient) -> set[s
 async def require_current_store(metadata: MetadataStore, blobs: BlobClient) -> None:
     """Raise UnavailableError while a server may have commits that the store lacks.
 
-    A server that has received a commit since its start proves that a leader has passed this check.
+    A server that has received a commit since its start proves that a leader has passed this check,
+    unless the store lacks its mark: the file may have been replaced since.
     """
     servers = await list_registered_nodes(metadata, "server")
     addresses = dict.fromkeys(server.address for server in servers)
     replies = await WitnessClient(blobs).call_servers(addresses, PeekMark(), PEEK_TIMEOUT)
+    await require_stored_marks(metadata, replies.values())
     if any(reply.generation != NO_BALLOT for reply in replies.values()):
         return
     # A server answers only after it has compared its mark with the store.

@@ -10,23 +10,32 @@ from dualgap.storage.pack_format import encode_header, scan_pack
 from dualgap.storage.records import Record, decode_record, encode_record
 
 
-def read_record_file(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
-    """Return the durable record in a file, or None if it is absent, unreadable or corrupt."""
+def read_record_file(
+    disk: Disk, name: str, record_type: type[Record], io_errors: list[OSError] | None = None
+) -> Record | None:
+    """Return the durable record in a file, or None if it is absent, unreadable or corrupt.
+
+    With io_errors, an EIO is appended to it, and a record is returned even if its sync fails.
+    """
+    record = None
     try:
-        return _read_durable_record(disk, name, record_type)
+        if (record := _read_record(disk, name, record_type)) is not None:
+            disk.sync_file(name)  # The writer may have crashed before its sync.
     except OSError as error:
         if error.errno != errno.EIO:  # Other errors, such as EMFILE, say nothing about the file.
             raise
-        return None
+        if io_errors is None:
+            return None
+        io_errors.append(error)
+    return record
 
 
-def _read_durable_record(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
+def _read_record(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
     for _, entry in scan_pack(disk, name, disk.list_files().get(name, 0)):
         content = disk.read_file(name, entry.offset, entry.length)
         # After a corrupt header, scan_pack derives the digest from content, which proves nothing.
         header = encode_header(compute_digest(content), 0, len(content))
         if disk.read_file(name, 0, len(header)) == header:
-            disk.sync_file(name)  # The writer may have crashed before its sync.
             return decode_record(content, record_type)
     return None
 

@@ -1,0 +1,104 @@
+"""Without replicas, the servers' marks refuse an old store, also without a clean start."""
+
+import asyncio
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from dualgap.consensus.mark_file import MarkFile, WitnessState
+from dualgap.consensus.root_record import INITIAL_RECORD
+from dualgap.errors import UnavailableError
+from dualgap.protocol import api
+from dualgap.server.node import Server
+from tests.known_issues import KnownIssueError, mark_known_issue
+from tests.node.test_restored_history import Operator
+from tests.simulation.disk import MemoryDisk
+from tests.storage.test_disk_faults import inject_errors
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+COLLECTION_SECONDS = 120.0
+
+
+async def create_old_store(operator, age_seconds):
+    """Return the revisions of a store in which the worker is still drained."""
+    await operator.start_machines(operator.machines)
+    await operator.commit_drains(True)
+    old_revisions = operator.cluster.metadata.revisions[-1:]
+    await operator.commit_drains(*[False, True] * 4, False)
+    await asyncio.sleep(age_seconds)
+    return old_revisions
+
+
+@pytest.mark.parametrize(
+    ("is_root_collected", "is_coordinator_stopped"),
+    [
+        (False, True),
+        (True, True),
+        (True, False),
+        pytest.param(False, False, marks=mark_known_issue("store-replaced-under-a-coordinator")),
+    ],
+)
+def test_old_store_is_refused_beside_a_running_server(
+    is_root_collected, is_coordinator_stopped, monkeypatch
+):
+    # A server that has the replaced file open does not notice the old store.
+    monkeypatch.setattr(Server, "_monitor_history", lambda _: asyncio.Event().wait())
+    operator = Operator(1, 1)
+    store, coordinators = operator.cluster.metadata, operator.cluster.list_machines("coordinator")
+
+    async def replace_store():
+        old_revisions = await create_old_store(operator, COLLECTION_SECONDS * is_root_collected)
+        await operator.stop_machines(coordinators * is_coordinator_stopped)
+        current_revisions, store.revisions = store.revisions, old_revisions
+        if is_coordinator_stopped:
+            await operator.start_machines(coordinators)
+        try:
+            await operator.send_request(api.ListDatasets(), 10.0)
+        except UnavailableError as error:
+            assert "use the current SQLite file" in str(error)
+        else:
+            raise KnownIssueError("the old store was read")
+        await operator.stop_machines(operator.machines)
+        store.revisions = current_revisions
+        await operator.start_machines(operator.machines)
+        assert not operator.refusals and not await operator.is_worker_drained()
+
+    operator.run_steps(replace_store)
+
+
+@pytest.mark.parametrize("is_store_old", [False, True])
+@pytest.mark.parametrize("operation", ["sync_file", "read_file"])
+def test_io_errors_at_a_start_do_not_hide_the_marks(operation, is_store_old):
+    operator = Operator(1, 1)
+    (server,) = operator.servers
+
+    async def start_with_errors():
+        old_revisions = await create_old_store(operator, COLLECTION_SECONDS)
+        await operator.stop_machines(operator.machines)
+        if is_store_old:
+            operator.cluster.metadata.revisions = old_revisions
+        with contextlib.ExitStack() as stack:
+            for disk in server.disks:
+                stack.enter_context(inject_errors(disk, operation, suffix=""))
+            await operator.start_machines(operator.machines)
+        await asyncio.sleep(15.0)
+        if is_store_old:
+            assert "use the current SQLite file" in operator.refusals.get(server.node_id, "")
+        else:
+            assert not operator.refusals and not await operator.is_worker_drained()
+
+    operator.run_steps(start_with_errors)
+
+
+@pytest.mark.parametrize("operation", ["sync_file", "read_file"])
+def test_mark_that_is_saved_after_a_failed_load_is_the_newest(operation):
+    disk = MemoryDisk()
+    file = MarkFile(disk, has_votes=False)
+    for revision in 1, 2, 3:
+        file.save_state(WitnessState(replace(INITIAL_RECORD, revision=revision)))
+    file = MarkFile(disk, has_votes=False)
+    with inject_errors(disk, operation, suffix=""):
+        file.load_state()
+    file.save_state(WitnessState(replace(INITIAL_RECORD, revision=3)))
+    assert MarkFile(disk, has_votes=False).load_state().mark.revision == 3
