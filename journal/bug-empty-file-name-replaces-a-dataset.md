@@ -7,7 +7,7 @@
 **Cause.** `Path("")` is `Path(".")`.
 
 **Fix.** `list_locations`, which receives the file arguments of imports, jobs and scoring, refuses an empty name,
-and `file://` without a path, which another tester found.
+and so does `--import-directory`. A `file://` URI without a path is refused too. Other testers found those two.
 
 **Test.** `test_empty_file_name_is_not_the_working_directory`.
 

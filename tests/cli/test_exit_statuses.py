@@ -10,7 +10,8 @@ import pytest
 
 from dualgap import Client, LocalCluster, create_job_options
 from dualgap.cli.main import main
-from dualgap.errors import UnavailableError
+from dualgap.data.locations import resolve_directory
+from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.storage.server_health import ServerHealth
 from dualgap.transport.tcp import TcpNetwork
 from tests.client.problems import create_problem, write_partitions
@@ -132,7 +133,7 @@ def test_paused_node_ends_a_call_after_retry_timeout(
         "predict --weights _model.npz",
     ],
 )
-@pytest.mark.parametrize("file_name", ["", "file://"])
+@pytest.mark.parametrize("file_name", ["", "file://", "file://?"])
 def test_empty_file_name_is_not_the_working_directory(
     shared_cluster, model, tmp_path, monkeypatch, capsys, command, file_name
 ):
@@ -140,3 +141,9 @@ def test_empty_file_name_is_not_the_working_directory(
     name, *options = command.format(model=model, url=shared_cluster.url).split()
     assert main([name, file_name, *options]) == 2
     assert "a file name is empty" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("name", ["", "file://"])
+def test_empty_import_directory_is_not_the_working_directory(name):
+    with pytest.raises(InvalidInputError, match="a file name is empty"):
+        resolve_directory(name)

@@ -193,6 +193,7 @@ def parse_location(location: AnyLocation) -> Location:
         return Path(location)
     origin, path, query = match.groups("")
     if origin == "file://":
+        _require_name(path)
         return Path(unquote(path))
     if urlsplit(origin).password is not None:  # Names of partitions are stored and displayed.
         raise InvalidInputError("a URI must not contain a password; set it in the environment")
@@ -201,10 +202,15 @@ def parse_location(location: AnyLocation) -> Location:
 
 def list_locations(paths: AnyLocation | Iterable[AnyLocation]) -> list[AnyLocation]:
     listed = [paths] if isinstance(paths, str) or not isinstance(paths, Iterable) else list(paths)
-    # pathlib would read an empty path as ".", but it is usually an unset variable.
-    if "" in listed or "file://" in listed:
-        raise InvalidInputError("a file name is empty; pass '.' for the whole directory")
+    for path in listed:
+        _require_name(path)
     return listed
+
+
+def _require_name(path: AnyLocation) -> None:
+    """pathlib would read an empty path as ".", but it is usually an unset variable."""
+    if path == "":
+        raise InvalidInputError("a file name is empty; pass '.' for the whole directory")
 
 
 def format_location(location: AnyLocation) -> str:
@@ -214,6 +220,7 @@ def format_location(location: AnyLocation) -> str:
 
 def resolve_directory(directory: AnyLocation) -> str:
     """Return a worker's import directory as an absolute path or a URI, without connecting."""
+    _require_name(directory)
     location = parse_location(directory)
     if isinstance(location, Path) and not location.is_dir():
         raise InvalidInputError(f"--import-directory {location} is not a directory")
