@@ -87,6 +87,13 @@ def _release_locks() -> None:
     _CONDITION.release()
 
 
+def _remove_other_threads() -> None:
+    """A fork from C has not waited for them, and they do not exist in its child."""
+    thread_id = threading.get_ident()
+    _DELAYING_THREAD_IDS[:] = [item for item in _DELAYING_THREAD_IDS if item == thread_id]
+
+
+os.register_at_fork(after_in_child=_remove_other_threads)
 os.register_at_fork(
     before=_acquire_locks, after_in_parent=_release_locks, after_in_child=_release_locks
 )

@@ -9,6 +9,7 @@ import pytest
 from dualgap.cluster.certificates import create_certificates
 from dualgap.transport.calls import Access
 from dualgap.transport.tls import load_tls
+from tests.client.test_forked_processes import run_program
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 
@@ -67,3 +68,28 @@ def test_overlapping_handshakes_do_not_starve_a_fork(tmp_path, monkeypatch):
     fork_thread.join()
     if is_starved:
         raise KnownIssueError("the fork waited for handshakes that began after it")
+
+
+C_FORK_PROGRAM = """
+import ctypes, os, signal, threading
+from dualgap.fork_locks import delay_forks
+
+def delay_forks_until_exit():
+    with delay_forks():
+        start_event.set()
+        threading.Event().wait()
+
+start_event = threading.Event()
+threading.Thread(target=delay_forks_until_exit, daemon=True).start()
+start_event.wait()
+if (process_id := ctypes.PyDLL(None).fork()) == 0:
+    ctypes.pythonapi.PyOS_AfterFork_Child()
+    signal.alarm(20)
+    os.fork()
+    os._exit(0)
+print(os.waitpid(process_id, 0)[1])
+"""
+
+
+def test_child_of_a_fork_from_c_does_not_wait_for_threads_of_its_parent():
+    assert run_program(C_FORK_PROGRAM).split() == ["0"]
