@@ -11,4 +11,7 @@ does not join, and repeats the load. Witnesses are unchanged.
 
 **Tests.** `test_io_errors_at_a_start_do_not_hide_the_marks` and `test_mark_that_is_saved_after_a_failed_load_is_the_newest`.
 
-**Cost.** If all four mark files are permanently unreadable, an operator must delete them. Four corrupt ones still count as deleted.
+**Cost.** If all four mark files are permanently unreadable, an operator must delete them.
+
+**Open.** Four corrupt ones still count as deleted, so an old store is then accepted. A refusal was not tried: a torn first write of a new server
+also leaves only corrupt marks. `test_corrupt_marks_do_not_accept_an_old_store` is expected to fail.

@@ -6,7 +6,7 @@ import contextlib
 import pytest
 from msgspec.structs import replace
 
-from dualgap.consensus.mark_file import MarkFile, WitnessState
+from dualgap.consensus.mark_file import SLOT_NAMES, MarkFile, WitnessState
 from dualgap.consensus.root_record import INITIAL_RECORD
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
@@ -102,3 +102,23 @@ def test_mark_that_is_saved_after_a_failed_load_is_the_newest(operation):
         file.load_state()
     file.save_state(WitnessState(replace(INITIAL_RECORD, revision=3)))
     assert MarkFile(disk, has_votes=False).load_state().mark.revision == 3
+
+
+@mark_known_issue("io-errors-at-a-start-hide-the-marks")
+def test_corrupt_marks_do_not_accept_an_old_store():
+    operator = Operator(1, 1)
+    (server,) = operator.servers
+
+    async def start_with_corrupt_marks():
+        old_revisions = await create_old_store(operator, COLLECTION_SECONDS)
+        await operator.stop_machines(operator.machines)
+        operator.cluster.metadata.revisions = old_revisions
+        for disk in server.disks:
+            for name in disk.list_files().keys() & set(SLOT_NAMES):
+                disk.write_file(name, 0, [bytes(disk.list_files()[name])])
+        await operator.start_machines(operator.machines)
+        with contextlib.suppress(UnavailableError):
+            if await operator.is_worker_drained():
+                raise KnownIssueError("the old store was read")
+
+    operator.run_steps(start_with_corrupt_marks)
