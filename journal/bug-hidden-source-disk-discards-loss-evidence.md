@@ -14,6 +14,8 @@ The next listing of the file clears the mark. A disk that is the only one missin
 **Tests.** `tests/client/test_hidden_source_disks.py`. Six of its cases fail without the fix; the other four check that the window still slides
 and that a grown file counts once.
 
+**Limit.** [Several absent volumes mark their files](bug-several-absent-volumes-keep-removed-files.md), even if all return intact.
+
 **Cost.** `lost_mount_points` replaces `has_lost_volume` in a worker's reply; no release has either. If two volumes are missing at one import,
 as those of an absent worker with files on two mounts are, files that are removed or overwritten on them before their next listing
 keep their partitions until the operator deletes them.

@@ -11,7 +11,8 @@ so no evidence remained. Its new partitions, including those of grown files, nev
 **Fix.** If a concurrent import has marked a file or recorded the loss of a volume, a commit keeps the stored marks and marks its new partitions' files.
 The next listing of a file clears its mark.
 
-**Limit.** A new partition is not marked if the concurrent import saw only a reverted disk, marked no file, and extended that disk's marker to its former size.
+**Limit.** A new partition is not marked if the concurrent import saw only a reverted disk, marked no file, and extended that disk's marker to its former size
+([open](bug-slow-import-misses-reverted-disk.md)).
 
 **Tests.** `tests/client/test_loss_during_import.py`. Six cases fail without the fix; the other six check that the window slides without a loss.
 

@@ -129,7 +129,7 @@ async def _list_files(
             paths,
             node_id,
             origins[node_id],
-            history.volumes.get(node_id, ()),
+            history.volumes.get(node_id, ()) + history.list_unchecked_volumes(node_id),
         )
         return await run_operation(connection.network, [worker], request, connection.retry_timeout)
 

@@ -28,8 +28,10 @@ if TYPE_CHECKING:  # Its module imports Numba.
 
 MAX_EXPIRED_FILE_COUNT = 1024
 EXPIRED_DIGEST_LENGTH = 12
+MAX_UNCHECKED_VOLUME_COUNT = 1024
 
 VolumeKey = tuple[str, str]  # A node id and a mount point.
+VolumeStates = Mapping[str, Sequence[VolumeState]]  # By node id.
 
 
 def assign_origins(
@@ -205,6 +207,10 @@ class WorkerVolumes:
             )
             removed_files = tuple(sorted(file.fingerprint for file in removed))
             unproven = self._unproven_identities
+        unchecked = self._list_unchecked_volumes(history, volumes)
+        if newly_listed := self._list_unrecorded_volumes(volumes):
+            removed_files = tuple(item for item in removed_files if item not in self._current)
+            unchecked = tuple(dict.fromkeys((*unchecked, *newly_listed)))
         expired = (
             _hash_expired_file(node_id, part)
             for part in filter(is_distinctive, deleted)
@@ -213,11 +219,43 @@ class WorkerVolumes:
             if origin in self._removed and (node_id, origin.name) not in self._new_files
         )
         expired_files = (*history.expired_files, *expired)[-MAX_EXPIRED_FILE_COUNT:]
-        return ListingHistory(volumes, expired_files, removed_files, unproven)
+        unchecked = unchecked[-MAX_UNCHECKED_VOLUME_COUNT:]
+        return ListingHistory(volumes, expired_files, removed_files, unproven, unchecked)
+
+    def _list_unchecked_volumes(
+        self, history: ListingHistory, volumes: VolumeStates
+    ) -> tuple[tuple[str, VolumeState], ...]:
+        """Return those of history that this import has not checked, because of an absent worker."""
+        checked = {item for item in self._history.unchecked_volumes if item[0] in self.node_ids}
+        return tuple(item for item in history.unchecked_volumes if item not in checked) + tuple(
+            (node_id, volume)
+            for node_id in sorted(history.volumes.keys() - volumes.keys())
+            for volume in history.volumes[node_id]
+            if volume.marker_id  # A directory without a marker may be ephemeral.
+        )
+
+    def _list_unrecorded_volumes(self, volumes: VolumeStates) -> list[tuple[str, VolumeState]]:
+        """Return the listed states that have no successor in volumes, which may be older or lost.
+
+        Omit those whose loss a concurrent import has recorded, which update_origins has applied.
+        """
+        return [
+            (node_id, listed)
+            for node_id in sorted(self._listings)
+            for listed in self._list_persistent_volumes(node_id)
+            if not _has_successor(volumes, node_id, listed)
+            and all(
+                _has_successor(volumes, node_id, previous)
+                for previous in self._history.volumes.get(node_id, ())
+                if listed.is_successor_of(previous)
+            )
+        ]
 
     def _list_persistent_volumes(self, node_id: str) -> tuple[VolumeState, ...]:
         """A directory that was replaced before it had a file is ephemeral, until it has one."""
         listing, previous = self._listings[node_id], self._history.volumes.get(node_id)
+        if self._history.list_unchecked_volumes(node_id):
+            return listing.volumes
         has_marker = any(volume.marker_id for volume in (*(previous or ()), *listing.volumes))
         was_replaced = bool(listing.lost_mount_points) or previous == ()
         return () if was_replaced and not (has_marker or listing.origins) else listing.volumes
@@ -258,14 +296,17 @@ class WorkerVolumes:
         }
 
     def _has_concurrent_loss(self, dataset: Dataset) -> bool:
-        """Whether a concurrent import has set is_lost, or recorded the loss of a volume."""
+        """Whether a concurrent import has set is_lost, or recorded a lost volume or worker."""
         volumes = (dataset.listing_history or self._history).volumes
+        file_workers = {node_id for node_id, listing in self._listings.items() if listing.origins}
+        if volumes != self._history.volumes and not file_workers <= volumes.keys():
+            return True
         return any(
             origin.is_lost and origin not in self._checked
             for origins in dataset.origins.values()
             for origin in origins
         ) or not all(
-            any(volume.is_successor_of(previous) for volume in volumes.get(node_id, ()))
+            _has_successor(volumes, node_id, previous)
             for node_id, previous_volumes in self._history.volumes.items()
             for previous in previous_volumes
         )
@@ -321,6 +362,10 @@ class WorkerVolumes:
         has_restarted = origin.incarnation not in self._incarnations
         is_restored = (newest.name, newest.modification_time) in rewritten
         return (has_restarted or is_restored) and sort_by_age([origin, newest])[-1] is origin
+
+
+def _has_successor(volumes: VolumeStates, node_id: str, previous: VolumeState) -> bool:
+    return any(volume.is_successor_of(previous) for volume in volumes.get(node_id, ()))
 
 
 def _get_volume_keys(origin: FileOrigin) -> set[VolumeKey]:

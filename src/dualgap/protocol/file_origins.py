@@ -57,12 +57,18 @@ class ListingHistory(msgspec.Struct, frozen=True, omit_defaults=True):
     and the rows for each of the last files whose removal deleted a partition. removed_files
     are the fingerprints of the origins that were already removed at the last listing.
     unproven_identities are the partitions whose files may have been lost before that listing.
+    unchecked_volumes are the states, with their node ids, that are not in volumes and that no later
+    listing has checked: those of absent workers, and those of a concurrent import.
     """
 
     volumes: dict[str, tuple[VolumeState, ...]] = {}
     expired_files: tuple[str, ...] = ()
     removed_files: tuple[Digest, ...] = ()
     unproven_identities: tuple[str, ...] = ()
+    unchecked_volumes: tuple[tuple[str, VolumeState], ...] = ()
+
+    def list_unchecked_volumes(self, node_id: str) -> tuple[VolumeState, ...]:
+        return tuple(volume for owner, volume in self.unchecked_volumes if owner == node_id)
 
 
 # By partition identity.
