@@ -11,14 +11,14 @@ set -euo pipefail
 # Runs share their datasets and models, so each waits until the running one has ended.
 # A run whose caller has locked LOG_DIRECTORY takes only a second lock, which other runs then take too.
 second_lock=${TMPDIR:-/tmp}/dualgap-retrain-lock-$UID-$(stat -Lc %d-%i "$1") || exit 2
-lock_directories=("$1")
+lock_directories=("$1" "$second_lock")
 for path in /proc/$$/fd/*; do
   if [[ $path -ef $1 ]] && grep -q FLOCK "/proc/$$/fdinfo/${path##*/}"; then
-    lock_directories=()
+    lock_directories=("$second_lock")
     mkdir -p "$second_lock"
   fi
 done
-for directory in "${lock_directories[@]}" "$second_lock"; do
+for directory in "${lock_directories[@]}"; do
   [[ $directory == "$second_lock" && ! -d $directory ]] && continue
   exec {lock_descriptor}<"$directory" || exit 2
   flock "$lock_descriptor"

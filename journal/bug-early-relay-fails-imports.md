@@ -9,4 +9,5 @@ and one of 200 tiny files with two cut links (4 of 4).
 
 **Fix.** The commit was undone, because the leader cannot observe a direct copy's progress. [The delay](bug-cut-links-stop-commit-copies.md) that it shortened is open again.
 
-**Test.** `test_relay_waits_only_once_for_a_direct_copy`. The slow link has no test.
+**Test.** `test_relay_waits_only_once_for_a_direct_copy`. The slow link has no test. After the undoing, its import took 13.5 to 14.7 s
+of the 15 s timeout, and still exceeded that in about 3 of 9 runs on a loaded machine.

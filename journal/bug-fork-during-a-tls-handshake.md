@@ -11,4 +11,7 @@ of 40 runs of the tester's script, where four of four series had one before.
 
 **Test.** `test_fork_waits_for_openssl`.
 
+**Open.** A fork from C runs no Python handler before it, so it cannot wait. Another tester saw 3 of 300 such children hang within OpenSSL, and none of 600
+before this fix; whether the fix made that likelier is unknown. `test_fork_from_c_waits_for_openssl` is expected to fail.
+
 **Cost.** A process with TLS always has the audit hook of `fork_locks.py`. Not timed. The use of OpenSSL by other libraries is not covered.

@@ -3,6 +3,8 @@
 import asyncio
 import os
 import signal
+import subprocess
+import sys
 import threading
 import time
 
@@ -147,3 +149,10 @@ def test_empty_file_name_is_not_the_working_directory(
 def test_empty_import_directory_is_not_the_working_directory(name):
     with pytest.raises(InvalidInputError, match="a file name is empty"):
         resolve_directory(name)
+
+
+def test_worker_refuses_an_empty_import_directory(tmp_path):
+    options = ["--data-directory", tmp_path, "--metadata-endpoints", f"sqlite:///{tmp_path}/store"]
+    command = [sys.executable, "-m", "dualgap", "worker", *options, "--import-directory", ""]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 2 and "a file name is empty" in result.stderr

@@ -71,7 +71,7 @@ def test_overlapping_handshakes_do_not_starve_a_fork(tmp_path, monkeypatch):
 
 
 C_FORK_PROGRAM = """
-import ctypes, os, signal, threading
+import ctypes, os, signal, sys, threading
 from dualgap.fork_locks import delay_forks
 
 def delay_forks_until_exit():
@@ -79,6 +79,7 @@ def delay_forks_until_exit():
         start_event.set()
         threading.Event().wait()
 
+sys.setswitchinterval(1000)  # The child would wait for a thread that has requested the GIL.
 start_event = threading.Event()
 threading.Thread(target=delay_forks_until_exit, daemon=True).start()
 start_event.wait()
@@ -93,3 +94,33 @@ print(os.waitpid(process_id, 0)[1])
 
 def test_child_of_a_fork_from_c_does_not_wait_for_threads_of_its_parent():
     assert run_program(C_FORK_PROGRAM).split() == ["0"]
+
+
+C_FORK_DURING_HANDSHAKE_PROGRAM = """
+import ctypes, os, pathlib, ssl, sys, threading
+from dualgap.transport.tls import load_tls
+
+def wait_in_handshake(_):
+    start_event.set()
+    fork_event.wait(30)
+    end_event.set()
+
+sys.setswitchinterval(1000)
+start_event, fork_event, end_event = (threading.Event() for _ in range(3))
+ssl.SSLObject.do_handshake = wait_in_handshake
+tls_object = load_tls(pathlib.Path(sys.argv[1])).client.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO())
+threading.Thread(target=tls_object.do_handshake).start()
+start_event.wait()
+if (process_id := ctypes.PyDLL(None).fork()) == 0:
+    os._exit(0)
+print(end_event.is_set())
+fork_event.set()
+os.waitpid(process_id, 0)
+"""
+
+
+@mark_known_issue("fork-during-a-tls-handshake")
+def test_fork_from_c_waits_for_openssl(tmp_path):
+    directory = create_certificates(tmp_path / "tls", [])[Access.NODE]
+    if run_program(C_FORK_DURING_HANDSHAKE_PROGRAM, directory) == "False":
+        raise KnownIssueError("the child was created during the handshake")

@@ -112,8 +112,9 @@ def create_node_settings(arguments: argparse.Namespace) -> NodeSettings:
         node_id=arguments.node_id,
         zone=arguments.zone,
         tls_directory=arguments.tls_directory and arguments.tls_directory.resolve(),
-        import_directory=arguments.import_directory
-        and resolve_directory(arguments.import_directory),
+        import_directory=None
+        if arguments.import_directory is None
+        else resolve_directory(arguments.import_directory),
         peer_ports=arguments.peer_ports,
         ready_port=arguments.ready_port,
         thread_count=arguments.threads or count_cores(),
