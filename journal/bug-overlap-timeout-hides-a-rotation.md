@@ -16,5 +16,16 @@ Among 32,210 generated names, the first search relates all 205,640 pairs that ad
 `test_search_that_ends_at_its_deadline_is_logged`.
 
 **Cost.** As in ad4e4e2, a job on several datasets that share tens of thousands of related names from release 0.2.0 waits until the first rows of each
-are read, and may have to be submitted again. A selection among 100,000 dated names took 3.5 s on a loaded machine. A submission makes up to
+are read, and may exit with 4. A selection among 100,000 dated names took 3.5 s on a loaded machine. A submission makes up to
 two of them for one dataset, and four for several.
+
+An independent model tester of imports measured the seconds until `job_submitted` (first / repeated submission) at a load average of about 100:
+
+| Dated partitions of 0.2.0 | With the fix | ad4e4e2 | 0.2.0 |
+|---|---|---|---|
+| 10,000, and the live log in another dataset | 10 / 5 | 38 / 5 | 1 / 1 |
+| 20,000, and the live log in another dataset | 23 / 11 | 73 / 9 | 3 / 1 |
+| 20,000 alone | 10 / 9 | 9 / 6 | 4 / 1 |
+
+A repeated submission also takes linear time, so the tester estimates that repeating stops helping at roughly 30,000 partitions. With 60,000, 7 of 7
+submissions exited with 4, with the fix and with ad4e4e2. The remedy is a larger `--retry-timeout`; these measurements include no run with one.
