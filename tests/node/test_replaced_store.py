@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from dualgap.consensus.mark_file import SLOT_NAMES, MarkFile, WitnessState
 from dualgap.consensus.root_record import INITIAL_RECORD
-from dualgap.errors import UnavailableError
+from dualgap.errors import ConflictError, UnavailableError
 from dualgap.protocol import api
 from dualgap.server.node import Server
 from tests.known_issues import KnownIssueError, mark_known_issue
-from tests.node.test_restored_history import Operator
+from tests.node.test_restored_history import Operator, copy_disks, restore_disks
 from tests.simulation.disk import MemoryDisk
 from tests.storage.test_disk_faults import inject_errors
 
@@ -122,3 +122,68 @@ def test_corrupt_marks_do_not_accept_an_old_store():
                 raise KnownIssueError("the old store was read")
 
     operator.run_steps(start_with_corrupt_marks)
+
+
+@pytest.mark.parametrize(
+    "is_server_stopped",
+    [True, pytest.param(False, marks=mark_known_issue("store-of-another-branch-is-served"))],
+)
+def test_store_of_another_branch_is_refused(is_server_stopped):
+    operator = Operator(1, 1)
+    store, machines = operator.cluster.metadata, operator.machines
+    restarted = machines if is_server_stopped else operator.cluster.list_machines("coordinator")
+
+    async def replace_store():
+        await operator.start_machines(machines)
+        await operator.stop_machines(machines)
+        first_disks, first_revisions = copy_disks(machines), store.revisions[-1:]
+        await operator.start_machines(machines)
+        await operator.commit_drains(*[False, True] * 10)
+        await operator.stop_machines(machines)
+        later_revisions = store.revisions[-1:]
+
+        restore_disks(first_disks)
+        store.revisions = first_revisions
+        await operator.start_machines(machines)
+        await operator.commit_drains(True, False)
+        await operator.stop_machines(restarted)
+        current_revisions, store.revisions = store.revisions, later_revisions
+        await operator.start_machines(restarted)
+        with contextlib.suppress(UnavailableError):
+            assert await operator.is_worker_drained()
+            raise KnownIssueError("the store of the discarded branch was read")
+        await operator.stop_machines(machines)
+        store.revisions = current_revisions
+        await operator.start_machines(machines)
+        assert not operator.refusals and not await operator.is_worker_drained()
+
+    operator.run_steps(replace_store)
+
+
+@mark_known_issue("waiting-server-is-reported-as-stopped")
+@pytest.mark.parametrize("is_declared_lost", [False, True])
+def test_server_with_unreadable_marks_is_not_reported_as_stopped(is_declared_lost):
+    operator = Operator(1, 2)
+    server = operator.servers[1]
+
+    async def start_with_read_errors():
+        await operator.start_machines(operator.machines)
+        await operator.commit_drains(True, False)
+        await operator.stop_machines(operator.machines)
+        with contextlib.ExitStack() as stack:
+            for disk in server.disks:
+                stack.enter_context(inject_errors(disk, "read_file", suffix=""))
+            await operator.start_machines(operator.machines)
+            assert server.node and not operator.refusals
+            if is_declared_lost:
+                with contextlib.suppress(ConflictError):
+                    await operator.send_request(api.DeclareServerLost(server.node_id), 10.0)
+                    raise KnownIssueError("a running server was declared lost")
+            else:
+                with pytest.raises(UnavailableError) as caught:
+                    await operator.send_request(api.ListDatasets(), 10.0)
+                if "start it" in str(caught.value):
+                    raise KnownIssueError(f"the server is running: {caught.value}")
+                assert server.node_id in str(caught.value)
+
+    operator.run_steps(start_with_read_errors)
