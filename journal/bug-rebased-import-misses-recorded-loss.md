@@ -9,6 +9,16 @@ It kept them if the first commit preceded the move.
 **Cause.** `PlanRebaser.rebase_plan` reuses `plan.origins`, so `update_origins` does not apply `_has_concurrent_loss`, and the new files get no `is_lost` mark.
 `_list_unrecorded_volumes` assumes that it has, and omits the lost volume, so no evidence remains.
 
-**Suggested fix.** In `plan_import`, make a new plan instead of a rebase if `volumes._has_concurrent_loss(stored)`.
+**Fix that was tried but not landed.** The tester suggested these lines before the rebase in `plan_import` (`client/imports.py`):
+
+```python
+if rebaser and volumes and volumes._has_concurrent_loss(stored):
+    rebaser = None
+```
+
+With them, the test passes, and the tester's script passes on real processes in 3 of 3 runs, as does its control once.
+Without them, the test and the script fail.
+A run of the related client tests was stopped at its timeout, about halfway, with 176 passes, 24 expected failures and no failure.
+The fix was not landed, because no time remained for a tester and the full checks. Its cost, a new plan after such a conflict, was not measured.
 
 **Test.** `tests/client/test_loss_before_rebase.py`, expected to fail. The same case passes with rebasing disabled.
