@@ -62,3 +62,31 @@ All corrections up to 7318ebf, which adds concurrent mark writes, the rotation o
 | | Repeated job | 1.06, 0.95, 1.15 | 1.04, 1.11, 1.08 |
 
 The ranges overlap in every row, unlike the imports of the earlier measurements. No file was removed, so no worker listed its files twice.
+
+The fixes between ad4e4e2 and 0f2dfbe, which include idle timeouts of calls, relayed copies and the count of unevaluated models:
+
+| Store | Step | ad4e4e2 | 0f2dfbe |
+|---|---|---|---|
+| SQLite | Import | 2.78, 2.69, 2.88 | 2.61, 2.95, 2.79 |
+| | First job | 1.14, 1.17, 1.18 | 1.07, 1.16, 1.16 |
+| | Repeated job | 1.06, 1.01, 1.06 | 0.98, 1.07, 1.06 |
+| etcd, 3 servers | Import | 3.02, 3.03, 2.99 | 2.92, 3.11, 3.18 |
+| | First job | 1.20, 1.28, 1.32 | 1.17, 1.30, 1.19 |
+| | Repeated job | 1.16, 1.05, 1.10 | 1.10, 1.15, 1.16 |
+
+The total cost of all corrections. The source changed after 3dd42c1 only in the handling of an import's conflict, which these runs do not have.
+The imports on workers read the main job's 400 files with 4 workers.
+
+| Store | Step | f43e12c | 3dd42c1 |
+|---|---|---|---|
+| SQLite | Import | 2.41, 2.35, 2.49 | 2.72, 2.36, 2.76 |
+| | First job | 1.10, 1.15, 1.25 | 1.19, 1.19, 1.12 |
+| | Repeated job | 0.94, 0.91, 1.04 | 1.11, 1.06, 1.06 |
+| | `--on-workers --replace` | 2.58, 2.26, 2.88 | 3.19, 3.00, 3.35 |
+| | The same again, without changes | 1.03, 0.87, 1.04 | 1.31, 1.20, 1.19 |
+| etcd, 3 servers | Import | 2.68, 2.50, 2.77 | 3.09, 2.68, 3.43 |
+| | First job | 1.15, 1.02, 1.09 | 1.27, 1.08, 1.39 |
+| | Repeated job | 1.09, 0.97, 1.16 | 1.21, 1.14, 1.24 |
+
+The medians of imports are 13 to 23% higher, and those of jobs 3 to 17%. A whole run took 23.1 s instead of 20.0 s, and 10% more CPU time.
+The fixes were not measured singly.
