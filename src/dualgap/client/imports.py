@@ -171,6 +171,8 @@ async def import_sources(
         validate_specification(record.specification if record else None)
         stored = _get_compatible_dataset(record, dataset, descriptions, not replaces_others)
         rebaser: PlanRebaser | None = cache.get(PlanRebaser)
+        if rebaser and volumes and volumes.has_concurrent_loss(stored):
+            rebaser = None
         if record and rebaser and (rebased := rebaser.rebase_plan(stored)):
             return create_request(rebased, await validate_plan(rebased, record), lease.stamp)
         cache.pop(PlanRebaser, None)

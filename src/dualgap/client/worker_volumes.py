@@ -137,7 +137,7 @@ class WorkerVolumes:
         if lost_volumes := self._find_lost_volumes():
             files_with_copies = {file for key in seen for file in matched[key]}
             self._record_possible_moves(lost_volumes, files_with_copies)
-        has_concurrent_loss = self._has_concurrent_loss(dataset)
+        has_concurrent_loss = self.has_concurrent_loss(dataset)
         for identity, stored in matched.items():
             files = seen.get(identity, ())
             workers = _collect_workers(files)
@@ -295,7 +295,7 @@ class WorkerVolumes:
             if not self.has_file(origin)
         }
 
-    def _has_concurrent_loss(self, dataset: Dataset) -> bool:
+    def has_concurrent_loss(self, dataset: Dataset) -> bool:
         """Whether a concurrent import has set is_lost, or recorded a lost volume or worker."""
         volumes = (dataset.listing_history or self._history).volumes
         file_workers = {node_id for node_id, listing in self._listings.items() if listing.origins}
