@@ -146,3 +146,21 @@ def test_window_slides_after_two_workers_return_intact(disks):
     paths[0].unlink()
     if disks.import_files() != [2, 3, 8, 9]:
         raise KnownIssueError("the replacement kept the partition of hour-1")
+
+
+@mark_known_issue("change-of-workers-resembles-a-concurrent-loss")
+def test_window_slides_after_a_worker_joins_between_two_imports(disks):
+    write_rows(disks / "a/logs/hour-2", 2)
+    with omit_worker("b"):
+        disks.import_files()
+    path = write_rows(disks / "b/logs/part-0", 1)
+
+    def import_without_the_new_worker():
+        write_rows(disks / "a/logs/new", 7)
+        with omit_worker("b"):
+            disks.import_files()
+
+    assert import_with_delayed_commit(disks, import_without_the_new_worker, "logs") == [1, 2, 7]
+    path.unlink()
+    if disks.import_files() != [2, 7]:
+        raise KnownIssueError("the replacement kept the partition of part-0")
