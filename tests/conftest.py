@@ -7,6 +7,7 @@ import secrets
 import pytest
 
 import dualgap
+from tests.ingest.support import start_worker_disks
 
 
 def pytest_configure():
@@ -49,3 +50,16 @@ def shared_client(shared_cluster):
 @pytest.fixture
 def unique_name():
     return f"test-{secrets.token_hex(6)}"
+
+
+@pytest.fixture(scope="module")
+def running_disks(tmp_path_factory):
+    with start_worker_disks(tmp_path_factory.mktemp("disks")) as disks:
+        yield disks
+
+
+@pytest.fixture
+def disks(running_disks, unique_name):
+    """The workers a, b and c, each with an empty directory logs."""
+    running_disks.reset_disks(unique_name)
+    return running_disks

@@ -17,8 +17,8 @@ from moto.server import ThreadedMotoServer
 from dualgap.cli.main import main
 from dualgap.data.locations import format_location, parse_location
 from dualgap.errors import InvalidInputError
-from tests.client.worker_disks import format_rows
 from tests.helpers import DUALGAP_COMMAND
+from tests.ingest.support import format_rows
 
 CREDENTIAL, REGION = "dummy", "us-east-1"
 

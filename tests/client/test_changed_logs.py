@@ -6,10 +6,9 @@ import shutil
 
 import pytest
 
-from tests.client.test_grown_files import LINES, write_lines
 from tests.client.test_known_limits import mark_open_bug
 from tests.client.test_restored_files import remove_contents
-from tests.client.worker_disks import write_rows
+from tests.ingest.support import LINES, write_lines, write_rows
 
 
 def write_content(path, content):

@@ -16,9 +16,10 @@ from dualgap.client import imports, memory_sources
 from dualgap.client.connection import Connection
 from dualgap.client.local_sources import LocalFiles
 from dualgap.data.specification import FeatureSpecification
-from dualgap.errors import ConflictError, DiskFullError, InvalidInputError, StaleRequestError
+from dualgap.errors import ConflictError, InvalidInputError, StaleRequestError
 from dualgap.protocol import api
 from dualgap.protocol.records import Partition
+from tests.client.interception import fail_request, intercept_request, run_before
 from tests.client.problems import create_problem, write_partitions
 from tests.coordinator.helpers import ENDLESS_OPTIONS
 
@@ -47,44 +48,6 @@ def source_models(shared_client):
 
 def list_names(client, dataset):
     return [Path(partition.name).stem for partition in client.get_dataset(dataset).partitions]
-
-
-@contextlib.contextmanager
-def intercept_request(request_type, handle_request):
-    """Call handle_request(send) in place of sending the first request of request_type.
-
-    Only a GetJob that waits for a submitted job counts, not the lookup before a submission.
-    """
-    call_coordinators, requests = Connection._call_coordinators, []
-
-    async def intercept_call(connection, request, *arguments):
-        is_lookup = isinstance(request, api.GetJob) and not request.wait_seconds
-        if requests or is_lookup or not isinstance(request, request_type):
-            return await call_coordinators(connection, request, *arguments)
-        requests.append(request)
-        return await handle_request(lambda: call_coordinators(connection, request, *arguments))
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Connection, "_call_coordinators", intercept_call)
-        yield requests
-    assert requests
-
-
-def run_before(request_type, operation):
-    async def delay_request(send):
-        await asyncio.to_thread(operation)
-        return await send()
-
-    return intercept_request(request_type, delay_request)
-
-
-def fail_request(request_type, is_applied):
-    async def raise_error(send):
-        if is_applied:
-            await send()
-        raise DiskFullError("an error with exit status 4 that the client does not retry")
-
-    return intercept_request(request_type, raise_error)
 
 
 IMPORT = "import part-0.libsvm --dataset NAME"

@@ -13,15 +13,7 @@ from dualgap.data.specification import ReadOptions
 from dualgap.errors import ConflictError
 from dualgap.ingest.importer import write_partition
 from dualgap.ingest.row_prefixes import hash_prefixes
-from tests.client.worker_disks import format_rows, write_rows
-
-LINES = format_rows(1000).splitlines(keepends=True)
-
-
-def write_lines(path, row_count):
-    content = b"".join(LINES[:row_count])
-    path.write_bytes(gzip.compress(content) if path.suffix == ".gz" else content)
-    return path
+from tests.ingest.support import LINES, write_lines, write_rows
 
 
 @pytest.fixture

@@ -10,7 +10,7 @@ import pytest
 from dualgap.client import worker_sources
 from dualgap.protocol.worker_operations import ListWorkerFiles
 from dualgap.worker.file_listing import create_listing
-from tests.client.worker_disks import write_rows
+from tests.ingest.support import write_rows
 
 
 @pytest.fixture

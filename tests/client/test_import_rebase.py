@@ -11,9 +11,8 @@ from dualgap.client import imports, worker_sources
 from dualgap.errors import DiskFullError, StaleRequestError
 from dualgap.ingest.rotated_names import RelatedPaths, RotationIndex, is_rotation_of
 from dualgap.protocol.api import AddPartitions, CloseImport, OpenImport
-from tests.client.test_concurrent_changes import fail_request, run_before
-from tests.client.test_grown_files import write_lines
-from tests.client.worker_disks import write_rows
+from tests.client.interception import fail_request, run_before
+from tests.ingest.support import write_lines, write_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 

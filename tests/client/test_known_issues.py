@@ -12,12 +12,12 @@ from dualgap import Client, create_job_options
 from dualgap.client.connection import Connection
 from dualgap.errors import DiskFullError, NotFoundError, StaleRequestError
 from dualgap.protocol import api
+from tests.client.interception import fail_request
 from tests.client.problems import create_problem
-from tests.client.test_concurrent_changes import fail_request
 from tests.client.test_forked_processes import run_program
-from tests.client.worker_disks import write_rows
 from tests.data.comparison import create_model
 from tests.data.test_row_accounting import create_table_model, predict_content
+from tests.ingest.support import write_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 DAEMON_PROGRAM = """

@@ -6,12 +6,11 @@ import pytest
 
 from dualgap.errors import DiskFullError
 from dualgap.protocol import api
+from tests.client.interception import fail_request
 from tests.client.problems import create_problem
-from tests.client.test_concurrent_changes import fail_request
-from tests.client.test_grown_files import write_lines
-from tests.client.worker_disks import format_rows, write_rows
 from tests.coordinator.helpers import send_request
 from tests.helpers import wait_until
+from tests.ingest.support import format_rows, write_lines, write_rows
 
 
 def mark_open_bug(name):

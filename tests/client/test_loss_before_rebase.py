@@ -6,7 +6,7 @@ import pytest
 
 from dualgap.client.import_rebase import PlanRebaser
 from tests.client.test_loss_during_import import import_with_delayed_commit
-from tests.client.worker_disks import write_rows
+from tests.ingest.support import write_rows
 
 
 @pytest.mark.parametrize("allows_rebase", [False, True])

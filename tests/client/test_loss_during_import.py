@@ -6,7 +6,7 @@ from asyncio import to_thread
 import pytest
 
 from dualgap.client import imports
-from tests.client.worker_disks import write_rows
+from tests.ingest.support import write_rows
 
 
 def import_with_delayed_commit(disks, run_before_commit, paths, replace=True):

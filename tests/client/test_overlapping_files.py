@@ -20,9 +20,8 @@ from dualgap.ingest import overlaps, row_ranges, stored_rows
 from dualgap.ingest.stored_rows import RowComparator
 from dualgap.protocol.api import SubmitJob
 from dualgap.protocol.records import Dataset
-from tests.client.test_grown_files import LINES, write_lines
-from tests.client.worker_disks import write_rows
 from tests.coordinator.helpers import send_request
+from tests.ingest.support import LINES, write_lines, write_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 

@@ -15,7 +15,7 @@ import pytest
 from dualgap.errors import InvalidInputError
 from dualgap.worker.volume_markers import MARKER_NAME
 from tests.client.test_loss_during_import import import_with_delayed_commit
-from tests.client.worker_disks import NODE_IDS, write_rows
+from tests.ingest.support import NODE_IDS, write_rows
 
 STEP_COUNT = 120
 PERMANENT_CONTENT = 1

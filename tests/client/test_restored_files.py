@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 
-from tests.client.worker_disks import write_rows
+from tests.ingest.support import write_rows
 
 WINDOW_SIZE = 4
 STEP_COUNT = 25

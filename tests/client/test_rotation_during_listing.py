@@ -11,10 +11,10 @@ from dualgap.data.locations import parse_location
 from dualgap.ingest.parser_pool import ListFiles, ParserPool
 from dualgap.protocol.worker_operations import ListWorkerFiles
 from dualgap.worker import file_listing
-from tests.client.worker_disks import write_rows
 from tests.data.test_named_objects import server_manager as server_manager
 from tests.data.test_object_store_reads import format_uri
 from tests.data.test_object_store_reads import server as server
+from tests.ingest.support import write_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 

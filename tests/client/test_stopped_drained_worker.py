@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from dualgap import Client
 from dualgap.client.connection import Connection
-from tests.client.worker_disks import start_worker_disks, write_rows
+from tests.ingest.support import start_worker_disks, write_rows
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])

@@ -10,8 +10,7 @@ from dualgap.client.local_sources import LocalFiles
 from dualgap.ingest.stored_rows import RowComparator
 from tests.client.problems import create_problem
 from tests.client.test_duplicate_rows import use_other_logarithms
-from tests.client.test_grown_files import LINES, write_lines
-from tests.client.worker_disks import write_rows
+from tests.ingest.support import LINES, write_lines, write_rows
 
 
 def write_cut_off_lines(path, row_count):

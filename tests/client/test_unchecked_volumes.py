@@ -8,7 +8,7 @@ import pytest
 from dualgap.client import worker_sources
 from dualgap.worker.volume_markers import MARKER_NAME
 from tests.client.test_loss_during_import import import_with_delayed_commit
-from tests.client.worker_disks import write_rows
+from tests.ingest.support import write_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 

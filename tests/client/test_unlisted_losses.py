@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from dualgap.worker.volume_markers import MARKER_NAME
-from tests.client.worker_disks import start_worker_disks, write_rows
+from tests.ingest.support import start_worker_disks, write_rows
 
 
 @pytest.mark.parametrize("fault", ["empty_disk_lost", "disk_lost", "disk_reverted"])

@@ -15,7 +15,7 @@ from tests.client.test_rotation_during_listing import (
     call_after_directory_reads,
     replace_hidden_file_during_scans,
 )
-from tests.client.worker_disks import write_rows
+from tests.ingest.support import write_rows
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ import pytest
 
 from dualgap.cli.main import main
 from dualgap.errors import PermissionDeniedError
-from tests.client.worker_disks import write_rows
+from tests.ingest.support import write_rows
 
 
 @pytest.mark.parametrize("imports_original", [False, True])

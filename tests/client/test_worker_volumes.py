@@ -17,7 +17,7 @@ from dualgap.protocol import file_origins
 from dualgap.protocol.worker_operations import ListWorkerFiles
 from dualgap.worker.file_listing import create_listing
 from dualgap.worker.volume_markers import MARKER_NAME
-from tests.client.worker_disks import start_worker_disks, write_rows
+from tests.ingest.support import start_worker_disks, write_rows
 
 
 def test_window_of_one_file_slides(disks):

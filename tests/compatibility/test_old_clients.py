@@ -14,12 +14,12 @@ from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.node import changes
 from dualgap.protocol.api import AddPartitions, GetClusterTag
 from dualgap.worker.volume_markers import MARKER_NAME
-from tests.client.test_grown_files import write_lines
 from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
 from tests.compatibility.mixed_cluster import MixedCluster, wait_until_ready
 from tests.compatibility.releases import extract_release
 from tests.compatibility.test_rolling_upgrade import write_rows
 from tests.helpers import wait_until
+from tests.ingest.support import write_lines
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 

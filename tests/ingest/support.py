@@ -1,16 +1,24 @@
-"""A cluster whose workers have their own import directories."""
+"""Log files, a cluster whose workers have their own import directories, and its stored rows."""
 
+import gzip
 import shutil
 import subprocess
 from contextlib import contextmanager
 from itertools import chain
 
+import pytest
+from msgspec import structs
+
 from dualgap import Client, LocalCluster
+from dualgap.client.connection import Connection
 from dualgap.cluster.ports import PortReservations
 from dualgap.cluster.settings import format_sqlite_endpoint
+from dualgap.data.blocks import decode_blocks
+from dualgap.protocol.records import BlockList
 from tests.helpers import DUALGAP_COMMAND, wait_until
 
 NODE_IDS = "a", "b", "c"
+READ_TIMEOUT = 60.0
 
 
 def format_rows(row_count):
@@ -18,10 +26,62 @@ def format_rows(row_count):
     return "".join(f"{index % 2} {index}:{row_count}\n" for index in range(row_count)).encode()
 
 
-def write_rows(path, row_count):
+LINES = format_rows(1000).splitlines(keepends=True)
+
+
+def write_content(path, content):
     path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(format_rows(row_count))
+    path.write_bytes(gzip.compress(content) if path.suffix == ".gz" else content)
     return path
+
+
+def write_rows(path, row_count):
+    return write_content(path, format_rows(row_count))
+
+
+def write_lines(path, row_count):
+    """Write the first row_count rows of one log."""
+    return write_content(path, b"".join(LINES[:row_count]))
+
+
+def read_stored_rows(client, partition):
+    """Download the blocks of partition, and return its rows as a tuple of LIBSVM lines."""
+
+    async def read_blocks():
+        await client._connection.get_status()
+        blobs = client._connection.blobs
+        block_list = await blobs.get_record(partition.block_list, BlockList, READ_TIMEOUT)
+        return await blobs.get_ranges([item.location for item in block_list.blocks], READ_TIMEOUT)
+
+    def format_row(index):
+        binary, valued = (
+            slice(*offsets[index : index + 2])
+            for offsets in (rows.binary_offsets, rows.valued_offsets)
+        )
+        entries = [(feature, 1) for feature in rows.binary_indices[binary]]
+        entries += zip(rows.valued_indices[valued], rows.values[valued], strict=True)
+        cells = (f"{feature}:{value:.15g}" for feature, value in sorted(entries))
+        return " ".join([f"{rows.labels[index]:g}", *cells])
+
+    if not partition.summary.row_count:
+        return ()
+    rows = decode_blocks(client._run_coroutine(read_blocks()))
+    return tuple(map(format_row, range(rows.row_count)))
+
+
+@contextmanager
+def omit_workers(*node_ids):
+    """Clients see the status that the cluster has once these workers are drained and stopped."""
+    get_status = Connection.get_status
+
+    async def get_status_without_workers(connection):
+        status = await get_status(connection)
+        nodes = tuple(node for node in status.nodes if node.node_id not in node_ids)
+        return structs.replace(status, nodes=nodes)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Connection, "get_status", get_status_without_workers)
+        yield
 
 
 class WorkerDisks:
@@ -61,9 +121,9 @@ class WorkerDisks:
         self.processes.pop(node_id).wait()
         wait_until(lambda: (node_id, self.addresses[node_id]) not in self._list_live_nodes())
 
-    def import_files(self, paths="logs", replace=True):
+    def import_files(self, paths="logs", replace=True, **options):
         """Return the sorted row counts of the dataset's partitions."""
-        self.client.import_files(self.dataset, paths, on_workers=True, replace=replace)
+        self.client.import_files(self.dataset, paths, on_workers=True, replace=replace, **options)
         return self.list_row_counts()
 
     def list_row_counts(self):
