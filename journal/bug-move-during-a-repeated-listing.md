@@ -23,3 +23,5 @@ it again. So does one that was renamed before the listing and is moved again dur
 **Tests.** `tests/client/test_rotation_during_listing.py`, which also has the last two regressions, and `tests/client/test_withheld_removals.py`.
 
 **Cost.** More walks, still at most five. A file that is removed during the fifth keeps its partition until the next import.
+
+**Closed** by [repeated walks](repeated-walks.md).

@@ -11,3 +11,5 @@ without the rows of `web.1`, although they were in the directory all the time. T
 which is worse than an omission until the next import, so it was undone.
 
 **Tests.** `test_new_file_that_is_moved_during_the_first_walk_is_listed` and `test_local_import_has_a_log_that_is_rotated_after_its_listing` are expected to fail.
+
+**Closed** by [repeated walks](repeated-walks.md).

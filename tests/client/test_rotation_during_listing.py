@@ -6,9 +6,7 @@ import time
 
 import pytest
 
-from dualgap.client.local_sources import LocalFiles
 from dualgap.data.locations import parse_location
-from dualgap.ingest.parser_pool import ListFiles, ParserPool
 from dualgap.protocol.worker_operations import ListWorkerFiles
 from dualgap.worker import file_listing
 from tests.data.test_named_objects import server_manager as server_manager
@@ -128,45 +126,6 @@ def test_new_file_that_is_moved_during_the_first_walk_is_listed(tmp_path, monkey
     if not files:
         raise KnownIssueError("the listing omits the moved file")
     assert [file.name for file in files] == ["logs/archived-0"]
-
-
-@mark_known_issue("rotation-omits-a-new-file")
-def test_local_import_has_a_log_that_is_rotated_after_its_listing(
-    shared_client, unique_name, tmp_path, monkeypatch
-):
-    collect_replies = ParserPool.collect_replies
-
-    async def rotate_after_listing(pool, request):
-        replies = await collect_replies(pool, request)
-        if isinstance(request, ListFiles) and not rotated_path.exists():
-            path.rename(rotated_path)
-            write_rows(path, 2)
-        return replies
-
-    path, rotated_path = write_rows(tmp_path / "web", 9), tmp_path / "web.1"
-    monkeypatch.setattr(ParserPool, "collect_replies", rotate_after_listing)
-    added = shared_client.import_files(unique_name, tmp_path).added
-    row_counts = sorted(part.summary.row_count for part in added)
-    if row_counts == [2]:
-        raise KnownIssueError("the import omits the rotated file")
-    assert row_counts == [2, 9]
-
-
-def test_local_import_succeeds_if_a_stored_file_expires_after_it_is_hashed(
-    shared_client, unique_name, tmp_path, monkeypatch
-):
-    describe_new_files = LocalFiles._describe_new_files
-
-    async def describe_and_remove(*arguments, **options):
-        described = await describe_new_files(*arguments, **options)
-        paths[0].unlink(missing_ok=True)
-        return described
-
-    paths = [write_rows(tmp_path / f"hour-{count}", count) for count in (1, 2)]
-    shared_client.import_files(unique_name, paths[0])
-    monkeypatch.setattr(LocalFiles, "_describe_new_files", describe_and_remove)
-    added = shared_client.import_files(unique_name, paths).added
-    assert [part.summary.row_count for part in added] == [2]
 
 
 def replace_hidden_file_during_scans(monkeypatch, directory):

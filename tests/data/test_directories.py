@@ -89,6 +89,35 @@ def test_partition_column_may_start_with_an_underscore():
     assert read_directory() == [hash_row("site=a", "_slot=3")]
 
 
+def test_directory_markers_of_hadoop_are_no_files():
+    write_files({"day=1/a": CSV, "day=1_$folder$": "", "empty_$folder$": "", "day=1/_$folder$": ""})
+    assert list_partition_files(["."]) == [Path("day=1/a")]
+
+
+@pytest.mark.parametrize("name", [None, "__null_dask_index__"])
+def test_unnamed_row_index_is_no_feature(name):
+    frame = pd.DataFrame({"label": [1], "site": "a"}).rename_axis(name)
+    frame.to_parquet("a.parquet", index=True)
+    frame.to_csv("b.csv")
+    assert read_directory() == [hash_row("site=a")] * 2
+
+
+@pytest.mark.parametrize("file_format", [None, "libsvm"])
+@pytest.mark.parametrize(
+    "suffix", ["weight", "base_margin", "init", "group", "query", "position", "weight.gz"]
+)
+def test_side_file_of_xgboost_or_lightgbm_is_refused(suffix, file_format):
+    write_files({"train": "1 3:1\n0\n", f"train.{suffix}": "1 \r\n1\r\n"})
+    with pytest.raises(InvalidInputError, match=f"train.{suffix}: a side file of XGBoost"):
+        read_directory(file_format=file_format)
+
+
+@pytest.mark.parametrize("content", ["1 3:1\n", "label,site\n1,a\n", "1\ta\n"])
+def test_rows_may_have_the_suffix_of_a_side_file(content):
+    write_files({"search.query": content})
+    assert len(read_directory()) == 1
+
+
 def test_indexed_formats_ignore_partition_directories():
     write_files({"day=1/a": "1 3:1\n", "day=2/a": "1 3:1\n"})
     assert read_directory() == [{3: 1}] * 2

@@ -27,6 +27,7 @@ FILES = {
     "part.csv": b"label,site\n1,a\n0,b\n",
     "part.parquet": pd.DataFrame({"label": [0, 1], "site": "a"}).to_parquet(),
 }
+SLOW_DOWN_DOCUMENT = b"<Error><Code>SlowDown</Code><HostId>%s</HostId></Error>" % (b"x" * 300)
 HTTP_DATE = "Mon, 01 Jan 2024 00:00:00 GMT"
 HEADERS = {
     "Last-Modified": HTTP_DATE,
@@ -41,7 +42,7 @@ HEADERS = {
 
 
 class ObjectHandler(BaseHTTPRequestHandler):
-    """The Azure account has a hierarchical namespace. S3 listings can only fail."""
+    """The Azure account has a hierarchical namespace. An S3 listing starts with an empty page."""
 
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
 
@@ -59,9 +60,26 @@ class ObjectHandler(BaseHTTPRequestHandler):
         item = {"name": name, "bucket": "logs", "size": size, "generation": self.server.generation}
         return item | ({"contentEncoding": "gzip"} if self.server.is_transcoding else {})
 
+    def send_s3_listing(self, query):
+        prefix, entries = query["prefix"][0], {}
+        for name in sorted(name for name in self.server.objects if name.startswith(prefix)):
+            child, separator, _ = name.removeprefix(prefix).partition("/")
+            size = len(self.server.objects[name])
+            entries[child, separator] = (
+                f"<CommonPrefixes><Prefix>{prefix}{child}/</Prefix></CommonPrefixes>"
+                if separator
+                else f"<Contents><Key>{name}</Key><Size>{size}</Size></Contents>"
+            )
+        page = "".join(entries.values())
+        if "continuation-token" not in query:
+            page = "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>"
+        self.send_body(200, f"<ListBucketResult>{page}</ListBucketResult>".encode())
+
     def send_listing(self, query):
         if self.server.listing_status != 200:
             return self.send_body(self.server.listing_status, b"")
+        if "list-type" in query:
+            return self.send_s3_listing(query)
         if "directory" in query:  # Azure lists a file as its own child.
             entry = {"name": query["directory"][0], "lastModified": HTTP_DATE, "contentLength": "1"}
             listing = {"paths": [dict.fromkeys(["owner", "group", "permissions"], "") | entry]}
@@ -85,6 +103,8 @@ class ObjectHandler(BaseHTTPRequestHandler):
             return self.send_body(416, b"")
         headers = {"Content-Range": f"bytes {start}-{stop - 1}/{len(content)}"}
         self.server.download_count += 1
+        if self.server.download_count in self.server.throttled_downloads:
+            return self.send_body(503, SLOW_DOWN_DOCUMENT)
         if self.server.download_count < self.server.first_failed_download:
             return self.send_body(206, body, headers if body else None)
         if self.server.download_count == self.server.truncated_download:
@@ -119,7 +139,7 @@ def start_server():
     server = ThreadingHTTPServer(("127.0.0.1", 0), ObjectHandler)
     server.address = f"127.0.0.1:{server.server_port}"
     server.objects, server.listing_status, server.download_count = FILES, 200, 0
-    server.generation, server.client_ports = 1, set()
+    server.generation, server.client_ports, server.throttled_downloads = 1, set(), ()
     server.is_transcoding, server.unavailable_prefixes = False, ()
     server.first_failed_download = server.truncated_download = float("inf")
     threading.Thread(target=server.serve_forever, daemon=True).start()

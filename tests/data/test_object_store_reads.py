@@ -183,6 +183,30 @@ def test_outage_does_not_hide_the_table_log_of_a_parent(server, scheme):
         list_partition_files([uri])
 
 
+def test_empty_first_page_does_not_hide_an_s3_prefix(server):
+    server.objects = {"day/part": CONTENT, "table/part": CONTENT, "table/_delta_log/0.json": b"{}"}
+    assert count_rows(format_uri(server, "s3", "day")) == [2]
+    for name, message in [("table", "Delta"), ("table/part", "Delta"), ("absent", "No such file")]:
+        with pytest.raises(InvalidInputError, match=message):
+            count_rows(format_uri(server, "s3", name))
+
+
+@pytest.mark.parametrize("name", [*FILES, "part.npz"])
+def test_throttled_s3_read_of_any_length_is_retried(server, name):
+    server.objects = FILES | {"part.npz": create_archive(2)}
+    uri = format_uri(server, "s3", name)
+    assert count_rows(uri) == [2]
+    for number in range(1, server.download_count + 1):
+        server.download_count, server.throttled_downloads = 0, [number]
+        assert count_rows(uri) == [2], number
+
+
+def test_persistent_throttling_of_a_short_s3_read_is_an_outage(server):
+    server.throttled_downloads = range(1000)
+    with pytest.raises(UnavailableError):
+        count_rows(format_uri(server, "s3", "part"))
+
+
 def test_truncated_archive_is_not_reported_with_the_error_of_the_caller(tmp_path):
     (path := tmp_path / "part.npz").write_bytes(create_archive(2)[:-30])
     try:

@@ -22,6 +22,7 @@ from dualgap.client.temporary_job import start_temporary_job
 from dualgap.cluster.fork_server import fork_server
 from dualgap.data.locations import parse_location
 from dualgap.data.objective import LOSSES
+from dualgap.data.output_files import validate_model_suffix
 from dualgap.data.sampling import validate_sampling_rate
 from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.protocol.records import Job, JobOptions
@@ -188,6 +189,7 @@ def _validate_output(output: Path, files: Sequence[str]) -> None:
                 f"--output {output} would overwrite or become one of the input files; "
                 "write it elsewhere, or start its name with '_'"
             )
+    validate_model_suffix(output)
 
 
 def _create_options(arguments: argparse.Namespace) -> JobOptions:

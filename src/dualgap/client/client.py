@@ -32,6 +32,7 @@ from dualgap.client.loop_thread import LoopThread
 from dualgap.client.worker_volumes import WorkerVolumes
 from dualgap.data.listing import is_listed_under
 from dualgap.data.locations import AnyLocation, format_location, list_locations
+from dualgap.data.output_files import validate_model_suffix
 from dualgap.data.specification import (
     DEFAULT_LABEL_COLUMN,
     FeatureSpecification,
@@ -386,6 +387,7 @@ class Client:
 
     def export_model(self, model: str, path: AnyPath, version: int | str = "certified") -> Version:
         """Atomically write model.npz, or the nonzero weights if path ends with .parquet."""
+        validate_model_suffix(Path(path))
         with delay_forks():
             from dualgap.data.model_file import encode_model, save_model
 

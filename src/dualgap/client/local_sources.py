@@ -74,15 +74,22 @@ class LocalFiles:
         pool = self._pool
         fork_server.start_process(next(map(parse_location, paths), None))
         locations = [os.fsencode(format_location(path)) for path in paths]
-        (names,) = await pool.collect_replies(ListFiles(locations, allow_missing))
+        (states,) = await pool.collect_replies(ListFiles(locations, allow_missing))
+        names = list(states)
         batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
         thread_count = math.ceil(pool.process_count / max(1, len(names)))
         listed = frozenset(self._files)
+        groups = (names[start : start + batch_size] for start in range(0, len(names), batch_size))
         requests = (
             DescribeFiles(
-                names[start : start + batch_size], self._options, thread_count, listed, skip_invalid
+                group,
+                self._options,
+                thread_count,
+                listed,
+                skip_invalid,
+                {name: states[name] for name in group},
             )
-            for start in range(0, len(names), batch_size)
+            for group in groups
         )
         batches = await gather_results(map(pool.collect_replies, requests))
         return [reply for batch in batches for reply in batch]

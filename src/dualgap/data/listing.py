@@ -8,8 +8,16 @@ import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
+from typing import NamedTuple
 
-from dualgap.data.locations import AnyLocation, Location, RemotePath, parse_location, sort_naturally
+from dualgap.data.locations import (
+    AnyLocation,
+    Location,
+    RemotePath,
+    format_location,
+    parse_location,
+    sort_naturally,
+)
 from dualgap.errors import (
     InvalidInputError,
     InvalidRowError,
@@ -19,8 +27,10 @@ from dualgap.errors import (
 
 PathCheck = Callable[[Location], None]
 
-# Spark's rule, which skips _SUCCESS and .crc files but not the partition directory _slot=3.
-HIDDEN_NAME = re.compile(r"\..*|_[^=]*|.*\._COPYING_", re.DOTALL)
+# Spark's rule, which skips _SUCCESS and .crc files but not the partition directory _slot=3, and
+# the markers that Hadoop's connectors put beside each directory of an object store.
+HIDDEN_NAME = re.compile(r"\..*|_[^=]*|.*\._COPYING_|.*_\$folder\$", re.DOTALL)
+MAX_WALK_COUNT = 5
 # Only the log in these directories tells which files and rows belong to a table.
 TABLE_LOGS = {
     "_delta_log": "Delta Lake",
@@ -39,25 +49,92 @@ _OUTAGE_PATTERN = re.compile(
 )
 
 
+class FileState(NamedTuple):
+    """inode is 0 for an object."""
+
+    inode: int
+    byte_count: int
+
+    def is_successor_of(self, earlier: "FileState") -> bool:
+        """Whether this can be the same file, to which rows may have been appended."""
+        return self.inode == earlier.inode and self.byte_count >= earlier.byte_count
+
+
 def list_partition_files(
-    paths: Sequence[AnyLocation], keep_duplicates: bool = False, allow_missing: bool = False
+    paths: Sequence[AnyLocation], keep_duplicates: bool = False
 ) -> list[Location]:
     """Expand directories recursively, in natural order. A file that is named twice counts once.
 
     With keep_duplicates, the order is that of paths, and lexicographic within a directory.
+    """
+    files = [file for found in list_files(list(map(parse_location, paths))) for file in found]
+    return files if keep_duplicates else select_distinct_files(files)
+
+
+def list_files(
+    paths: Sequence[Location], allow_missing: bool = False, check_child: PathCheck = lambda _: None
+) -> list[dict[Location, FileState]]:
+    """Return the data files at or under each of paths.
+
+    A walk can miss a file that moves meanwhile, so the result is the first walk that finds all
+    files of the previous one. New files and appended rows cause no further walk.
     With allow_missing, a path that is absent or has no data files is no error.
     """
-    files: list[Location] = []
-    require_plain_directory = functools.cache(_require_plain_directory)
-    for path in map(parse_location, paths):
+    check_directory = functools.cache(_require_plain_directory)
+
+    def walk_path(path: Location) -> dict[Location, FileState]:
         with translate_errors(path):
             if allow_missing and not path.exists():
-                continue
-            found = find_files(path, check_directory=require_plain_directory)
+                return {}
+            files = find_files(path, check_child, check_directory)
+            return {file: _read_state(file) for file in files}
+
+    previous: dict[Location, FileState] | None = None
+    for _ in range(MAX_WALK_COUNT):
+        try:
+            listing = list(map(walk_path, paths))
+        except InvalidInputError as error:
+            if not isinstance(error.__cause__, FileNotFoundError):
+                raise
+            previous, failure = None, error
+            continue
+        states = {file: state for found in listing for file, state in found.items()}
+        moved_files = [
+            file
+            for file, earlier in (previous or {}).items()
+            if not (file in states and states[file].is_successor_of(earlier))
+        ]
+        if moved_files:
+            failure = _create_move_error(moved_files[0])
+        elif previous is not None:
+            break
+        previous = states
+    else:
+        raise failure
+    for path, found in zip(paths, listing, strict=True):
         if not (found or allow_missing):
             raise InvalidInputError(f"{path}: the directory contains no data files")
-        files += found
-    return files if keep_duplicates else select_distinct_files(files)
+    return listing
+
+
+def require_unmoved(path: Location, listed_state: FileState) -> None:
+    """Refuse a file that was rotated since list_files, whose rows now have an unlisted name."""
+    with translate_errors(path):
+        state = _read_state(parse_location(format_location(path)))  # Without the cached status.
+    if not state.is_successor_of(listed_state):
+        raise _create_move_error(path)
+
+
+def _read_state(path: Location) -> FileState:
+    status = path.stat()
+    return FileState(getattr(status, "st_ino", 0), status.st_size)
+
+
+def _create_move_error(path: Location) -> InvalidInputError:
+    return InvalidInputError(
+        f"{path} was moved, replaced or truncated while its directory was read, so its rows could "
+        "be omitted; repeat the command"
+    )
 
 
 def is_listed_under(name: str, directory: str) -> bool:

@@ -127,7 +127,8 @@ class RemotePath:
         if self._is_transcoded(file := self.open_native()):
             file.close()
             raise InvalidInputError(TRANSCODING_MESSAGE)
-        return file
+        # S3 needs the retries of RemoteFile. On GCS, its seeks would start unbounded downloads.
+        return RemoteFile(file, False) if self._locate()[0].type_name == "s3" else file
 
     def open_native(self) -> Any:
         file_system, path = self._locate()
@@ -147,9 +148,9 @@ class RemotePath:
 
         file_system, path = self._locate()
         info = self.listed_info or file_system.get_file_info(path)
-        # GCS also reports NotFound if its listing of the prefix failed. This one raises the cause.
-        is_unconfirmed = info.type == FileType.NotFound and file_system.type_name == "gcs"
-        if is_unconfirmed and self._list_children(allow_not_found=True):
+        # pyarrow decides from the first page of a listing, which may be empty, and on GCS from a
+        # failed one. This listing reads all pages, and raises the cause of a failure.
+        if info.type == FileType.NotFound and self._list_children(allow_not_found=True):
             return FileInfo(path, FileType.Directory)
         return info
 

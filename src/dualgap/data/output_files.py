@@ -11,6 +11,17 @@ from typing import BinaryIO
 
 from dualgap.errors import InvalidInputError
 
+# A path without a suffix, such as /dev/stdout, receives the npz format.
+MODEL_SUFFIXES = ".npz", ".parquet"
+
+
+def validate_model_suffix(path: Path) -> None:
+    if path.suffix and path.suffix.lower() not in MODEL_SUFFIXES:
+        raise InvalidInputError(
+            f"{path}: the suffix {path.suffix!r} names no model format; use "
+            + " or ".join(MODEL_SUFFIXES)
+        )
+
 
 @contextlib.contextmanager
 def open_output(path: Path) -> Iterator[BinaryIO]:

@@ -3,6 +3,7 @@
 import errno
 import io
 import os
+import time
 from typing import Any
 
 from dualgap.errors import InvalidInputError
@@ -11,6 +12,10 @@ TRANSCODING_MESSAGE = (
     "GCS provides neither the size nor ranges of an object with Content-Encoding: gzip; upload it "
     "without that metadata, as a .gz file if it is text and otherwise uncompressed"
 )
+# pyarrow gives the AWS SDK a buffer of the range's length. If S3's error document does not fit it,
+# the SDK reports this instead of the status, and does not retry.
+HIDDEN_S3_STATUS_MESSAGE = "Failed to flush response stream"
+RETRY_DELAYS_SECONDS = 0.1, 0.4, 1.6
 
 
 class RemoteFile(io.RawIOBase):
@@ -47,9 +52,19 @@ class RemoteFile(io.RawIOBase):
                 return 0
             self._native_file.seek(self._position)
             self._native_position = self._position
-        byte_count: int = self._native_file.readinto(buffer)
+        byte_count = self._read_with_retries(buffer)
         self._position = self._native_position = self._position + byte_count
         return byte_count
+
+    def _read_with_retries(self, buffer: Any) -> int:
+        for delay_seconds in RETRY_DELAYS_SECONDS:
+            try:
+                return int(self._native_file.readinto(buffer))
+            except OSError as error:
+                if HIDDEN_S3_STATUS_MESSAGE not in str(error):
+                    raise
+            time.sleep(delay_seconds)
+        return int(self._native_file.readinto(buffer))
 
     def readall(self) -> bytes:
         """The inherited method alone would send a request for every few kilobytes."""

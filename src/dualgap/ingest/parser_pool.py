@@ -14,6 +14,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from dualgap.data.listing import FileState
 from dualgap.data.locations import parse_location
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import DualgapError
@@ -28,7 +29,7 @@ from dualgap.transport.messages import decode_response
 HEADER = struct.Struct("<BQ")
 
 
-class ListFiles(Request[list[bytes]], frozen=True, tag=True):
+class ListFiles(Request[dict[bytes, FileState]], frozen=True, tag=True):
     """With allow_missing, a path that is absent or has no data files is no error."""
 
     paths: list[bytes]
@@ -36,13 +37,17 @@ class ListFiles(Request[list[bytes]], frozen=True, tag=True):
 
 
 class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, tag=True):
-    """There is no reply for a file among skipped_files, or with skip_invalid an invalid one."""
+    """There is no reply for a file among skipped_files, or with skip_invalid an invalid one.
+
+    A file is refused unless it is still that of its entry in listed_states.
+    """
 
     paths: list[bytes]
     options: ReadOptions
     thread_count: int
     skipped_files: frozenset[SourceFile] = frozenset()
     skip_invalid: bool = False
+    listed_states: dict[bytes, FileState] = msgspec.field(default_factory=dict)
 
 
 class HashFirstRow(Request[str], frozen=True, tag=True):

@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 
 from dualgap.data.blocks import encode_block
+from dualgap.data.listing import list_files, require_unmoved, select_distinct_files
 from dualgap.data.locations import format_location, parse_location
 from dualgap.data.normalization import normalize_rows
-from dualgap.data.readers import list_partition_files
 from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.ingest.parser_pool import HEADER, DescribeFiles, HashFirstRow, ListFiles, ParseFile
 from dualgap.ingest.source_files import (
@@ -62,14 +62,20 @@ def _compute_replies(
 ) -> Iterator[object]:
     match request:
         case ListFiles(paths, allow_missing):
-            files = list_partition_files(list(map(os.fsdecode, paths)), allow_missing=allow_missing)
-            yield [os.fsencode(format_location(file)) for file in files]
-        case DescribeFiles(paths, options, thread_count, skipped_files, skip_invalid):
-            for path in map(parse_location, map(os.fsdecode, paths)):
+            locations = [parse_location(os.fsdecode(name)) for name in paths]
+            listing = list_files(locations, allow_missing)
+            states = {file: state for found in listing for file, state in found.items()}
+            files = select_distinct_files(states)
+            yield {os.fsencode(format_location(file)): states[file] for file in files}
+        case DescribeFiles(paths, options, thread_count, skipped_files, skip_invalid, expected):
+            for name in paths:
+                path = parse_location(os.fsdecode(name))
                 try:
                     file = inspect_file(path, format_location(path))
                     if file not in skipped_files:
                         yield file, describe_file(path, str(path), options, thread_count)
+                    if name in expected:
+                        require_unmoved(path, expected[name])
                 except InvalidInputError:
                     if not skip_invalid:
                         raise

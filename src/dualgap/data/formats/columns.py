@@ -28,8 +28,8 @@ from dualgap.errors import InvalidInputError
 
 logger = logging.getLogger(__name__)
 
-# pandas writes its row index under these names, and spreadsheets add unnamed empty columns.
-UNNAMED_COLUMN = re.compile(r"|unnamed: \d+|__index_level_\d+__")
+# pandas and Dask write a row index under these names. Spreadsheets add unnamed empty columns.
+UNNAMED_COLUMN = re.compile(r"|unnamed: \d+|__index_level_\d+__|__null_dask_index__")
 MAX_LISTED_COLUMN_COUNT = 15
 ROLE_ADVICE = "list all quantities in --numeric-columns, or identifiers in --categorical-columns"
 

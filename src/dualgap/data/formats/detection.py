@@ -34,6 +34,8 @@ UNREAD_SIGNATURES = {
 }
 # Hadoop's codecs write no signature. Its LZ4 is not the frame format that open_text reads.
 UNREAD_CODECS = {".snappy", ".lz4", ".lzo", ".lzo_deflate", ".deflate", ".br"}
+# XGBoost and LightGBM read these beside a data file. They have one value per line.
+SIDE_FILE_SUFFIXES = {".weight", ".base_margin", ".init", ".group", ".query", ".position"}
 SAMPLE_BYTE_COUNT = 2**16
 SAMPLE_LINE_COUNT = 20
 TIME_CELL = re.compile(rb"(?<![^\t])\d?\d:[0-5]\d(?![^\t])")
@@ -84,6 +86,12 @@ def detect_format(request: ReadRequest) -> FileFormat | None:
         raise InvalidInputError(
             f"the Hadoop codec {name.suffix[1:]} is not read; write the file with gzip, zstd or "
             "bzip2, or as Parquet"
+        )
+    has_side_suffix = SIDE_FILE_SUFFIXES.intersection(map(str.lower, name.suffixes[-2:]))
+    if has_side_suffix and not re.search(rb"[:,;|]|\S[ \t]+\S", sample):
+        raise InvalidInputError(
+            "a side file of XGBoost or LightGBM is not read; name only the data files, and put "
+            "weights and offsets in a table's --weight-column and --offset-column"
         )
     if request.options.file_format:
         return request.options.file_format
