@@ -60,7 +60,7 @@ class PermissionDeniedError(InvalidInputError):
 
 
 class FormatVersionError(InvalidInputError):
-    """Stored data or a message has a format version that this release cannot read."""
+    """Stored data or a peer has a version that this release cannot read."""
 
 
 class NotCertifiedError(DualgapError):
@@ -86,6 +86,10 @@ class RetryTimeoutError(UnavailableError):
 
 class ForeignClusterError(UnavailableError):
     """The node at an address belongs to another cluster than the caller, and did nothing."""
+
+
+class OutdatedPeerError(UnavailableError):
+    """The node at an address has a lower protocol version than the caller, and did nothing."""
 
 
 class DiskFailureError(UnavailableError):
@@ -119,4 +123,4 @@ class LostRecordError(InvalidInputError, UnavailableError):
 
 
 class UnknownRequestError(InvalidInputError, UnavailableError):
-    """A node does not serve a request. It may have another role or release than expected."""
+    """A node does not serve a request. It may have another role than expected."""

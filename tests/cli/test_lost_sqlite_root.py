@@ -6,7 +6,7 @@ from dualgap import Client, LocalCluster
 from dualgap.cli.main import main
 from dualgap.cluster.local import LAUNCHER_LOG_FILE
 from dualgap.errors import UnavailableError
-from tests.compatibility.test_rolling_upgrade import write_rows
+from tests.compatibility.input_files import write_rows
 
 
 def test_cluster_trains_again_after_its_only_server_is_declared_lost(tmp_path):

@@ -192,8 +192,8 @@ def test_invalid_arguments_create_no_directory(tmp_path, arguments):
 def test_unknown_cluster_directory_is_refused(tmp_path):
     with pytest.raises(NotFoundError, match="not a cluster directory"):
         LocalCluster.open(tmp_path)
-    (tmp_path / LAYOUT_FILE).write_text('{"format_version": 2, "nodes": 5}')
-    with pytest.raises(FormatVersionError, match="format version 2"):
+    (tmp_path / LAYOUT_FILE).write_text('{"format_version": 99, "nodes": 5}')
+    with pytest.raises(FormatVersionError, match="format version 99"):
         LocalCluster.start(tmp_path, 1)
 
 

@@ -1,16 +1,12 @@
 """A Client and a ModelReader of an earlier release, in a process that runs this file."""
 
-import asyncio
 import json
 import subprocess
 import sys
-from pathlib import Path
-from unittest import mock
 
 import msgspec
 
 from dualgap import Client, ModelReader, create_job_options, errors
-from dualgap.protocol.api import AddPartitions
 
 RETRY_TIMEOUT = 120
 
@@ -40,28 +36,34 @@ class ServingClient(Client):
     def get_reader_weights(self):
         return self._reader.model.weights.tolist()
 
+    def refresh_reader(self):
+        self._reader.refresh_model()
+        return self._reader.version, self._reader.last_error and str(self._reader.last_error)
+
+    def predict_table(self, table):
+        return self._reader.predict_table(table).tolist()
+
+    def send_reader_requests(self, model):
+        """Return the replies by request name."""
+        from dualgap.protocol.api import GetClusterTag, GetVersion, ListVersions
+        from dualgap.storage.blob_messages import FindBlobs, ReadExtents
+        from dualgap.storage.placement import GetServerSet
+
+        version = self.get_version(model)
+        requests = GetClusterTag(), GetServerSet(), GetVersion(model, "certified")
+        requests += (ListVersions(model, unreadable_version=version.version),)
+        replies = {type(request).__name__: self._send_read(request) for request in requests}
+        address = replies["GetServerSet"].servers[0].address
+        for request in FindBlobs([version.weights]), ReadExtents([(version.weights, 0, 100)]):
+            call = self._connection.network.call(address, request, RETRY_TIMEOUT)
+            replies[type(request).__name__] = self._loop.run_coroutine(call)
+        return replies
+
     def download_weights(self, model, version="certified"):
         return self.download_model(model, version).weights.tolist()
 
     def queue_job(self, model, dataset, **options):
         self.submit_job(create_job_options(model, dataset, model, **options))
-
-    def import_matrix_with_barrier(self, barrier_path, *arguments):
-        """Create barrier_path after planning, and send the change when it has been deleted."""
-        call_coordinators, path = self._connection._call_coordinators, Path(barrier_path)
-
-        async def send_after_barrier(request, *call_arguments):
-            if isinstance(request, AddPartitions):
-                await asyncio.to_thread(path.touch)
-            while await asyncio.to_thread(path.exists):
-                await asyncio.sleep(0.02)
-            return await call_coordinators(request, *call_arguments)
-
-        with mock.patch.object(self._connection, "_call_coordinators", send_after_barrier):
-            return self.import_matrix(*arguments)
-
-    def is_audit_match(self, model):
-        return self.audit_version(model).is_match
 
 
 def serve_calls(urls):

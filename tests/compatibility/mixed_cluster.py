@@ -86,9 +86,11 @@ class MixedCluster:
         for node in nodes:
             node.process.wait(STOP_TIMEOUT)
 
-    def upgrade_nodes(self, nodes):
-        """Stop the nodes together, start them with this release, and wait for /v1/ready."""
-        self.stop_nodes(nodes)
+    def read_log(self, node):
+        return (self.directory / f"{node.node_id}.log").read_text()
+
+    def start_current_release(self, nodes):
+        """Start the nodes together, and wait for /v1/ready."""
         for node in nodes:
             self.start_node(node)
         for node in nodes:

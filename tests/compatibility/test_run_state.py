@@ -1,13 +1,14 @@
 """The example scripts recognize the jobs of release 0.2.0, which have no partition digests."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 from sklearn.datasets import dump_svmlight_file
 
-from dualgap import Client
+from dualgap import Client, LocalCluster
 from tests.compatibility.client_process import ClientProcess
 from tests.compatibility.releases import extract_release
 from tests.compatibility.test_fixtures import read_rows, start_copy
@@ -35,14 +36,19 @@ def test_job_of_an_earlier_release_is_obsolete_after_that_release_replaced_its_r
     tmp_path, cache
 ):
     matrix, labels = read_rows(FIXTURE_DIRECTORY)
-    with (
-        start_copy(FIXTURE_DIRECTORY, tmp_path) as cluster,
-        ClientProcess(extract_release("0.2.0", cache), cluster.urls) as old_client,
-    ):
-        path = tmp_path / "corrected.libsvm"
-        dump_svmlight_file(matrix, 1 - labels, str(path), zero_based=False)
-        old_client.call_method("delete_dataset", "rows")
-        old_client.call_method("import_files", "rows", path)
+    path = tmp_path / "corrected.libsvm"
+    dump_svmlight_file(matrix, 1 - labels, str(path), zero_based=False)
+    python_command = extract_release("0.2.0", cache)
+    directory = shutil.copytree(FIXTURE_DIRECTORY / "cluster", tmp_path / "cluster")
+    start_arguments = "-m", "dualgap", "cluster", "start", f"--directory={directory}"
+    with LocalCluster(directory) as cluster:
+        subprocess.run([*python_command, *start_arguments], check=True)
+        with ClientProcess(python_command, cluster.urls) as old_client:
+            for job in old_client.call_method("list_jobs"):
+                old_client.call_method("wait_for_job", job["options"]["job_id"])
+            old_client.call_method("delete_dataset", "rows")
+            old_client.call_method("import_files", "rows", path)
+    with LocalCluster.start(directory, None) as cluster:
         assert get_job_id(cluster) == "finished-cold+2"
 
 

@@ -2,8 +2,6 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
 from dualgap.coordinator.term import Term
 from dualgap.errors import InternalError, UnavailableError
 from dualgap.protocol import api
@@ -62,24 +60,3 @@ def test_load_of_retired_blocks_fails_after_the_statistics(monkeypatch):
     monkeypatch.setattr(WorkerJob, "load_blocks", load_or_fail)
     simulation.run_scenario(run_jobs)
     assert late_requests
-
-
-def test_job_commits_nothing_while_a_worker_does_not_verify_its_memory(monkeypatch):
-    simulation, run_attempt = create_simulation(), WorkerJob._run_attempt
-    states, old_workers = simulation.history.states, {"worker-0"}
-
-    async def omit_verification(*arguments):
-        is_verified = asyncio.get_running_loop().name not in old_workers
-        return replace(await run_attempt(*arguments), is_verified=is_verified)
-
-    async def upgrade_worker():
-        job = asyncio.create_task(run_job(simulation, "cold", gap=0.01))
-        await asyncio.sleep(20)
-        assert states[-1].find_job("cold").round_count == 0
-        status = await simulation.client.send_request(api.GetJob("cold"))
-        assert "worker-0 runs release 0.2.0" in status.last_error
-        old_workers.clear()
-        await job
-
-    monkeypatch.setattr(WorkerJob, "_run_attempt", omit_verification)
-    simulation.run_scenario(upgrade_worker)

@@ -49,7 +49,7 @@ def test_deletion_keeps_a_blob_with_a_protected_stamp():
             (ProtectedStamps(lease.stamp + 1), 1),
         ):
             scan_id = servers[0].node._blob_service._scan_id
-            request = DeleteBlobs([SEGMENT], stamps.min_stamp, stamps, scan_id)
+            request = DeleteBlobs([SEGMENT], stamps, scan_id)
             assert await client.network.call(servers[0].address, request, 1.0) == deleted_count
 
     run_steps(simulation, delete_staged_blob)

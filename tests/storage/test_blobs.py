@@ -8,7 +8,13 @@ import pytest
 from dualgap.consensus.root_register import RootPointer
 from dualgap.errors import DiskFullError, InvalidInputError, NotFoundError, UnavailableError
 from dualgap.storage.blob_client import BlobClient, BlobRange
-from dualgap.storage.blob_messages import MAX_REPLY_SIZE, DeleteBlobs, PutBlob, RelayPutBlob
+from dualgap.storage.blob_messages import (
+    MAX_REPLY_SIZE,
+    DeleteBlobs,
+    ProtectedStamps,
+    PutBlob,
+    RelayPutBlob,
+)
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE, SCRUB_PASS_INTERVAL
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.maintenance import maintain_blobs
@@ -229,7 +235,7 @@ async def test_delayed_delete_never_removes_an_acknowledged_duplicate(size):
     for index in range(60):
         content = create_content(size, index)
         digest = await client.put_blob(content, 1, 5.0)
-        deletion = DeleteBlobs([digest], 5)
+        deletion = DeleteBlobs([digest], ProtectedStamps(5))
         await asyncio.gather(
             delay_operation(0.005, client.put_blob(content, 5, 5.0)),
             delay_operation(index * 0.0002, cluster.call("s0", deletion, 5.0)),

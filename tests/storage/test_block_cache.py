@@ -3,7 +3,7 @@ import random
 
 from dualgap.storage import block_cache
 from dualgap.storage.blob_client import BlobRange
-from dualgap.storage.blob_messages import DeleteBlobs
+from dualgap.storage.blob_messages import DeleteBlobs, ProtectedStamps
 from dualgap.storage.block_cache import BlockCache
 from dualgap.storage.digests import compute_digest
 from dualgap.tasks import TaskSet
@@ -98,7 +98,7 @@ async def test_deleted_segments_expire_also_after_a_restart_but_not_during_an_ou
     cache = BlockCache(disk, client)
     kept, deleted = [(await put_blocks(client, 3, 100, seed))[1] for seed in range(2)]
     await cache.get_ranges(kept + deleted, 5.0)
-    await client.network.call("s0", DeleteBlobs([deleted[0].blob], 2), 5.0)
+    await client.network.call("s0", DeleteBlobs([deleted[0].blob], ProtectedStamps(2)), 5.0)
     cluster.paused.add("s0")
     with TaskSet() as tasks:
         tasks.start_task(BlockCache(disk, client).run_expiry(released.append))

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from dualgap.errors import UnavailableError
-from dualgap.storage.blob_messages import DeleteBlobs, PutBlob
+from dualgap.storage.blob_messages import DeleteBlobs, ProtectedStamps, PutBlob
 from dualgap.storage.digests import compute_digest
 from dualgap.storage.maintenance import MaintenanceReport, maintain_blobs
 from dualgap.storage.placement import rank_servers
@@ -111,7 +111,7 @@ async def test_two_leaders_with_different_preferences_keep_a_replica(second_hori
             maintain_blobs(first, [digest], 2), maintain_blobs(second, [digest], second_horizon)
         )
         for address in cluster.servers:
-            await cluster.call(address, DeleteBlobs([digest], 2), 5.0)
+            await cluster.call(address, DeleteBlobs([digest], ProtectedStamps(2)), 5.0)
         assert await first.get_blob(digest, 5.0) == b"content"
 
 

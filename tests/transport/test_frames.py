@@ -6,12 +6,11 @@ import random
 
 import pytest
 
-from dualgap.errors import FormatVersionError, InvalidInputError
+from dualgap.errors import InvalidInputError
 from dualgap.transport import frames
 from dualgap.transport.calls import Access, Request, Router
 from dualgap.transport.frames import (
     ERROR,
-    FORMAT_VERSION,
     HEADER,
     MAGIC,
     FrameDecoder,
@@ -20,6 +19,7 @@ from dualgap.transport.frames import (
     encode_header,
 )
 from dualgap.transport.messages import decode_response, encode_request, serve_request
+from dualgap.transport.versions import PROTOCOL_VERSION
 
 # Small sizes make every boundary between headers, frames and reads frequent.
 CHUNK_SIZE = 48
@@ -85,7 +85,7 @@ def decode_in_random_reads(generator, stream):
             byte_count = generator.randint(1, min(len(buffer), len(stream)))
             buffer[:byte_count], stream = stream[:byte_count], stream[byte_count:]
             decoder.consume_buffer(byte_count)
-    except (FrameError, FormatVersionError):
+    except FrameError:
         return messages, True
     return messages, False
 
@@ -95,7 +95,7 @@ def decode_whole_stream(stream):
     messages, partial_fields, partial_body = [], None, b""
     while len(stream) >= HEADER.size:
         magic, version, kind, call_id, size, offset = HEADER.unpack_from(stream)
-        if (magic, version) != (MAGIC, FORMAT_VERSION) or kind > 3 or size > MAX_MESSAGE_SIZE:
+        if (magic, version) != (MAGIC, PROTOCOL_VERSION) or kind > 3 or size > MAX_MESSAGE_SIZE:
             return messages, True
         if offset and ((kind, call_id, size), offset) != (partial_fields, len(partial_body)):
             return messages, True

@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 from dualgap import errors
-from dualgap.errors import FormatVersionError, InvalidInputError, UnavailableError
+from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.transport import frames, listener, tcp
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.connection import BULK_FRAMES_PER_ITERATION
@@ -191,7 +191,7 @@ async def test_calls_beyond_the_concurrency_limit_are_refused(monkeypatch):
 
 
 INVALID_STREAMS = {
-    b"format version 9": HEADER.pack(MAGIC, 9, REQUEST, 1, 0, 0),
+    b"protocol_version=9": HEADER.pack(MAGIC, 9, REQUEST, 1, 0, 0),
     b"the limit is": encode_header(REQUEST, 1, frames.MAX_MESSAGE_SIZE + 1),
     b"unknown kind": encode_header(200, 1, 0),
     b"not a new request": encode_header(frames.REPLY, 1, 0),
@@ -213,20 +213,6 @@ async def test_invalid_frame_closes_only_its_connection(expected_reason):
         writer.close()
         service.released.set()
         assert await call == b""
-
-
-@run_on_uvloop
-async def test_reply_with_an_unknown_format_version_is_refused_by_name():
-    async def send_reply(reader, writer):
-        writer.write(HEADER.pack(MAGIC, 7, frames.REPLY, 1, 0, 0))
-        await reader.read()
-        writer.close()
-
-    async with await asyncio.start_server(send_reply, "127.0.0.1") as server:
-        address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        async with open_network() as network:
-            with pytest.raises(FormatVersionError, match="format version 7"):
-                await network.call(address, Echo(b""), TIMEOUT)
 
 
 @pytest.mark.parametrize("address", ["", "host", ":1", "host:", "host:x", "host:65536"])

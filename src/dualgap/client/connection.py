@@ -8,7 +8,12 @@ from pathlib import Path
 from dualgap.client.blob_retries import RetryingBlobClient
 from dualgap.cluster.process_setup import raise_open_file_limit
 from dualgap.concurrency import get_loop_time
-from dualgap.errors import FormatVersionError, InvalidInputError, UnavailableError
+from dualgap.errors import (
+    FormatVersionError,
+    InvalidInputError,
+    OutdatedPeerError,
+    UnavailableError,
+)
 from dualgap.node.changes import commit_planned_change
 from dualgap.node.retries import is_retryable, retry_unavailable
 from dualgap.protocol.api import (
@@ -50,11 +55,6 @@ def parse_cluster_urls(cluster: str | Sequence[str], has_tls: bool) -> list[str]
     if not addresses:
         raise InvalidInputError("no cluster URL: pass --cluster or set DUALGAP_CLUSTER")
     return list(dict.fromkeys(addresses))
-
-
-def _is_outdated_coordinator(error: BaseException | None) -> bool:
-    """Whether a coordinator cannot read the root, which one of a later release has written."""
-    return isinstance(error, FormatVersionError) and str(error).startswith("stored Root has ")
 
 
 class Connection:
@@ -162,6 +162,7 @@ class Connection:
 
         While a coordinator stays silent, those that have failed are called again. causes collects
         the distinct errors of all attempts, because the deadline cuts the last attempt short.
+        If none answers and one is outdated, the error is final.
         """
         # A cluster that needs DeclareServerLost may be unable to read its own id.
         if not (self.network.cluster_tag or isinstance(request, GetClusterTag | DeclareServerLost)):
@@ -172,6 +173,7 @@ class Connection:
         start = self._addresses.index(self.address)
         untried = self._addresses[start:] + self._addresses[:start]
         calls: dict[asyncio.Task[Reply], str] = {}
+        outdated_error = None
         deadline = min(deadline, get_loop_time() + self.retry_timeout)
         try:
             while untried or calls:
@@ -185,17 +187,23 @@ class Connection:
                     timeout=wait_seconds + hedge_seconds,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
+                if outdated_error and not (done or untried):
+                    break
                 if not (done or untried) and get_loop_time() < deadline:
                     untried = [item for item in self._addresses if item not in calls.values()]
                 for task in done:
                     address, error = calls.pop(task), task.exception()
-                    if not (is_retryable(error) or _is_outdated_coordinator(error)):
+                    if not is_retryable(error):
                         self.address = address
                         return task.result()
                     causes[str(error)] = causes.pop(str(error), None)
+                    if isinstance(error, OutdatedPeerError):
+                        outdated_error = error
         finally:
             for task in calls:
                 task.cancel()
             await asyncio.gather(*calls, return_exceptions=True)
+        if outdated_error:
+            raise FormatVersionError(str(outdated_error))
         listing = "; ".join(list(causes)[-MAX_CAUSE_COUNT:])
         raise UnavailableError(f"the cluster is unavailable: {listing}")

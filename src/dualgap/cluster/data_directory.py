@@ -11,6 +11,7 @@ from typing import BinaryIO
 
 from dualgap.cluster.settings import NodeRole, NodeSettings
 from dualgap.cluster.versioned_files import (
+    DIRECTORY_FORMAT_VERSION,
     VersionedRecord,
     read_versioned_file,
     write_versioned_file,
@@ -84,6 +85,9 @@ def open_data_directory(settings: NodeSettings) -> Iterator[str]:
                 f"data directory {directory} belongs to the node with role={record.role} "
                 f"node_id={record.node_id}"
             )
+        if record.format_version < DIRECTORY_FORMAT_VERSION:
+            with suppress(InvalidInputError):  # A server with a full or read-only disk must start.
+                write_versioned_file(directory / NODE_FILE, record)
         if settings.role == "metadata":
             _bind_member_address(settings, record)
         yield record.node_id

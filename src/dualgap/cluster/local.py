@@ -33,6 +33,7 @@ from dualgap.cluster.processes import (
 )
 from dualgap.cluster.settings import NodeRole, validate_thread_count
 from dualgap.cluster.status_query import query_status, require_ready_nodes, send_change
+from dualgap.cluster.versioned_files import DIRECTORY_FORMAT_VERSION
 from dualgap.data.locations import resolve_directory
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.protocol.api import ClusterStatus, DrainNode
@@ -350,6 +351,8 @@ def _retire_layout(previous: Layout, layout: Layout) -> bool:
     """Kill the nodes that layout no longer has. Return whether previous had a running node."""
     if not any(is_process_running(node.process) for node in previous.nodes):
         return False
+    if previous.format_version != DIRECTORY_FORMAT_VERSION:
+        raise ConflictError("the cluster is running an earlier release; stop it first")
     for name in ("tls_directory", "import_directory", "thread_count", "owner"):
         if getattr(previous, name) != getattr(layout, name):
             raise ConflictError(

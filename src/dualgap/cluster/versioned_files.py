@@ -8,7 +8,8 @@ import msgspec
 from dualgap.data.output_files import open_output
 from dualgap.errors import FormatVersionError, InvalidInputError
 
-DIRECTORY_FORMAT_VERSION = 1
+# Version 2 has the fields of version 1. It keeps releases up to 0.3.0 out of an upgraded directory.
+DIRECTORY_FORMAT_VERSION = 2
 
 
 class VersionedRecord(msgspec.Struct, kw_only=True):
@@ -25,10 +26,10 @@ def read_versioned_file(path: Path, record_type: type[Record]) -> Record | None:
     try:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=VersionedRecord).format_version
-        if version != DIRECTORY_FORMAT_VERSION:
+        if not 1 <= version <= DIRECTORY_FORMAT_VERSION:
             raise FormatVersionError(
                 f"{path} has format version {version}, "
-                f"this release reads {DIRECTORY_FORMAT_VERSION}"
+                f"this release reads up to {DIRECTORY_FORMAT_VERSION}"
             )
         return msgspec.json.decode(content, type=record_type)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
@@ -37,5 +38,6 @@ def read_versioned_file(path: Path, record_type: type[Record]) -> Record | None:
 
 def write_versioned_file(path: Path, record: VersionedRecord) -> None:
     """Replace path atomically and durably. The caller holds the lock of its directory."""
+    record.format_version = DIRECTORY_FORMAT_VERSION
     with open_output(path) as stream:
         stream.write(msgspec.json.format(msgspec.json.encode(record)))

@@ -112,12 +112,6 @@ class AttemptRunner:
         pool.rebalance_blocks()
         if groups and not attempt.included:
             raise UnavailableError(f"no worker completed the attempt; last: {pool.last_error}")
-        for worker_id, result in attempt.included.items():
-            if not result.is_verified:
-                raise UnavailableError(
-                    f"{worker_id} runs release 0.2.0, which can compute a false gap; "
-                    "the job continues when all workers are upgraded"
-                )
         return attempt
 
     async def _wait_for_owners(self, phase: Phase) -> None:

@@ -38,15 +38,16 @@ from dualgap.protocol.heartbeats import (
     NodeIdentity,
     NodeLoad,
 )
+from dualgap.protocol.records import Root
 from dualgap.storage.disk import Disk
 from dualgap.storage.placement import GetServerSet, ServerSet
 from dualgap.transport.calls import Access, Request, Router, get_reply_decoder
+from dualgap.transport.versions import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
 FORWARD_TIMEOUT = 30.0
 TERM_START_TIMEOUT = 5.0
-PROBE_TIMEOUT = 3.0
 KNOWN_RECORD_REFRESH_SECONDS = 10.0
 # After a term, other coordinators get this long to acquire the lease.
 CANDIDACY_DELAY_SECONDS = 1.0
@@ -60,8 +61,17 @@ class ForwardedRequest(Request[bytes], frozen=True):
     body: bytes
 
 
-class PendingUpgradeError(UnavailableError):
-    """A coordinator that serves reads could not read the roots that this one would write."""
+def _omit_refused_nodes(nodes: list[NodeIdentity], root: Root) -> list[NodeIdentity]:
+    """A node of another version registers before its heartbeat is refused.
+
+    Such a registration counts only if root names the node, or predates the lists of nodes.
+    """
+    known_ids = {*(server[0] for server in root.servers), *root.coordinators, *root.workers}
+    return [
+        node
+        for node in nodes
+        if node.protocol_version == PROTOCOL_VERSION or node.node_id in known_ids or not known_ids
+    ]
 
 
 class Coordinator:
@@ -241,7 +251,7 @@ class Coordinator:
                 break
             except UnavailableError as error:
                 self._term_start_error = str(error)
-                if isinstance(error, PendingUpgradeError) or get_loop_time() > end_time:
+                if get_loop_time() > end_time:
                     raise
                 await asyncio.sleep(TICK_SECONDS)
         logger.info("term_started epoch=%d", term.writer.root.epoch)
@@ -263,11 +273,11 @@ class Coordinator:
         """Commit a new epoch, which makes every pending swap of earlier leaders fail."""
         nodes = await list_registered_nodes(self.context.metadata)
         self._link.use_registered_servers(nodes)
-        await self._require_upgraded_coordinators(nodes)
         pointer = await self._register.recover_pointer()
         if self._register.cluster_id:  # A server stores the second root only once it has the id.
             await self.binding.adopt_cluster_id(self._register.cluster_id)
         root = await self.reader.read_root_at(pointer)
+        nodes = _omit_refused_nodes(nodes, root)
         registered_ids = {node.node_id for node in nodes}
         nodes += [
             NodeIdentity(node_id, "server", address, zone, incarnation="")
@@ -288,27 +298,6 @@ class Coordinator:
             return nodes
         lost_ids = await list_released_ids(self.context.metadata, LOST)
         return [node for node in nodes if node.node_id not in lost_ids]
-
-    async def _require_upgraded_coordinators(self, nodes: list[NodeIdentity]) -> None:
-        network = self.context.network
-
-        async def require_no_reply(node: NodeIdentity) -> None:
-            try:
-                running = await network.call(node.address, GetIdentity(), PROBE_TIMEOUT)
-                if not running.needs_upgrade:
-                    return
-                await network.call(node.address, api.CountResponses(), PROBE_TIMEOUT)
-            except DualgapError:
-                return
-            raise PendingUpgradeError(f"{running.node_id} runs an earlier release; upgrade it")
-
-        # A registration outlasts its process, whose address another node may have taken.
-        upgraded_addresses = {node.address for node in nodes if not node.needs_upgrade}
-        await gather_results(
-            require_no_reply(node)
-            for node in nodes
-            if node.role == "coordinator" and node.address not in upgraded_addresses
-        )
 
     async def _maintain_witnesses(self) -> None:
         while True:

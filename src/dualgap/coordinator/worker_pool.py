@@ -110,8 +110,7 @@ class WorkerPool:
         """Note a failed call. update_workers evicts the worker, or fails the job."""
         self.last_error = f"{node_id}: {error}"
         self._consecutive_errors[node_id] += is_own_fault
-        needs_upgrade = node_id in self.workers and self.workers[node_id].needs_upgrade
-        if needs_upgrade or self._term.is_error_transient(error):
+        if self._term.is_error_transient(error):
             return
         if node_id == self._term.context.node_id or isinstance(error, MissingBlobError):
             self._job_errors[node_id] += 1

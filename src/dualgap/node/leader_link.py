@@ -18,6 +18,7 @@ from dualgap.errors import (
     ForeignClusterError,
     LostRecordError,
     MissingBlobError,
+    OutdatedPeerError,
     UnavailableError,
 )
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
@@ -37,8 +38,8 @@ from dualgap.protocol.heartbeats import (
 )
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.placement import ServerInfo, ServerSet
-from dualgap.storage.records import FORMAT_VERSION
 from dualgap.transport.calls import Access, Request
+from dualgap.transport.versions import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
@@ -78,7 +79,8 @@ class LeaderLink:
     """Keeps blobs.server_set current: from the leader, or without one from the registrations.
 
     disks store the cluster id. run raises ConflictError if the metadata store belongs to another
-    cluster, or if another process has this node's id.
+    cluster, or if another process has this node's id, and FormatVersionError if a coordinator has
+    a higher protocol version.
     """
 
     def __init__(
@@ -96,7 +98,7 @@ class LeaderLink:
             context.incarnation,
             context.memory_byte_count,
             has_import_directory=role == "worker" and context.import_directory is not None,
-            max_record_version=FORMAT_VERSION,
+            protocol_version=PROTOCOL_VERSION,
         )
         self.blobs = BlobClient(context.network)
         self._registration_key = get_registration_key(role, context.node_id)
@@ -119,6 +121,7 @@ class LeaderLink:
         # A number in [0, 1) that spreads the polls of different nodes over time.
         self._jitter = xxh32_intdigest(context.node_id.encode()) / 2**32
         self._refusal: str | None = None
+        self._outdated_error: str | None = None
         self._join_error = "it is starting"
         self._has_leader = False
         context.router.add_handler(GetIdentity, self._get_identity)
@@ -207,6 +210,8 @@ class LeaderLink:
     async def _check_readiness(self, request: CheckReadiness) -> None:
         if not self.joined.is_set():
             raise UnavailableError(f"this node has not joined the cluster: {self._join_error}")
+        if self._outdated_error and not self._has_leader:
+            raise UnavailableError(self._outdated_error)
         await require_ready_role(self._context, self.identity.role, self.blobs.server_set)
         if not self._has_leader:
             addresses = ", ".join(self._coordinator_addresses)
@@ -329,7 +334,11 @@ class LeaderLink:
             except ForeignClusterError as error:
                 self._refusal = str(error)
                 return None
-            except UnavailableError:
+            except UnavailableError as error:
+                if isinstance(error, OutdatedPeerError):
+                    if self._outdated_error is None:
+                        logger.warning("heartbeat_refused error=%r", str(error))
+                    self._outdated_error = str(error)
                 self._unanswered_counts[address] = unanswered_count + 1
                 if unanswered_count == 0:
                     continue
@@ -341,7 +350,7 @@ class LeaderLink:
                 self._poll_seconds = 0.0 if is_worker else get_loop_time() - start_time
                 return reply.address
             await self.binding.adopt_cluster_id(reply.cluster_id)
-            self._leader_address, self._has_leader = address, True
+            self._leader_address, self._has_leader, self._outdated_error = address, True, None
             self._is_training, self._speed = reply.is_training, reply.speed
             if reply.server_set is not None:
                 self.blobs.server_set, self._server_set_id = reply.server_set, reply.server_set_id

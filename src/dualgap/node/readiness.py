@@ -1,7 +1,7 @@
 """Decides whether a node has resumed its duties, so that the next one may be restarted."""
 
-from dualgap.consensus.metadata import MIN_VOTER_COUNT, count_voters
-from dualgap.consensus.root_record import NO_BALLOT, RaiseMark
+from dualgap.consensus.metadata import count_voters
+from dualgap.consensus.root_record import RaiseMark
 from dualgap.consensus.root_register import read_root_record
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
@@ -27,10 +27,7 @@ async def require_ready_role(context: NodeContext, role: Role, server_set: Serve
     await network.call(context.address, CheckDisk(), READINESS_TIMEOUT)
     record = await read_root_record(context.metadata)
     usable_count = len({server.address for server in server_set.servers if server.accepts_blobs})
-    # Earlier releases commit without ballots, and a leader of 0.1.0 never adds witnesses.
-    has_old_leader = record.revision > 1 and record.ballot == NO_BALLOT
-    witness_count = MIN_VOTER_COUNT if has_old_leader else count_voters(usable_count)
-    if record.outgoing_witnesses or 0 < len(record.witnesses) < witness_count:
+    if record.outgoing_witnesses or 0 < len(record.witnesses) < count_voters(usable_count):
         raise UnavailableError("the leader is changing the witnesses")
     if any(
         context.node_id == item.node_id or context.address == item.address

@@ -4,7 +4,6 @@ import msgspec
 
 from dualgap.protocol.api import Role
 from dualgap.storage.placement import ServerSet
-from dualgap.storage.records import FORMAT_VERSION
 from dualgap.transport.calls import Request
 
 # The leader's epoch and a counter. Ids are never reused, and a larger id supersedes a smaller one.
@@ -13,7 +12,7 @@ MIN_HEARTBEAT_SECONDS = 0.15
 
 
 class NodeIdentity(msgspec.Struct, frozen=True):
-    """max_record_version is the highest format version of stored records that the node reads."""
+    """Also stored as a registration, in which releases up to 0.3.0 omit protocol_version."""
 
     node_id: str
     role: Role
@@ -22,12 +21,7 @@ class NodeIdentity(msgspec.Struct, frozen=True):
     incarnation: str
     memory_byte_count: int | None = None
     has_import_directory: bool = False
-    max_record_version: int = 1
-
-    @property
-    def needs_upgrade(self) -> bool:
-        """Whether the node cannot read the records that this release writes."""
-        return self.max_record_version < FORMAT_VERSION
+    protocol_version: int = 0
 
 
 class GetIdentity(Request[NodeIdentity], frozen=True):

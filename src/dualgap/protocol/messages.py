@@ -68,8 +68,7 @@ class WorkerResult(msgspec.Struct, frozen=True, tag=True):
     starting_states has (state, block ids) for the duals that it started from. staged_group is
     None if no dual changed, as in an evaluation, which stages nothing. evaluated_block_ids are the
     blocks that it completed, in any phase. phase_seconds covers the whole attempt, and its entry
-    "pass" is the time for completed_fraction of the selected rows. is_verified means that the
-    worker has compared its memory with the job's blocks, which those of release 0.2.0 do not.
+    "pass" is the time for completed_fraction of the selected rows.
     """
 
     attempt_id: AttemptId
@@ -82,7 +81,6 @@ class WorkerResult(msgspec.Struct, frozen=True, tag=True):
     phase_seconds: dict[str, float] = {}
     traffic: dict[str, int] = {}
     sent_byte_count: int = 0
-    is_verified: bool = False
 
 
 class TransferFailure(msgspec.Struct, frozen=True, tag=True):

@@ -303,7 +303,7 @@ class Root(msgspec.Struct, frozen=True):
     of the other known nodes. All three are empty with SQLite.
     """
 
-    record_version: ClassVar[int] = 2
+    record_version: ClassVar[int] = 3
     sequence: int = 0
     epoch: int = 0
     leader: str = ""

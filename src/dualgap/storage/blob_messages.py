@@ -13,7 +13,7 @@ UNREADABLE_LENGTH = -1
 MAX_RELAY_TIMEOUT = 120.0
 
 Unsigned = Annotated[int, msgspec.Meta(ge=0, le=UNKNOWN_LENGTH)]
-# The leader's epoch and a counter. Release 0.2.0 sends none.
+# The leader's epoch and a counter.
 ScanId = tuple[int, int]
 NO_SCAN_ID: ScanId = (0, 0)
 
@@ -35,10 +35,6 @@ class ProtectedStamps(msgspec.Struct, frozen=True):
 
     def __contains__(self, stamp: int) -> bool:
         return stamp >= self.horizon or stamp in self.leased_stamps
-
-    @property
-    def min_stamp(self) -> int:
-        return min((self.horizon, *self.leased_stamps))
 
 
 class PutBlob(Request[str], frozen=True):
@@ -77,7 +73,7 @@ class FindBlobs(Request[list[Digest]], frozen=True):
     With protected_stamps, return only those that are readable and have one of these stamps, and
     unless includes_unsynced, are synced.
     Otherwise includes_recoverable repeats failed reads, and adds the blobs that a read error may
-    hide. Release 0.2.0 omits that field, and reports every blob that is not returned as missing.
+    hide.
     """
 
     digests: list[Digest]
@@ -110,16 +106,14 @@ class ListBlobs(Request[list[tuple[Digest, int, int]]], frozen=True):
 
 
 class DeleteBlobs(Request[int], frozen=True):
-    """Delete those of digests whose stamp is below horizon, and return their count.
+    """Delete those of digests that have none of protected_stamps, and return their count.
 
-    protected_stamps replaces that condition, except on servers of release 0.2.0. Raises
-    UnavailableError unless scan_id is the highest that the server's process has had in a ListBlobs.
-    A blob in listed_stamps is deleted only if it still has that stamp.
+    Raises UnavailableError unless scan_id is the highest that the server's process has had in a
+    ListBlobs. A blob in listed_stamps is deleted only if it still has that stamp.
     """
 
     digests: list[Digest]
-    horizon: int
-    protected_stamps: ProtectedStamps | None = None
+    protected_stamps: ProtectedStamps
     scan_id: ScanId = NO_SCAN_ID
     listed_stamps: dict[Digest, int] = msgspec.field(default_factory=dict)
 

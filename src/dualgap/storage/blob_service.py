@@ -24,7 +24,6 @@ from dualgap.storage.blob_messages import (
     DeleteBlobs,
     FindBlobs,
     ListBlobs,
-    ProtectedStamps,
     PutBlob,
     ReadExtents,
     RelayPutBlob,
@@ -284,7 +283,7 @@ class BlobService:
                 f"the deletion has scan_id={request.scan_id}, but the last listing of server "
                 f"{self._node_id} had scan_id={self._scan_id}"
             )
-        protected_stamps = request.protected_stamps or ProtectedStamps(request.horizon)
+        protected_stamps = request.protected_stamps
         deleted_count = 0
         for digest in request.digests:
             stamp = self._store.get_stamp(digest)

@@ -203,8 +203,7 @@ class _MaintenancePass:
     async def _delete_blobs(
         self, address: str, lengths: dict[Digest, int], listed_stamps: dict[Digest, int]
     ) -> None:
-        stamps = self._protected_stamps
-        request = DeleteBlobs(list(lengths), stamps.min_stamp, stamps, self._scan_id, listed_stamps)
+        request = DeleteBlobs(list(lengths), self._protected_stamps, self._scan_id, listed_stamps)
         if deleted_count := await self._call_server(address, request, UPDATE_TIMEOUT):
             self._deleted_count += deleted_count
             self._stored_byte_count -= sum(lengths.values())

@@ -115,11 +115,4 @@ class Router:
                 f"{name} requires access={min(routes).name}, the credential has {access.name}"
             )
         decoder, handler = routes[max(level for level in routes if level <= access)]
-        try:
-            request = decode_message(decoder, body, name)
-        except InvalidInputError as error:
-            if min(routes) < Access.NODE:
-                raise
-            # Only nodes send this request, and they must retry it instead of failing a job.
-            raise UnknownRequestError(f"{error}; upgrade all nodes to one release") from error
-        return await handler(request)
+        return await handler(decode_message(decoder, body, name))

@@ -15,9 +15,11 @@ from dualgap.transport.frames import (
     MAX_MESSAGE_SIZE,
     READ_BUFFER_SIZE,
     FrameDecoder,
+    FrameVersionError,
     allocate_buffer,
     encode_header,
 )
+from dualgap.transport.versions import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
 
@@ -100,10 +102,18 @@ class Connection(asyncio.BufferedProtocol):
 
     acknowledgement_timeout: int
 
-    def __init__(self, endpoint: Endpoint, max_message_size: int = MAX_MESSAGE_SIZE) -> None:
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        max_message_size: int = MAX_MESSAGE_SIZE,
+        version: int = PROTOCOL_VERSION,
+    ) -> None:
         self.is_closed = False
         self._endpoint = endpoint
-        self._decoder = FrameDecoder(self._handle_message, endpoint.read_buffer, max_message_size)
+        self._version = version
+        self._decoder = FrameDecoder(
+            self._handle_message, endpoint.read_buffer, max_message_size, version
+        )
         self._transport: asyncio.Transport | None = None
         self._is_writable = False
         self._is_write_scheduled = False
@@ -151,7 +161,9 @@ class Connection(asyncio.BufferedProtocol):
                 self._decoder.consume_buffer(nbytes)
         except InvalidInputError as error:
             peer = self._transport and self._transport.get_extra_info("peername")
-            logger.warning("frame_rejected peer=%s error=%s", peer, error)
+            # The caller reports another version, and a node repeats its calls to an outdated one.
+            level = logging.INFO if isinstance(error, FrameVersionError) else logging.WARNING
+            logger.log(level, "frame_rejected peer=%s error=%s", peer, error)
             self._reject_stream(error)
         self._unpaused_byte_count += nbytes
         if self._unpaused_byte_count >= CHUNK_SIZE and self._transport is not None:
@@ -203,7 +215,8 @@ class Connection(asyncio.BufferedProtocol):
             return False
         call_id, message = next(iter(queue.items()))
         offset = message.offset
-        frame = encode_header(message.kind, call_id, message.size, offset), *message.pop_chunk()
+        header = encode_header(message.kind, call_id, message.size, offset, self._version)
+        frame = header, *message.pop_chunk()
         if message.offset == message.size:
             self._discard_message(call_id)
         frame_size = HEADER.size + message.offset - offset

@@ -11,12 +11,12 @@ from collections.abc import Callable
 
 import numpy as np
 
-from dualgap.errors import FormatVersionError, InvalidInputError
+from dualgap.errors import InvalidInputError
+from dualgap.transport.versions import PROTOCOL_VERSION
 
 # The first byte is not ASCII, which distinguishes a call from an HTTP request on the same port.
 MAGIC = b"\xd6G"
-FORMAT_VERSION = 2
-# Magic, format version, kind, call id, message size, offset of this frame in the message.
+# Magic, protocol version, kind, call id, message size, offset of this frame in the message.
 HEADER = struct.Struct("<2sBBQII")
 CHUNK_SIZE = 256 << 10
 MAX_MESSAGE_SIZE = 1 << 30
@@ -29,8 +29,16 @@ class FrameError(InvalidInputError):
     """The byte stream is not a valid sequence of frames, so the connection must close."""
 
 
-def encode_header(kind: int, call_id: int, message_size: int, offset: int = 0) -> bytes:
-    return HEADER.pack(MAGIC, FORMAT_VERSION, kind, call_id, message_size, offset)
+class FrameVersionError(FrameError):
+    def __init__(self, version: int, expected_version: int) -> None:
+        super().__init__(f"frame has protocol_version={version}, expected {expected_version}")
+        self.version = version
+
+
+def encode_header(
+    kind: int, call_id: int, message_size: int, offset: int = 0, version: int = PROTOCOL_VERSION
+) -> bytes:
+    return HEADER.pack(MAGIC, version, kind, call_id, message_size, offset)
 
 
 def allocate_buffer(size: int) -> memoryview:
@@ -50,7 +58,9 @@ class FrameDecoder:
         handle_message: Callable[[int, int, bytes | memoryview], None],
         read_buffer: memoryview,
         max_message_size: int = MAX_MESSAGE_SIZE,
+        version: int = PROTOCOL_VERSION,
     ) -> None:
+        self._version = version
         self._handle_message = handle_message
         self._read_buffer = read_buffer
         self._max_message_size = max_message_size
@@ -103,10 +113,8 @@ class FrameDecoder:
         magic, version, kind, call_id, size, offset = HEADER.unpack(header)
         if magic != MAGIC:
             raise FrameError(f"frame has magic={magic!r}, expected {MAGIC!r}")
-        if version != FORMAT_VERSION:
-            raise FormatVersionError(
-                f"message has format version {version}, this release reads {FORMAT_VERSION}"
-            )
+        if version != self._version:
+            raise FrameVersionError(version, self._version)
         if kind > CANCEL:
             raise FrameError(f"frame has unknown kind={kind}")
         if size > self._max_message_size:

@@ -27,6 +27,7 @@ from dualgap.transport.messages import encode_error, serve_request_in_parts
 from dualgap.transport.peer_users import find_peer_user_id, is_trusted_user
 from dualgap.transport.tcp import TcpNetwork
 from dualgap.transport.tls import get_peer_access
+from dualgap.transport.versions import PROTOCOL_VERSION, READER_PROTOCOL_VERSION
 
 LISTEN_BACKLOG = 4096
 FIRST_BYTE_TIMEOUT_SECONDS = 60.0
@@ -44,9 +45,12 @@ class _IncomingConnection(Connection):
     # The caller detects failures. This only releases the replies to a caller that has vanished.
     acknowledgement_timeout = 60
 
-    def __init__(self, endpoint: Endpoint, router: Router, access: Access, tasks: TaskSet) -> None:
+    def __init__(
+        self, endpoint: Endpoint, router: Router, access: Access, tasks: TaskSet, version: int
+    ) -> None:
         is_reader = access is Access.READER
-        super().__init__(endpoint, MAX_READER_MESSAGE_SIZE if is_reader else MAX_MESSAGE_SIZE)
+        max_message_size = MAX_READER_MESSAGE_SIZE if is_reader else MAX_MESSAGE_SIZE
+        super().__init__(endpoint, max_message_size, version)
         self._router = router
         self._access = access
         self._tasks = tasks
@@ -79,7 +83,9 @@ class _IncomingConnection(Connection):
 
     async def _serve_call(self, call_id: int, body: bytes | memoryview) -> None:
         try:
-            kind, parts = await serve_request_in_parts(self._router, body, self._access)
+            kind, parts = await serve_request_in_parts(
+                self._router, body, self._access, self._version
+            )
         finally:
             is_awaited = self._is_awaited.pop(call_id)
         if is_awaited:
@@ -95,7 +101,7 @@ class _IncomingConnection(Connection):
 class _RefusedConnection(asyncio.Protocol):
     """Answers another user's first request with an error, and discards all input unparsed."""
 
-    def __init__(self, user_id: int, is_http: bool) -> None:
+    def __init__(self, user_id: int, is_http: bool, version: int) -> None:
         error = PermissionDeniedError(
             f"user id {user_id} is refused: without --tls-directory or --insecure, a node serves "
             "only the user who started it"
@@ -108,7 +114,7 @@ class _RefusedConnection(asyncio.Protocol):
             )
         else:
             body = encode_error(error)
-            header = encode_header(ERROR, 0, len(body))
+            header = encode_header(ERROR, 0, len(body), version=version)
         self._response = header + body
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -129,6 +135,7 @@ class _ProtocolDetector(asyncio.Protocol):
     ) -> None:
         self._create_protocol = create_protocol
         self._transport: asyncio.Transport | None = None
+        self._prefix = b""
         self._timer = asyncio.get_running_loop().call_later(FIRST_BYTE_TIMEOUT_SECONDS, self.close)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -139,6 +146,9 @@ class _ProtocolDetector(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         assert self._transport is not None
+        data = self._prefix = self._prefix + data
+        if MAGIC.startswith(data):
+            return  # The protocol version follows.
         transport, self._transport = self._transport, None
         self._timer.cancel()
         protocol = self._create_protocol(transport, data)
@@ -183,11 +193,15 @@ async def open_listener(
         transport: asyncio.Transport, data: bytes
     ) -> asyncio.Protocol | _IncomingConnection | None:
         is_http = data[0] != MAGIC[0]
+        has_reader_version = data.startswith(MAGIC + bytes([READER_PROTOCOL_VERSION]))
+        version = READER_PROTOCOL_VERSION if has_reader_version else PROTOCOL_VERSION
         if is_owner_only and not is_trusted_user(user_id := find_peer_user_id(transport)):
-            return None if user_id is None else _RefusedConnection(user_id, is_http)
+            return None if user_id is None else _RefusedConnection(user_id, is_http, version)
         if is_http:
             return create_http_protocol() if create_http_protocol and data[:1].isalpha() else None
-        connection = _IncomingConnection(network, router, get_peer_access(transport), tasks)
+        connection = _IncomingConnection(
+            network, router, get_peer_access(transport), tasks, version
+        )
         connections.add(connection)
         return connection
 

@@ -9,6 +9,11 @@ import msgspec
 from dualgap.errors import DualgapError, InternalError, InvalidInputError
 from dualgap.transport.calls import Access, Request, Router, decode_message, get_reply_decoder
 from dualgap.transport.frames import ERROR, MAX_MESSAGE_SIZE, REPLY
+from dualgap.transport.versions import (
+    PROTOCOL_VERSION,
+    READER_REQUESTS,
+    create_outdated_program_error,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -73,11 +78,13 @@ async def serve_request(
 
 
 async def serve_request_in_parts(
-    router: Router, body: bytes | memoryview, access: Access
+    router: Router, body: bytes | memoryview, access: Access, version: int = PROTOCOL_VERSION
 ) -> tuple[int, list[bytes | memoryview]]:
     name = "request"
     try:
         name, cluster_tag, request_body = decode_message(_REQUEST_DECODER, body, name)
+        if version != PROTOCOL_VERSION and name not in READER_REQUESTS:
+            raise create_outdated_program_error(version, PROTOCOL_VERSION)
         if router.admit_caller is not None:
             await router.admit_caller(cluster_tag)
         reply = await router.dispatch_request(name, memoryview(request_body), access)

@@ -9,7 +9,6 @@ from typing import cast
 from dualgap.errors import (
     CallTimeoutError,
     DualgapError,
-    FormatVersionError,
     InvalidInputError,
     UnavailableError,
 )
@@ -17,9 +16,10 @@ from dualgap.tasks import TaskSet
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.calls import Access, Reply, Request, Router
 from dualgap.transport.connection import Connection, Endpoint, configure_transport
-from dualgap.transport.frames import CANCEL, ERROR, REPLY, REQUEST, FrameError
+from dualgap.transport.frames import CANCEL, ERROR, REPLY, REQUEST, FrameError, FrameVersionError
 from dualgap.transport.messages import decode_response, encode_error, encode_request, serve_request
 from dualgap.transport.tls import TlsContext
+from dualgap.transport.versions import create_peer_error
 
 PING_INTERVAL_SECONDS = 1.0
 STALL_SECONDS = 10.0
@@ -149,8 +149,10 @@ class _OutgoingConnection(Connection):
                 response.set_result((kind, body))
 
     def _reject_stream(self, error: InvalidInputError) -> None:
-        error_type = FormatVersionError if type(error) is FormatVersionError else UnavailableError
-        self.fail_calls(error_type(f"invalid response from {self._address}: {error}"))
+        if isinstance(error, FrameVersionError):
+            self.fail_calls(create_peer_error(self._address, error.version))
+        else:
+            self.fail_calls(UnavailableError(f"invalid response from {self._address}: {error}"))
 
     def connection_lost(self, exc: Exception | None) -> None:
         cause = str(exc or "closed by the peer")

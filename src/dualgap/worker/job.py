@@ -150,7 +150,6 @@ class WorkerJob:
                 "touched_features": store.count_features(),
             },
             sent_byte_count=self._context.network.sent_byte_count,
-            is_verified=True,
         )
 
     def _record_result(

@@ -1,0 +1,34 @@
+"""The protocol version, which is the third byte of every frame, and the refusal of other ones.
+
+Raise PROTOCOL_VERSION in each release that changes a message or its meaning. A node answers a frame
+of another version with an error frame of its own version, from which the caller derives its error.
+"""
+
+from dualgap.errors import DualgapError, FormatVersionError, OutdatedPeerError
+
+PROTOCOL_VERSION = 3
+# The version of all releases up to 0.3.0. Their callers derive no such error, so a node answers
+# them in their version, and refuses each request except those of a ModelReader.
+READER_PROTOCOL_VERSION = 2
+# These requests change nothing. They, their replies and the records of storage/weights.py must stay
+# readable by release 0.3.0, which tests/compatibility/test_old_readers.py runs.
+READER_REQUESTS = frozenset(
+    ["GetClusterTag", "GetVersion", "ListVersions", "GetServerSet", "FindBlobs", "ReadExtents"]
+)
+
+
+def create_outdated_program_error(program_version: int, cluster_version: int) -> DualgapError:
+    return FormatVersionError(
+        f"this program must be upgraded: it has protocol_version={program_version}, and the "
+        f"cluster has protocol_version={cluster_version}"
+    )
+
+
+def create_peer_error(address: str, peer_version: int) -> DualgapError:
+    """Return the error of a call that the node at address has answered with peer_version."""
+    if peer_version > PROTOCOL_VERSION:
+        return create_outdated_program_error(PROTOCOL_VERSION, peer_version)
+    return OutdatedPeerError(
+        f"the cluster must be upgraded: the node at {address} has protocol_version={peer_version}, "
+        f"and this program has protocol_version={PROTOCOL_VERSION}"
+    )

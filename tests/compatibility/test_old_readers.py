@@ -1,0 +1,69 @@
+"""The ModelReader of release 0.3.0 pins READER_REQUESTS, their replies and the stored weights."""
+
+import pytest
+
+from dualgap import ModelReader, ReadOptions
+from dualgap.errors import FormatVersionError
+from dualgap.storage import records
+from dualgap.transport.versions import READER_REQUESTS
+from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
+from tests.compatibility.input_files import write_rows, write_table
+from tests.compatibility.releases import extract_release
+
+TABLE = {"site": [f"s{index}" for index in range(10)]}
+
+
+@pytest.fixture
+def call_method(shared_cluster, cache):
+    with ClientProcess(extract_release("0.3.0", cache), shared_cluster.urls) as old_client:
+        yield old_client.call_method
+
+
+@pytest.mark.parametrize("hashing_version", [1, 2, 3])
+def test_old_reader_follows_a_model_of_a_table(
+    shared_cluster, shared_client, call_method, tmp_path, hashing_version
+):
+    name, options = f"old-reader-{hashing_version}", ReadOptions(hashing_version=hashing_version)
+    for seed in range(2):
+        shared_client.import_files(name, write_table(tmp_path, seed), options)
+        shared_client.train_model(name, name, warm_start=seed > 0)
+        if seed == 0:
+            call_method("start_reader", shared_cluster.urls, name)
+        with ModelReader(shared_cluster.urls, name, retry_timeout=RETRY_TIMEOUT) as reader:
+            assert call_method("refresh_reader") == [reader.version, None]
+            predictions = reader.predict_table(TABLE).tolist()
+            assert call_method("predict_table", TABLE) == predictions
+            assert len(set(predictions)) > 5
+
+
+def test_each_reader_request_is_served_to_the_old_code(
+    shared_client, call_method, unique_name, tmp_path
+):
+    """A reader sends some of them only after an error."""
+    shared_client.import_files(unique_name, write_rows(tmp_path, 0))
+    version = shared_client.train_model(unique_name, unique_name)
+    replies = call_method("send_reader_requests", unique_name)
+    assert replies.keys() == READER_REQUESTS
+    assert replies["GetVersion"]["weights"] == version.weights
+    assert replies["GetVersion"] in replies["ListVersions"]
+    assert replies["FindBlobs"] == [version.weights]
+    assert all(replies.values())
+    weights = shared_client.download_model(unique_name).weights
+    assert call_method("download_weights", unique_name) == weights.tolist()
+
+
+def test_reader_keeps_its_model_if_a_version_has_a_later_format(
+    shared_cluster, shared_client, unique_name, tmp_path, monkeypatch
+):
+    shared_client.import_files(unique_name, write_table(tmp_path, 0))
+    version = shared_client.train_model(unique_name, unique_name).version
+    with ModelReader(shared_cluster.urls, unique_name, poll_seconds=None) as reader:
+        predictions = reader.predict_table(TABLE).tolist()
+        shared_client.train_model(unique_name, unique_name, l2=1)
+        with monkeypatch.context() as patch:
+            patch.setattr(records, "FORMAT_VERSION", 0)
+            assert not reader.refresh_model()
+        assert isinstance(reader.last_error, FormatVersionError)
+        assert (reader.version, reader.predict_table(TABLE).tolist()) == (version, predictions)
+        assert reader.refresh_model()
+        assert reader.last_error is None

@@ -1,0 +1,126 @@
+"""Programs of earlier releases beside programs of this one."""
+
+import subprocess
+
+import pytest
+
+from dualgap import Client
+from dualgap.cluster.status_query import require_ready_nodes
+from dualgap.errors import UnavailableError
+from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
+from tests.compatibility.input_files import write_rows
+from tests.compatibility.mixed_cluster import STOP_TIMEOUT, MixedCluster, wait_until_ready
+from tests.compatibility.releases import RELEASE_COMMITS, extract_release
+from tests.helpers import DUALGAP_COMMAND, wait_until
+
+# A program that retries a refusal does not end before the timeout of the test.
+ENDLESS_RETRY_OPTION = "--retry-timeout=100000"
+
+
+@pytest.fixture(params=RELEASE_COMMITS)
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def python_command(release, cache):
+    return extract_release(release, cache)
+
+
+def run_refused_command(command, *arguments):
+    result = subprocess.run(
+        [*command, *map(str, arguments), ENDLESS_RETRY_OPTION],
+        capture_output=True,
+        text=True,
+        timeout=STOP_TIMEOUT,
+    )
+    assert result.returncode == 2, result.stderr
+    return result.stderr
+
+
+def test_old_client_is_refused(shared_cluster, python_command, release, tmp_path):
+    name, path = f"refused-{release}", write_rows(tmp_path, 0)
+    with Client(shared_cluster.urls, retry_timeout=RETRY_TIMEOUT) as client:
+        client.import_files(name, path)
+        dataset = client.get_dataset(name)
+        for arguments in (
+            ["import", write_rows(tmp_path, 1), f"--dataset={name}", "--replace"],
+            ["dataset", "delete", name],
+            ["train", path, f"--model={name}"],
+            ["status"],
+        ):
+            command = (*python_command, "-m", "dualgap")
+            message = run_refused_command(command, *arguments, f"--cluster={shared_cluster.url}")
+            assert "this program must be upgraded" in message
+        assert client.get_dataset(name) == dataset
+        assert name not in {job.options.model for job in client.list_jobs()}
+
+
+def test_old_cluster_is_refused(tmp_path, python_command, release):
+    """The second coordinator is down, and the worker has been upgraded too early."""
+    with (
+        MixedCluster(tmp_path, {"server": 1, "coordinator": 2, "worker": 1}) as cluster,
+        ClientProcess(python_command, cluster.urls) as old_client,
+    ):
+        server, coordinator, _, worker = cluster.nodes
+        for node in (server, coordinator):
+            cluster.start_node(node, python_command, release)
+        cluster.start_node(worker)
+        old_client.call_method("get_status")
+        message = run_refused_command(
+            DUALGAP_COMMAND, "status", f"--cluster={','.join(cluster.urls)}"
+        )
+        assert "the cluster must be upgraded" in message
+        wait_until(lambda: "the cluster must be upgraded" in cluster.read_log(worker))
+        with pytest.raises(UnavailableError, match="the cluster must be upgraded"):
+            require_ready_nodes([worker.url], None)
+
+        cluster.stop_nodes([server, coordinator])
+        cluster.start_current_release([server, coordinator])
+        wait_until_ready(worker)
+
+
+@pytest.mark.parametrize("metadata_count", [0, 3])
+def test_old_nodes_change_nothing(tmp_path, python_command, release, metadata_count):
+    server_count = metadata_count or 1
+    counts = {"metadata": metadata_count, "server": server_count + 1, "coordinator": 2, "worker": 1}
+    with MixedCluster(tmp_path, counts) as cluster:
+        old_nodes = [cluster.list_nodes(role)[-1] for role in ("server", "coordinator", "worker")]
+        cluster.start_current_release([node for node in cluster.nodes if node not in old_nodes])
+        coordinator = cluster.list_nodes("coordinator")[0]
+        with Client(cluster.urls, retry_timeout=RETRY_TIMEOUT) as client:
+            client.import_files("rows", write_rows(tmp_path, 0))
+            dataset, status = client.get_dataset("rows"), client.get_status()
+            for node in old_nodes:
+                cluster.start_node(node, python_command, release)
+            for node in old_nodes:
+                assert node.process.wait(STOP_TIMEOUT) == 2
+                assert "this program must be upgraded" in cluster.read_log(node)
+
+            # Without a leader, an old coordinator acquires the lease, and has an old server.
+            cluster.stop_nodes([coordinator])
+            for node in old_nodes[:2]:
+                cluster.start_node(node, python_command, release)
+            assert old_nodes[1].process.wait(STOP_TIMEOUT) == 2
+            cluster.start_current_release([coordinator])
+            assert old_nodes[0].process.wait(STOP_TIMEOUT) == 2
+
+            assert client.get_dataset("rows") == dataset
+            assert client.import_files("rows", write_rows(tmp_path, 1)).added
+            node_ids = [node.node_id for node in client.get_status().nodes]
+            assert node_ids == [node.node_id for node in status.nodes] or not metadata_count
+
+
+def test_old_node_refuses_an_upgraded_data_directory(tmp_path, python_command, release):
+    with MixedCluster(tmp_path, {"server": 1, "coordinator": 1}) as cluster:
+        for node in cluster.nodes:
+            cluster.start_node(node, python_command, release)
+        with ClientProcess(python_command, cluster.urls) as old_client:
+            old_client.call_method("get_status")
+        cluster.stop_nodes(cluster.nodes)
+        cluster.start_current_release(cluster.nodes)
+        cluster.stop_nodes(cluster.nodes)
+        for node in cluster.nodes:
+            cluster.start_node(node, python_command, release)
+            assert node.process.wait(STOP_TIMEOUT) == 2
+            assert "has format version 2, this release reads 1" in cluster.read_log(node)
