@@ -51,9 +51,9 @@ async def write_rows(blobs, monkeypatch):
     monkeypatch.setattr(segments, "RUN_ROW_COUNT", 1)
     monkeypatch.setattr(segments, "MAX_SEGMENT_BYTES", 1)
     rows = create_rows(np.eye(SEGMENT_COUNT), np.ones(SEGMENT_COUNT))
-    size = max(len(segment.content) for segment in segments.encode_segments([rows], 1, 1))
+    size = max(len(segment.content) for segment in segments.encode_segments([rows], PLAN, 1))
     blobs.import_window = SendWindow(4 * size)
-    await importer.write_segments(blobs, segments.encode_segments([rows], 1, 1), PLAN)
+    await importer.write_segments(blobs, segments.encode_segments([rows], PLAN, 1), PLAN)
 
 
 @use_virtual_time

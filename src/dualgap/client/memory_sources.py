@@ -29,9 +29,9 @@ def open_rows(
 
     async def write_rows(rows: Rows, plan: PartitionPlan) -> Partition:
         async with semaphore:
-            segments = encode_segments([rows], plan.rows_per_block, count_cores())
+            segments = encode_segments([rows], plan, count_cores())
             partition = await write_segments(blobs, segments, plan)
-            return replace(partition, volume_id=None, unterminated_byte_count=0)
+            return replace(partition, volume_id=None, unterminated_byte_count=0, is_appended=True)
 
     return [
         Source(_describe_rows(rows, name, feature_count), partial(write_rows, rows), is_file=False)

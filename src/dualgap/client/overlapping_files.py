@@ -1,12 +1,24 @@
 """Keeps a job from counting the rows twice that a log shares with a partition of its datasets."""
 
+import logging
 from collections.abc import Iterable, Sequence
 
 from dualgap.client.connection import Connection
 from dualgap.errors import InvalidInputError
 from dualgap.ingest.overlaps import OverlapFinder
-from dualgap.protocol.api import GetDataset
+from dualgap.protocol.api import MAX_WAIT_SECONDS, GetDataset, HashOldPartitions
 from dualgap.protocol.records import Partition
+
+logger = logging.getLogger(__name__)
+
+
+async def wait_for_row_identities(connection: Connection, datasets: Iterable[str]) -> None:
+    """Return when the leader has hashed the rows that earlier releases stored in datasets."""
+    request = HashOldPartitions(tuple(datasets))
+    if not await connection.send_read(request, MAX_WAIT_SECONDS):
+        logger.warning("waiting for the leader, which reads the rows of earlier releases once")
+        while not await connection.send_read(request, MAX_WAIT_SECONDS):
+            pass
 
 
 async def refuse_overlapping_files(

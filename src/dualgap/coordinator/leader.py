@@ -15,6 +15,7 @@ from dualgap.coordinator.disk_releases import (
 )
 from dualgap.coordinator.file_workers import FileWorkers
 from dualgap.coordinator.garbage_collector import GarbageCollector
+from dualgap.coordinator.identity_migration import IdentityMigration
 from dualgap.coordinator.job_queue import JobQueue
 from dualgap.coordinator.lost_job_records import remove_lost_job_records
 from dualgap.coordinator.metadata_monitor import MetadataMonitor
@@ -48,6 +49,7 @@ _CHANGE_HANDLERS: dict[type[Request[Any]], Callable[[Operations, Any], Awaitable
 LEADER_REQUESTS: dict[type[Request[Any]], Access] = {
     **dict.fromkeys([api.GetStatus, api.GetJob], Access.READER),
     **dict.fromkeys([api.OpenImport, api.AnnounceBlocks, api.CloseImport], Access.OPERATOR),
+    api.HashOldPartitions: Access.OPERATOR,
     **dict.fromkeys(_CHANGE_HANDLERS, Access.OPERATOR),
 }
 MAINTENANCE_SECONDS = 1.0
@@ -64,6 +66,7 @@ class Leader:
         self._collector = GarbageCollector(term)
         self._preloader = Preloader(term, term.worker_history)
         self._operations = Operations(term)
+        self._identities = IdentityMigration(term, self._operations.run_exclusively)
         self._file_workers = FileWorkers(term)
         self._retrying_imports = RetryingImports()
         self._reservations = ConflictReservations()
@@ -123,6 +126,8 @@ class Leader:
         match request:
             case api.GetJob():
                 return await self._jobs.get_job(request)
+            case api.HashOldPartitions():
+                return await self._identities.hash_partitions(request.datasets)
             case api.OpenImport():
                 self._update_server_set()
                 stamp = writer.renew_import_lease(request.lease_id, request.stamp)

@@ -8,6 +8,7 @@ from functools import partial
 import msgspec
 
 from dualgap.concurrency import get_loop_time, run_blocking
+from dualgap.data.row_identity import RowIdentity
 from dualgap.data.summary import RowSummary, merge_summaries
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.retries import retry_unavailable
@@ -30,12 +31,15 @@ MAX_SUMMARY_COUNT = 128
 class Segment(msgspec.Struct, frozen=True):
     """A blob of consecutive encoded blocks, and the summary of their rows.
 
-    rows_digest covers the rows of this segment and of all earlier ones.
+    Each of row_digests covers the partition up to the end of a block, and row_identity up to the
+    end of the segment.
     """
 
     content: memoryview
     blocks: tuple[BlockReference, ...]
     summary: RowSummary
+    row_digests: list[int]
+    row_identity: RowIdentity
     rows_digest: str
 
 
@@ -74,7 +78,8 @@ async def write_partition(
     copy_count = 1 if is_relayed else blobs.server_set.replica_count
     blocks: list[BlockReference] = []
     summaries = []
-    rows_digest = ""
+    row_digests: list[int] = []
+    row_identity, rows_digest = None, ""
 
     async def announce_blocks(put: Awaitable[object], announcement: AnnounceBlocks) -> None:
         await put
@@ -96,7 +101,8 @@ async def write_partition(
                 merge_summaries(summaries),
             )
             blocks.extend(segment.blocks)
-            rows_digest = segment.rows_digest
+            row_digests += segment.row_digests
+            row_identity, rows_digest = segment.row_identity, segment.rows_digest
             put_segment = partial(put_blob, segment.content, plan.stamp)
             release = await blobs.import_window.acquire_bytes(copy_count * len(segment.content))
             put = tasks.start_task(_retry_put(blobs, put_segment))
@@ -106,7 +112,7 @@ async def write_partition(
                 write.result()
         while writes.pending_count:
             (await writes.pop_task()).result()
-    block_list = BlockList(tuple(blocks))
+    block_list = BlockList(tuple(blocks), tuple(row_digests))
     digest = await _retry_put(blobs, partial(blobs.put_record, block_list, plan.stamp))
     summary = merge_summaries(summaries)
     feature_count = max(plan.source.feature_count, summary.feature_count)
@@ -118,6 +124,7 @@ async def write_partition(
         feature_count,
         plan.negative_sampling_rate,
         rows_digest,
+        row_identity=row_identity,
     )
 
 

@@ -13,6 +13,8 @@ from dualgap.data.blocks import encode_block
 from dualgap.data.listing import list_files, require_unmoved, select_distinct_files
 from dualgap.data.locations import format_location, parse_location
 from dualgap.data.normalization import normalize_rows
+from dualgap.data.row_identity import sketch_rows
+from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import DualgapError, InvalidInputError
 from dualgap.ingest.parser_pool import HEADER, DescribeFiles, HashFirstRow, ListFiles, ParseFile
 from dualgap.ingest.source_files import (
@@ -88,5 +90,7 @@ def _compute_replies(
 
 
 def load_kernels() -> None:
-    """Initialize Numba and load the kernels that sort and encode rows, for children to inherit."""
-    encode_block(normalize_rows(np.array([0, 2]), np.array([1, 0]), np.ones(2), np.ones(1))[0])
+    """Load Numba and the kernels that sort, encode and hash rows, for children to inherit."""
+    rows, _ = normalize_rows(np.array([0, 2]), np.array([1, 0]), np.ones(2), np.ones(1))
+    encode_block(rows)
+    sketch_rows(rows, FeatureSpecification())

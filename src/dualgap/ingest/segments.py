@@ -3,14 +3,23 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
+from itertools import accumulate
 
 from dualgap.data.blocks import encode_block, split_into_blocks
 from dualgap.data.parallel import run_in_order
 from dualgap.data.readers import MAX_THREAD_COUNT
 from dualgap.data.row_digest import RowHasher
+from dualgap.data.row_identity import (
+    RowIdentity,
+    RowSketch,
+    merge_digests,
+    merge_sketches,
+    sketch_rows,
+)
 from dualgap.data.rows import Rows, slice_rows
 from dualgap.data.summary import RowSummary, merge_summaries, summarize_rows
 from dualgap.ingest.importer import Segment, Segments
+from dualgap.protocol.import_planning import PartitionPlan
 from dualgap.protocol.records import BlockReference
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.digests import compute_digest
@@ -22,39 +31,52 @@ RUN_ROW_COUNT = 32_768
 
 @dataclass(frozen=True)
 class _EncodedRun:
-    """Each block is (content, row count, nonzero count)."""
+    """Each block is (content, row count, nonzero count). digests cover the run up to its end."""
 
     blocks: list[tuple[bytes, int, int]]
     summary: RowSummary
+    sketch: RowSketch
+    digests: list[int]
 
 
-def encode_segments(batches: Iterable[Rows], rows_per_block: int, thread_count: int) -> Segments:
+def encode_segments(batches: Iterable[Rows], plan: PartitionPlan, thread_count: int) -> Segments:
     """A segment exceeds MAX_SEGMENT_BYTES only if it is one run, which has a block's size limit."""
+    rows_per_block, specification = plan.rows_per_block, plan.source.specification
     runs = split_into_blocks(batches, rows_per_block * max(1, RUN_ROW_COUNT // rows_per_block))
-    tasks = (partial(_encode_run, rows, rows_per_block) for rows in runs)
+    tasks = (partial(_encode_run, rows, plan) for rows in runs)
     members: list[_EncodedRun] = []
-    byte_count = 0
+    digests: list[int] = []
+    byte_count, sketch = 0, None
     hasher = RowHasher()
     for rows, run in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
         run_byte_count = sum(len(content) for content, _, _ in run.blocks)
-        if members and byte_count + run_byte_count > MAX_SEGMENT_BYTES:
-            yield _pack_segment(members, hasher.get_digest())
-            members, byte_count = [], 0
+        if sketch and byte_count + run_byte_count > MAX_SEGMENT_BYTES:
+            identity = sketch.create_identity(specification)
+            yield _pack_segment(members, digests, identity, hasher.get_digest())
+            members, digests, byte_count = [], [], 0
         members.append(run)
         hasher.add_rows(rows)
         byte_count += run_byte_count
-    if members:
-        yield _pack_segment(members, hasher.get_digest())
+        stops = accumulate(row_count for _, row_count, _ in run.blocks)
+        digests += map(partial(merge_digests, sketch.digest if sketch else 0), run.digests, stops)
+        sketch = merge_sketches(sketch, run.sketch) if sketch else run.sketch
+    if sketch:
+        identity = sketch.create_identity(specification)
+        yield _pack_segment(members, digests, identity, hasher.get_digest())
 
 
-def _encode_run(rows: Rows, rows_per_block: int) -> tuple[Rows, _EncodedRun]:
-    starts = range(0, rows.row_count, rows_per_block)
-    parts = (slice_rows(rows, start, start + rows_per_block) for start in starts)
+def _encode_run(rows: Rows, plan: PartitionPlan) -> tuple[Rows, _EncodedRun]:
+    starts = range(0, rows.row_count, plan.rows_per_block)
+    parts = (slice_rows(rows, start, start + plan.rows_per_block) for start in starts)
     blocks = [(encode_block(part), part.row_count, part.nonzero_count) for part in parts]
-    return rows, _EncodedRun(blocks, summarize_rows(rows))
+    sketch, digests = sketch_rows(rows, plan.source.specification)
+    block_digests = digests[[*starts[1:], rows.row_count]].tolist()
+    return rows, _EncodedRun(blocks, summarize_rows(rows), sketch, block_digests)
 
 
-def _pack_segment(runs: list[_EncodedRun], rows_digest: str) -> Segment:
+def _pack_segment(
+    runs: list[_EncodedRun], digests: list[int], identity: RowIdentity, rows_digest: str
+) -> Segment:
     blocks = [block for run in runs for block in run.blocks]
     segment = b"".join(content for content, _, _ in blocks)
     digest = compute_digest(segment)
@@ -65,4 +87,4 @@ def _pack_segment(runs: list[_EncodedRun], rows_digest: str) -> Segment:
         references.append(BlockReference(location, row_count, nonzero_count))
         offset += len(content)
     summary = merge_summaries(run.summary for run in runs)
-    return Segment(memoryview(segment), tuple(references), summary, rows_digest)
+    return Segment(memoryview(segment), tuple(references), summary, digests, identity, rows_digest)

@@ -149,9 +149,12 @@ def encode_file(
     batches = hash_prefixes(read_source(source, thread_count), row_counts, digests)
     first_row_digests: list[str] = []
     batches = hash_first_row(batches, first_row_digests)
-    yield from encode_segments(batches, plan.rows_per_block, thread_count)
-
     is_text = source.position_unit == "line"
+    is_terminated = not (is_text and any(_inspect_text(path, file.byte_count)))
+    for segment in encode_segments(batches, plan, thread_count):
+        identity = msgspec.structs.replace(segment.row_identity, is_terminated=is_terminated)
+        yield msgspec.structs.replace(segment, row_identity=identity)
+
     byte_counts = {prefix.byte_count for prefix in plan.prefixes if prefix.byte_count and is_text}
     byte_digests = _hash_byte_prefixes(source, byte_counts) if byte_counts else {}
 

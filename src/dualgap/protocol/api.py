@@ -219,6 +219,15 @@ class GetDataset(Request[Dataset], frozen=True):
     dataset: str
 
 
+class HashOldPartitions(Request[bool], frozen=True):
+    """Give the datasets' partitions of earlier releases their row identities.
+
+    The reply is false if that has not ended within MAX_WAIT_SECONDS. It continues nevertheless.
+    """
+
+    datasets: tuple[str, ...]
+
+
 class DeleteDataset(Change[None], frozen=True):
     """Remove the partitions with the given identities, or with None the whole dataset.
 

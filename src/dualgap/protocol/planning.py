@@ -104,7 +104,7 @@ def create_plan(
         options.job_id,
         replace(problem, is_warm=start is not None, keeps_sums=retired is not None),
         specification,
-        partitions,
+        tuple(replace(partition, row_identity=None) for partition in partitions),
         weight_scales,
         retired_partitions=tuple(partition for partition, _ in retired or ()),
         retired_weight_scales=tuple(scale for _, scale in retired or ()),

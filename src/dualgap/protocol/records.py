@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.data.objective import Loss
+from dualgap.data.row_identity import RowIdentity
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary
 from dualgap.protocol.default_gap import NOMINAL_GAP
@@ -25,10 +26,14 @@ class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
     nonzero_count: int
 
 
-class BlockList(msgspec.Struct, frozen=True):
-    """Blob: the blocks of one partition, in file order."""
+class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Blob: the blocks of one partition, in file order.
+
+    row_digests has the digest of all rows up to the end of each block. It is empty before 0.4.0.
+    """
 
     blocks: tuple[BlockReference, ...]
+    row_digests: tuple[int, ...] = ()
 
 
 class Partition(msgspec.Struct, frozen=True):
@@ -43,6 +48,9 @@ class Partition(msgspec.Struct, frozen=True):
     had before it grew, and those of its lagging copies. portable_identity supplements a
     rows_identity that depends on the CPU. stated_feature_count is --features, or 0.
     first_row_digest is empty for a matrix, and up to release 0.2.0.
+
+    row_identity is None without rows, in a job's plan, and until the leader has hashed the rows of
+    an earlier release. is_appended states that the rows are new, even if others share runs of them.
     """
 
     identity: str
@@ -62,6 +70,8 @@ class Partition(msgspec.Struct, frozen=True):
     stated_feature_count: int = 0
     first_row_digest: str = ""
     is_compressed_text: bool = False
+    row_identity: RowIdentity | None = None
+    is_appended: bool = False
 
     def lacks_read_options(self) -> bool:
         """Whether a release up to 0.2.0 wrote it, and stored no --features or sparse columns."""
