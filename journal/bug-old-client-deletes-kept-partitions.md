@@ -26,3 +26,5 @@ disk remains, as with a 0.2.0 cluster. The same file has an expected-failure tes
 
 **Rejected.** Requiring a marker's proof for such files refuses the first ordinary replacement after the upgrade, and every one on a read-only disk.
 A worker could withhold the remaining files if its marker is new, but that has the same two cases, and the next listing would find the marker.
+
+Closed by [protocol-version.md](protocol-version.md): old programs are refused.

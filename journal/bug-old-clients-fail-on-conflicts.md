@@ -18,3 +18,5 @@ An old client's other changes are still refused after a concurrent one, with the
 **Open.** As in 0.2.0, an old client's abandoned addition can take effect after a later addition. Its abandoned submission can do so after a change of its datasets,
 a refused cancellation, or changes of 256 other names. The leader receives the same bytes from a client that is still waiting, which does not retry, so it
 would have to refuse both. `test_abandoned_addition_of_an_old_client_has_no_effect` is expected to fail.
+
+Closed by [protocol-version.md](protocol-version.md): old programs are refused.

@@ -25,3 +25,5 @@ exited with 2 as well. They now take that error for an unavailable coordinator, 
 **Open.** An old client that calls the old coordinator still exits with 2, because no new program takes part
 (`test_outdated_coordinator_serves_an_old_client`, expected to fail). A new leader that waited for a silent old coordinator
 would turn one crash during an upgrade into an outage.
+
+Closed by [protocol-version.md](protocol-version.md): old programs are refused.

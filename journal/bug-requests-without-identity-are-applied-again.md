@@ -21,3 +21,5 @@ its versions has a true gap. It costs time and version numbers, and `--job-id` a
 would ignore a deliberate second training.
 
 **Tests.** The last two of `tests/client/test_known_limits.py`, which are expected to fail.
+
+What remained is linearizable: a repetition is a new command. The manual specifies it, and `tests/client/test_repeated_commands.py` asserts it.

@@ -14,3 +14,5 @@ as was one with a version that had never been stored, which no identity reveals.
 An old addition that is first sent after the supersession has no conflict, and is accepted with or without that change. A job on that dataset is then refused.
 
 **Test.** `test_delayed_addition_succeeds_after_a_retry_that_supersedes_a_log` is expected to fail. A barrier in the old client forces the order that the delay gives.
+
+Closed by [protocol-version.md](protocol-version.md): old programs are refused.

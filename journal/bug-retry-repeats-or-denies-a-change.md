@@ -28,3 +28,5 @@ Both histories have the same commands, messages and stored state, also on the cl
 Nor can the leader limit a refusal to deletions whose reply was lost: an acknowledgement can be lost too, and a scheduler would repeat the refused command.
 Only an argument can separate them, and one exists: a retry of `--partition IDENTITY` deletes no other rows
 (`test_retried_deletion_by_identity_keeps_a_later_import`).
+
+What remained is linearizable: a repetition is a new command. The manual specifies it, and `tests/client/test_repeated_commands.py` asserts it.
