@@ -41,6 +41,6 @@ run of the test, every later leader listed the refused server, coordinator and w
 
 Withdrawn with the rolling upgrade: `test_upgrade_order.py`, `test_old_clients.py`, `test_new_coordinator_leads_only_after_the_last_old_one`,
 `test_job_cancelled_during_the_upgrade_reports_its_last_evaluated_version`, `test_job_commits_nothing_while_a_worker_does_not_verify_its_memory`,
-`test_abandoned_addition_of_an_old_client_has_no_effect` and `test_abandoned_submission_of_an_old_client_has_no_effect`. Each needs an old
+`test_old_client_has_no_conflict_between_additions`, `test_abandoned_addition_of_an_old_client_has_no_effect` and `test_abandoned_submission_of_an_old_client_has_no_effect`. Each needs an old
 program that changes a newer cluster. The scenario of `test_upgrade_keeps_data_jobs_and_clients` is now in `test_upgrade.py`, with a stop of
 all nodes, and the failover from an outdated coordinator is in `tests/transport/test_versions.py`.

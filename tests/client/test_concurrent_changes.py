@@ -8,7 +8,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from msgspec.structs import force_setattr, replace
+from msgspec.structs import replace
 
 from dualgap import ReadOptions, create_job_options
 from dualgap.cli.main import main
@@ -16,7 +16,7 @@ from dualgap.client import imports, memory_sources
 from dualgap.client.connection import Connection
 from dualgap.client.local_sources import LocalFiles
 from dualgap.data.specification import FeatureSpecification
-from dualgap.errors import ConflictError, InvalidInputError, StaleRequestError
+from dualgap.errors import ConflictError, InvalidInputError
 from dualgap.protocol import api
 from dualgap.protocol.records import Partition
 from tests.client.interception import fail_request, intercept_request, run_before
@@ -252,49 +252,6 @@ def test_import_inherits_no_specification_from_a_deleted_dataset(
     with run_before(api.AddPartitions, lambda: shared_client.delete_dataset(unique_name)):
         shared_client.import_files(unique_name, tmp_path / "b.csv")
     assert shared_client.get_dataset(unique_name).specification.hashing.modulus == 2**20
-
-
-@contextlib.contextmanager
-def run_without_conflict_retries(request_type, operation):
-    """Like run_before, with the request of a client of release 0.2.0, which lacks the field."""
-
-    async def delay_request(send):
-        force_setattr(requests[0], "retries_conflicts", False)
-        await asyncio.to_thread(operation)
-        try:
-            return await send()
-        except StaleRequestError as error:
-            raise ConflictError(str(error)) from error
-
-    with intercept_request(request_type, delay_request) as requests:
-        yield
-
-
-SECOND_IMPORT = "import part-1.libsvm --dataset NAME"
-SUBMISSION = "train --model NAME --dataset NAME --job-id NAME"
-
-
-@pytest.mark.parametrize(
-    ("request_type", "command", "concurrent_command", "expected_status"),
-    [
-        (api.AddPartitions, SECOND_IMPORT, "import part-2.libsvm --dataset NAME", 0),
-        (api.SubmitJob, SUBMISSION, SUBMISSION, 0),
-        (api.SubmitJob, SUBMISSION, SECOND_IMPORT, 0),
-        (api.AddPartitions, IMPORT, "dataset delete NAME", 2),
-        (api.AddPartitions, IMPORT, f"{SECOND_IMPORT} --replace", 2),
-        (api.AddPartitions, f"{IMPORT} --replace", SECOND_IMPORT, 2),
-        (api.DeleteDataset, "dataset delete NAME", SECOND_IMPORT, 2),
-    ],
-)
-def test_old_client_has_no_conflict_between_additions(
-    run_command, paths, request_type, command, concurrent_command, expected_status
-):
-    def run_concurrent_command():
-        assert run_command(concurrent_command) == 0
-
-    assert run_command(IMPORT) == 0
-    with run_without_conflict_retries(request_type, run_concurrent_command):
-        assert run_command(command) == expected_status
 
 
 def test_conflict_does_not_write_a_matrix_again(shared_client, unique_name):
