@@ -148,6 +148,7 @@ HOURLY_LOGS = {
     "skewed": lambda generator, count: generator.zipf(3.0, count) % 1000,
     "sorted": lambda generator, count: np.sort(generator.integers(20, size=count)),
     "round_robin": lambda generator, count: (np.arange(count) + generator.integers(12)) % 12,
+    "short_cycle": lambda generator, count: (np.arange(count) + generator.integers(5)) % 5,
     "health_checks": lambda generator, count: np.r_[
         [1, 2] * 40, generator.integers(99, size=count)
     ],
@@ -158,13 +159,19 @@ HOURLY_LOGS = {
 @pytest.mark.parametrize("row_count", [300, 3000])
 def test_hourly_logs_with_repeated_rows_are_unrelated(store, generate_keys, row_count):
     generator, partitions = np.random.default_rng(row_count), []
-    for hour in range(48):
+    for hour in range(168):
         keys = generate_keys(generator, row_count + hour)
         partitions.append(
             store.write_partition(str(hour), keys, generator.random(len(keys)) < 0.05)
         )
     assert store.find_copies([], partitions) == ({}, {})
     assert find_overlap([], partitions) is None
+
+
+@pytest.mark.parametrize("period", [5, 12, 100])
+def test_cycle_of_features_with_rare_clicks_has_no_anchors(store, period):
+    clicks = np.isin(np.arange(500), [200, 207, 213, 221])
+    assert not store.write_partition("log", np.arange(500) % period, clicks).row_identity.anchors
 
 
 def test_same_features_need_other_target_columns_to_be_refused(store):

@@ -140,22 +140,22 @@ def sample_windows(runs: Hashes) -> tuple[Hashes, Hashes]:
         rank = _mix_bits(rolling_hash)
         if index < WINDOW_RUN_COUNT or (count == ANCHOR_COUNT and rank > samples[count - 1, 0]):
             continue
-        anchor = _hash_window(run_hashes, index + 1)
-        if anchor != 0:
-            position = 0
-            while position < count and samples[position, 0] < rank:
-                position += 1
-            if position == count or samples[position, 0] != rank:
-                for moved in range(count, position, -1):
-                    for column in range(3):
-                        samples[moved, column] = samples[moved - 1, column]
-                samples[position, 0], samples[position, 1], samples[position, 2] = rank, anchor, 0
-                count = min(count + 1, ANCHOR_COUNT)
-            samples[position, 2] += np.uint64(1)
-    end_anchors = np.zeros(2 if count else 0, np.uint64)
-    for side in range(len(end_anchors)):
-        stop = len(runs) - 1 if side else WINDOW_RUN_COUNT + 1
-        while not end_anchors[side]:
+        position = np.searchsorted(samples[:count, 0], rank)
+        if position == count or samples[position, 0] != rank:
+            for moved in range(count, position, -1):
+                for column in range(3):
+                    samples[moved, column] = samples[moved - 1, column]
+            samples[position, 0], samples[position, 2] = rank, 0
+            samples[position, 1] = _hash_window(run_hashes, index + 1)
+            count = min(count + 1, ANCHOR_COUNT)
+        samples[position, 2] += np.uint64(1)
+    end_anchors = np.zeros(2, np.uint64)
+    for side in range(2):
+        for step in range(len(runs) - WINDOW_RUN_COUNT - 1):
+            stop = len(runs) - 1 - step if side else WINDOW_RUN_COUNT + 1 + step
             end_anchors[side] = _hash_window(run_hashes, stop)
-            stop += -1 if side else 1
+            if end_anchors[side] != 0:
+                break
+        if end_anchors[side] == 0:
+            return samples[:count], end_anchors[:0]
     return samples[:count], end_anchors

@@ -59,7 +59,7 @@ class RowSketch:
     first_distinct has a row hash and its first index in each row, and head_runs and tail_runs a
     row hash, a feature hash and a length. samples has the rank, the first anchor and the count of
     each sampled window. A rank hashes only the features of a window. end_anchors are those of the
-    first and the last window, if there is one.
+    first and the last window that has one. A window of too few distinct runs has the anchor 0.
     """
 
     row_count: int
@@ -74,7 +74,7 @@ class RowSketch:
 
     def create_identity(self, specification: FeatureSpecification) -> RowIdentity:
         """Rows that mostly repeat a cycle of features get no anchors: other logs have them too."""
-        anchors = np.union1d(self.samples[:, 1], self.end_anchors)
+        anchors = np.trim_zeros(np.union1d(self.samples[:, 1], self.end_anchors))
         is_cyclic = 2 * np.count_nonzero(self.samples[:, 2] > 1) > len(self.samples)
         head_digests = self.end_anchors[:1].tolist()
         if len(self.first_distinct) == MIN_DISTINCT_COUNT:

@@ -3,7 +3,7 @@
 import itertools
 import re
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -123,6 +123,8 @@ def _group_candidates(
     candidates: Sequence[_Candidate],
 ) -> list[tuple[_Candidate, list[list[_Candidate]]]]:
     """Return each candidate, longest first, with sorted groups that may have its prefixes."""
+    counts = Counter(item.identity.first_row_hash for item in candidates)
+    candidates = [item for item in candidates if counts[item.identity.first_row_hash] > 1]
     groups = defaultdict(list)
     for candidate in candidates:
         for key in candidate.list_keys(is_prefix=True):
