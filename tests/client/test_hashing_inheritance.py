@@ -64,7 +64,7 @@ def test_other_columns_and_a_stated_version_end_the_inheritance(
         return get_hashing_version(shared_client, dataset)
 
     assert import_table("old", hashing_version=2) == 2
-    assert import_table("unrelated", f"{unique_name}-other") == 3
+    assert import_table("unrelated", f"{unique_name}-other") == 4
     assert import_table("related") == 2
     assert import_table("stated", hashing_version=3) == 3
     assert import_table("later") == 3
@@ -73,4 +73,4 @@ def test_other_columns_and_a_stated_version_end_the_inheritance(
 def test_parser_receives_the_version_of_the_description(write_table):
     """A worker of release 0.2.0 would apply its own default to a file that another described."""
     description = describe_file(write_table("new"), "new.csv", ReadOptions())
-    assert unify_descriptions([description], ReadOptions())[1].hashing_version == 3
+    assert unify_descriptions([description], ReadOptions())[1].hashing_version == 4

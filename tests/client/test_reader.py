@@ -48,7 +48,7 @@ def test_reader_scores_raw_columns_like_files(
         (frame, slice(4)),
         (frame[[3, 2, 1]][1:], slice(1, 4)),
         (frame[:0], slice(0)),
-        ({1: ["3"], 2: [7], "3": [" news"]}, slice(1)),
+        ({1: ["3"], 2: [7], "3": ["news"]}, slice(1)),
         ({1: [None], 2: [None], 3: [""]}, slice(1, 2)),
     ):
         np.testing.assert_array_equal(reader.predict_table(table), expected[selection])

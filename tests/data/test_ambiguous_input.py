@@ -12,7 +12,14 @@ from dualgap import ReadOptions, predict_row, predict_table
 from dualgap.data.readers import describe_source
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import InvalidInputError
-from tests.data.comparison import create_model, hash_key, list_entries, read_file, write_file
+from tests.data.comparison import (
+    create_model,
+    hash_key,
+    hash_legacy_key,
+    list_entries,
+    read_file,
+    write_file,
+)
 from tests.data.test_row_accounting import create_table_model, predict_content
 
 
@@ -25,7 +32,8 @@ def create_trained_model(path, content, keys, **options):
     """Return a model in which only keys have weights."""
     specification = describe_source(write_file(path, content), ReadOptions(**options)).specification
     weights = np.zeros(2**20)
-    weights[list(map(hash_key, keys))] = 1
+    find_index = hash_key if specification.hashing.version > 3 else hash_legacy_key
+    weights[list(map(find_index, keys))] = 1
     return create_model(weights, "squared", specification)
 
 

@@ -2,7 +2,6 @@
 
 from dualgap import ReadOptions
 from dualgap.data.readers import read_rows
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 
 def read_indices(path, text):
@@ -11,11 +10,9 @@ def read_indices(path, text):
     return rows.binary_indices.tolist()
 
 
-@mark_known_issue("byte-order-mark-in-the-first-cell")
 def test_equal_cells_with_a_byte_order_mark_have_one_key(tmp_path):
     first, second = read_indices(tmp_path / "rows.csv", "site,clicked\n" + "\ufeffa,1\n" * 2)
-    if first != second:
-        raise KnownIssueError("the first row lost its byte order mark")
+    assert first == second
 
 
 def test_rows_with_a_byte_order_mark_can_be_appended_to_a_header(tmp_path):

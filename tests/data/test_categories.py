@@ -1,4 +1,4 @@
-"""One logical value gives one feature, however it arrives."""
+"""In hashing version 3, one logical value gives one feature, however it arrives."""
 
 import re
 from datetime import UTC, date, datetime, time, timedelta, timezone
@@ -12,14 +12,22 @@ import pyarrow.parquet as pq
 import pytest
 import xxhash
 
-from dualgap import predict_files, predict_row, predict_table
+from dualgap import predict_row, predict_table
 from dualgap.data.model_file import decode_model, encode_model
 from dualgap.data.readers import describe_source
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError
-from tests.data.comparison import create_model, hash_key, list_entries, read_file, write_file
+from tests.data.comparison import (
+    MODULUS,
+    create_model,
+    create_table_model,
+    hash_legacy_key,
+    list_entries,
+    predict_file,
+    read_file,
+    write_file,
+)
 
-MODULUS = 2**16
 INSTANT = datetime(2024, 1, 2, 3, 4, 5, 600_000)
 TOKYO_INSTANT = INSTANT.replace(tzinfo=UTC).astimezone(timezone(timedelta(hours=9)))
 RELEASED_SPECIFICATION = (
@@ -61,18 +69,6 @@ SPELLINGS = {
 }
 
 
-def create_table_model(path, content, loss="squared", **options):
-    """Each weight is its index, so a prediction reveals the index of a single feature."""
-    options = ReadOptions(feature_count=MODULUS, **options)
-    specification = describe_source(write_file(path, content), options).specification
-    scale = 1 if loss == "squared" else 1e-6
-    return create_model(np.arange(MODULUS) * scale, loss, specification)
-
-
-def predict_file(path, model):
-    return np.concatenate(list(predict_files(path, model))).tolist()
-
-
 @pytest.fixture
 def path(tmp_path):
     return tmp_path / "rows"
@@ -80,8 +76,8 @@ def path(tmp_path):
 
 @pytest.mark.parametrize("text", SPELLINGS)
 def test_every_route_gives_the_same_key(path, text):
-    model = create_table_model(path, "label,a\n1,x\n")
-    expected = [hash_key(f"a={text}", MODULUS) + model.intercept]
+    model = create_table_model(path, "label,a\n1,x\n", hashing_version=3)
+    expected = [hash_legacy_key(f"a={text}", MODULUS) + model.intercept]
     for cell in SPELLINGS[text]:
         frame = pd.DataFrame({"label": [1], "a": [cell]})
         frame.to_csv(path, index=False)
@@ -103,19 +99,21 @@ def test_timestamp_key_depends_only_on_the_instant(path, unit, zone, is_int96):
     cells = pa.array(instants.values(), pa.timestamp(unit, zone))
     table = pa.table({"label": [1] * len(cells), "a": cells})
     pq.write_table(table, path, use_deprecated_int96_timestamps=is_int96, store_schema=not is_int96)
-    assert list_entries(read_file(path)) == [{hash_key(f"a={text}"): 1} for text in instants]
+    assert list_entries(read_file(path, hashing_version=3)) == [
+        {hash_legacy_key(f"a={text}"): 1} for text in instants
+    ]
 
 
 @pytest.mark.parametrize("cell", [None, "", " ", r"\N", np.nan, pd.NA, pd.NaT])
 def test_missing_cells_add_no_feature(path, cell):
-    model = create_table_model(path, "label,a,b\n1,x,0.5\n")
+    model = create_table_model(path, "label,a,b\n1,x,0.5\n", hashing_version=3)
     assert predict_row({"a": cell, "b": cell}, model) == model.intercept
     table = {"a": [cell, "x"], "b": [cell, None]}
     assert predict_table(table, model)[0] == model.intercept
 
 
 def test_duration_is_refused(path):
-    model = create_table_model(path, "label,a\n1,x\n")
+    model = create_table_model(path, "label,a\n1,x\n", hashing_version=3)
     with pytest.raises(InvalidInputError, match="'a' has the unsupported type duration"):
         predict_row({"a": timedelta(1)}, model)
 
@@ -126,20 +124,20 @@ def test_released_specification_keeps_its_bytes_and_keys(path):
     cells = {"True": "True", "true": True, "0.50": "0.50", "7": "7.0", "12345678901": 12345678901.0}
     cells["2024-01-02 03:04:05.600000"] = INSTANT
     weights = np.zeros(2**20)  # Typed cells are refused if every spelling has a weight.
-    indices = [hash_key(f"a={text}") for text in cells]
-    weights[[*indices, hash_key("a=false")]] = *indices, 1
+    indices = [hash_legacy_key(f"a={text}") for text in cells]
+    weights[[*indices, hash_legacy_key("a=false")]] = *indices, 1
     model = create_model(weights, "squared", specification)
     assert model.metadata.format_version == 1
     for text, cell in cells.items():
-        expected = hash_key(f"a={text}") + model.intercept
+        expected = hash_legacy_key(f"a={text}") + model.intercept
         assert predict_table({"a": [cell]}, model)[0] == predict_row({"a": cell}, model) == expected
     write_file(path, 'label,a\n1,True\n1,"\\"x"\n')
-    expected_entries = [{hash_key("a=True"): 1}, {hash_key('a=\\x"'): 1}]
+    expected_entries = [{hash_legacy_key("a=True"): 1}, {hash_legacy_key('a=\\x"'): 1}]
     assert list_entries(read_file(path, dataset_specification=specification)) == expected_entries
     assert describe_source(path, ReadOptions(hashing_version=1)).specification == specification
 
 
-@pytest.mark.parametrize(("hashing_version", "format_version"), [(2, 2), (None, 3)])
+@pytest.mark.parametrize(("hashing_version", "format_version"), [(2, 2), (3, 3), (None, 4)])
 def test_released_reader_refuses_a_later_hashing_version(path, hashing_version, format_version):
     model = create_table_model(path, "label,a\n1,x\n", hashing_version=hashing_version)
     assert np.load(write_file(path, encode_model(model)))["format_version"] == format_version
@@ -163,9 +161,12 @@ def test_log_transform_is_accurate_and_has_the_same_bits_everywhere(path):
 def test_cross_has_the_documented_key(path):
     write_file(path, "label,Site,slot,os\n1,news,7.0,ios\n0,news,,web\n")
     crosses = ("slot", "Site"), ("site", "slot"), ("1-3",)
-    rows = read_file(path, crosses=crosses, ignore_columns=("slot", "os"))
+    rows = read_file(path, crosses=crosses, ignore_columns=("slot", "os"), hashing_version=3)
     keys = "site=news", "site=news\x1fslot=7", "os=ios\x1fsite=news\x1fslot=7"
-    assert list_entries(rows) == [dict.fromkeys(map(hash_key, keys), 1), {hash_key(keys[0]): 1}]
+    assert list_entries(rows) == [
+        dict.fromkeys(map(hash_legacy_key, keys), 1),
+        {hash_legacy_key(keys[0]): 1},
+    ]
 
 
 @pytest.mark.parametrize(
@@ -182,8 +183,9 @@ def test_invalid_cross_is_refused(path, cross, message):
         read_file(write_file(path, "label,a,price\n1,x,0.5\n"), crosses=(cross,))
 
 
+@pytest.mark.parametrize("version", [3, 4])
 @pytest.mark.parametrize("loss", ["logistic", "squared"])
-def test_row_table_and_file_agree_with_crosses_and_offsets(path, loss):
+def test_row_table_and_file_agree_with_crosses_and_offsets(path, loss, version):
     generator = np.random.default_rng(0)
     frame = pd.DataFrame(
         {
@@ -195,6 +197,7 @@ def test_row_table_and_file_agree_with_crosses_and_offsets(path, loss):
         }
     )
     options = {"numeric_transform": "log", "crosses": (("a", "b"),), "offset_column": "bias"}
+    options["hashing_version"] = version
     model = create_table_model(path, frame.to_csv(index=False), loss, **options)
     expected = predict_file(path, model)
     assert predict_table(frame, model).tolist() == expected
@@ -211,7 +214,7 @@ def test_row_table_and_file_agree_with_crosses_and_offsets(path, loss):
         ({"price": "cheap"}, "column 'price' has 'cheap'"),
         ({"price": np.inf}, "column 'price' has inf"),
         ({"bias": None}, "column 'bias' has no value"),
-        ({"a": ["x"]}, "column 'a' has the unsupported type"),
+        ({"a": ["x"]}, "column 'a' has the list"),
         ({"A": "y"}, "2 columns named 'a'"),
     ],
 )

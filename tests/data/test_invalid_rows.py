@@ -99,6 +99,6 @@ def test_groups_follow_the_retained_rows(tmp_path):
     (tmp_path / "day=1").mkdir()
     path = write_file(tmp_path / "day=1/a.csv", "label,w,a\n1,1,True\n1,0,x\n?,1,y\n0,2,\n")
     options = ReadOptions(weight_column="w", max_invalid_rows=1)
-    for name, expected in (("A", ["true", ""]), ("day", ["1", "1"])):
+    for name, expected in (("A", ["True", ""]), ("day", ["1", "1"])):
         batches = read_batches(open_source(path, options, group_column=name), 1)
         assert [text for batch in batches for text in batch.groups.to_pylist()] == expected

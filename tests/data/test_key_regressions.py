@@ -17,8 +17,17 @@ from dualgap.data.formats import delimited
 from dualgap.data.readers import describe_source
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError
-from tests.data.comparison import create_model, hash_key, list_entries, read_file, write_file
-from tests.data.test_categories import MODULUS, create_table_model, predict_file
+from tests.data.comparison import (
+    MODULUS,
+    create_model,
+    create_table_model,
+    hash_key,
+    hash_legacy_key,
+    list_entries,
+    predict_file,
+    read_file,
+    write_file,
+)
 
 HOURS = [datetime(2024, 1, 2) + timedelta(hours=hour) for hour in range(48)]
 # The texts of hashing versions 1 and 2 at f43e12c, in a file with semicolons.
@@ -44,7 +53,7 @@ def list_expected_entries(*texts):
 @pytest.mark.parametrize("cell", RELEASED_TEXTS)
 def test_stored_models_keep_their_keys(path, cell, version):
     model = create_table_model(path, "label,a\n1,x\n", hashing_version=version)
-    expected = hash_key(f"a={RELEASED_TEXTS[cell][version - 1]}", MODULUS) + model.intercept
+    expected = hash_legacy_key(f"a={RELEASED_TEXTS[cell][version - 1]}", MODULUS) + model.intercept
     assert predict_file(write_file(path, f'label;a\n1;"{cell}"\n'), model) == [expected]
     assert predict_table({"a": [cell]}, model)[0] == predict_row({"a": cell}, model) == expected
 
@@ -64,7 +73,8 @@ def test_chunk_boundary_does_not_decide_the_dialect(path, monkeypatch, version):
     for chunk_byte_count in range(1, 50):
         monkeypatch.setattr(delimited, "CHUNK_BYTE_COUNT", chunk_byte_count)
         rows = read_file(path, hashing_version=version)
-        assert list_entries(rows) == list_expected_entries(*cells)
+        find_index = hash_legacy_key if version else hash_key
+        assert list_entries(rows) == [{find_index(f"a={cell}"): 1} for cell in cells]
 
 
 @pytest.mark.parametrize("cell", ['5"', 'say "hi"', 'a",b'])
@@ -86,7 +96,7 @@ def create_version_1_model(path, texts, other_weight_count):
     specification = describe_source(write_file(path, "label,a\n1,x\n"), options).specification
     weights = np.zeros(2**20)
     weights[np.random.default_rng(0).choice(2**20, other_weight_count, replace=False)] = 0.5
-    weights[[hash_key(f"a={text}") for text in texts]] = 1
+    weights[[hash_legacy_key(f"a={text}") for text in texts]] = 1
     return create_model(weights, "squared", specification)
 
 
@@ -142,7 +152,9 @@ def test_version_1_scores_the_trained_spelling_and_new_timestamps(path, other_we
     for cells in [True, False], HOURS:
         assert set(predict_table({"a": cells}, model)) == {1 + model.intercept}
     later = [hour + timedelta(days=2) for hour in HOURS]
-    expected = [model.weights[hash_key(f"a={hour}.000000")] + model.intercept for hour in later]
+    expected = [
+        model.weights[hash_legacy_key(f"a={hour}.000000")] + model.intercept for hour in later
+    ]
     assert predict_table({"a": later}, model).tolist() == expected
     assert [predict_row({"a": hour}, model) for hour in later] == expected
 
@@ -183,7 +195,7 @@ def test_fraction_among_words_is_a_category(path):
     ids=range(8),
 )
 def test_cell_is_independent_of_other_cells_and_columns(path, cells):
-    model = create_table_model(path, "label,a\n1,x\n")
+    model = create_table_model(path, "label,a\n1,x\n", hashing_version=3)
     expected = [predict_row({"a": None if pd.isna(cell) else str(cell)}, model) for cell in cells]
     assert [predict_row({"a": cell}, model) for cell in cells] == expected
     column = pd.Series(cells, dtype=object if isinstance(cells, list) else None)

@@ -66,8 +66,8 @@ def test_invalid_model_files_are_refused(tmp_path):
     for invalid in (b"", b"1 1:1\n", content[:-30], flipped, encode_model(create_model([np.nan]))):
         with pytest.raises(InvalidInputError, match="not a valid model"):
             decode_model(invalid)
-    np.savez(tmp_path / "model.npz", format_version=4)
-    with pytest.raises(FormatVersionError, match="version 4"):
+    np.savez(tmp_path / "model.npz", format_version=5)
+    with pytest.raises(FormatVersionError, match="version 5"):
         load_model(tmp_path / "model.npz")
 
 

@@ -11,11 +11,17 @@ import pyarrow.parquet as pq
 import pytest
 
 from dualgap.data.formats import delimited
-from dualgap.data.formats.hashing import hash_keys
 from dualgap.data.readers import describe_source, open_source, read_source
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError
-from tests.data.comparison import assert_rows_equal, hash_key, list_entries, read_file, write_file
+from tests.data.comparison import (
+    assert_rows_equal,
+    hash_key,
+    hash_legacy_key,
+    list_entries,
+    read_file,
+    write_file,
+)
 
 REPOSITORY = Path(__file__).parents[2]
 CRITEO = REPOSITORY.parent / "shared" / "data" / "criteo_tiny.csv"
@@ -93,22 +99,12 @@ def test_parquet_columns_hash_like_text(path, changes):
     assert list_entries(read_file(path, numeric_columns=("price",))) == EXPECTED
 
 
-def test_nested_parquet_column_must_be_ignored(path):
+def test_nested_parquet_column_must_be_ignored_in_hashing_version_3(path):
     pq.write_table(pa.table({"label": [1], "site": ["a"], "tags": [["b"]]}), path)
     with pytest.raises(InvalidInputError, match="'tags' has the unsupported type"):
-        read_file(path)
-    assert list_entries(read_file(path, ignore_columns=("tags",))) == [{hash_key("site=a"): 1}]
-
-
-def test_documented_test_vectors(path):
-    hashing = describe_source(write_file(path, CLEAN), ReadOptions()).specification.hashing
-    manual = (REPOSITORY / "docs" / "input.md").read_text(encoding="utf-8")
-    vectors = re.findall(r"\| `([^`]+)` \| (\d+) \| (\d+) \|$", manual, re.MULTILINE)
-    assert len(vectors) >= 5
-    for text, digest, index in vectors:
-        key = text.replace("\\x1f", "\x1f")
-        assert hash_key(key, 2**32) == int(digest)
-        assert hash_keys([key.encode()], hashing).tolist() == [int(index)]
+        read_file(path, hashing_version=3)
+    rows = read_file(path, ignore_columns=("tags",), hashing_version=3)
+    assert list_entries(rows) == [{hash_legacy_key("site=a"): 1}]
 
 
 def test_column_options_are_applied_and_stored(path):
@@ -230,9 +226,12 @@ def test_local_dates_are_refused_unless_stated(path, date):
     for specification in None, model_specification:
         with pytest.raises(InvalidInputError, match=r"dates in a local format.*'day'"):
             list(read_source(open_source(path, ReadOptions(), specification), 1))
-    for options in ReadOptions(categorical_columns=("day",)), ReadOptions(hashing_version=1):
+    for options, find_index in (
+        (ReadOptions(categorical_columns=("day",)), hash_key),
+        (ReadOptions(hashing_version=1), hash_legacy_key),
+    ):
         (rows,) = read_source(open_source(path, options), 1)
-        assert list_entries(rows) == [{hash_key(f"day={date}"): 1}, {}]
+        assert list_entries(rows) == [{find_index(f"day={date}"): 1}, {}]
 
 
 @pytest.mark.parametrize("cells", [("1.2.24", "2024.1.2"), ("1/2/24", "news/sport")])

@@ -56,6 +56,7 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
     for option, description in (
         ("--numeric-columns", "columns whose cells are feature values"),
         ("--categorical-columns", "columns of numbers that are identifiers"),
+        ("--string-columns", "categorical columns whose text is never parsed as another type"),
         ("--ignore-columns", "columns that are not features"),
     ):
         tables.add_argument(
@@ -73,8 +74,8 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         "--hashing-version",
         type=int,
         choices=get_args(HashingVersion),
-        help="1 matches datasets and models of release 0.1.0, and 2 those of 0.2.0 (default: the "
-        f"dataset's, or {DEFAULT_HASHING_VERSION})",
+        help="1, 2 and 3 match datasets and models of releases 0.1.0, 0.2.0 and 0.3.0 (default: "
+        f"the dataset's, or {DEFAULT_HASHING_VERSION})",
     )
     tables.add_argument(
         "--numeric-transform",

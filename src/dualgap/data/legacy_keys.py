@@ -14,8 +14,8 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from dualgap.data.categories import WHOLE_NUMBER, format_category
-from dualgap.data.formats.cells import encode_texts
+from dualgap.data.legacy_hashing.categories import WHOLE_NUMBER, format_category
+from dualgap.data.legacy_hashing.cells import encode_texts
 from dualgap.data.model_file import Model
 from dualgap.data.specification import ReadOptions
 from dualgap.data.trained_keys import compute_collision_probability, count_weights
@@ -103,8 +103,7 @@ def validate_spellings(texts: list[str], name: str, model: Model, is_typed: bool
         raise InvalidInputError(
             f"column {name!r} has {mismatch[0]!r}, but the model has hashing version "
             f"{hashing.version} and was trained on {mismatch[1]!r}; pass the column as text in "
-            "that spelling, or import the files into a new dataset with --hashing-version 3 and "
-            "train a new model"
+            "that spelling, or import the files into a new dataset and train a new model"
         )
     if hashing.version == 1 and is_typed and texts and _is_spelling_unknown(texts[0], name, model):
         raise InvalidInputError(

@@ -19,7 +19,7 @@ from dualgap.data.specification import DEFAULT_VECTOR_COLUMN, FeatureSpecificati
 from dualgap.errors import FormatVersionError, InvalidInputError
 from dualgap.fork_locks import delay_forks_during_first_call
 
-FORMAT_VERSIONS = 1, 2, 3
+FORMAT_VERSIONS = 1, 2, 3, 4
 
 
 class Certificate(msgspec.Struct, frozen=True):

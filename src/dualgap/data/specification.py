@@ -1,6 +1,6 @@
 """How files are read, and what a feature index means."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any, Literal
 
 import msgspec
@@ -10,21 +10,24 @@ from dualgap.errors import ConflictError, InvalidInputError
 
 FileFormat = Literal["libsvm", "npz", "parquet", "csv"]
 NumericTransform = Literal["identity", "log"]
-HashingVersion = Literal[1, 2, 3]
+HashingVersion = Literal[1, 2, 3, 4]
+# Pairs of a name and a type of docs/hashing.md, sorted by name.
+ColumnTypes = tuple[tuple[str, str], ...]
 
-DEFAULT_HASHING_VERSION: HashingVersion = 3
+DEFAULT_HASHING_VERSION: HashingVersion = 4
+FIRST_TYPED_VERSION = 4  # From this hashing version on, columns have types.
 DEFAULT_HASH_MODULUS = 2**20
 DEFAULT_LABEL_COLUMN = "label"
 DEFAULT_VECTOR_COLUMN = "features"
 
 
 class ColumnHashing(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Maps the cells of a table to features, as docs/input.md defines. Names are sorted.
+    """Maps the cells of a table to features, as docs/hashing.md defines. Names are sorted.
 
     The identities of stored partitions hash the JSON form, so a new field is omitted by default.
     """
 
-    function: Literal["murmur3_x86_32"]
+    function: Literal["murmur3_x86_32", "xxh64"]
     seed: int
     modulus: int
     label_column: str
@@ -60,6 +63,9 @@ class FeatureSpecification(msgspec.Struct, frozen=True):
     Without hashing, index j of a file is feature j - index_base. vector_column and target_columns
     are unset until a sparse Parquet file decides them. delimiter is that of the last text table
     for which it was stated or that had no header. Other files may have another one.
+
+    column_types omits the columns that have had no value. has_backslash_escapes is set once a text
+    table has shown Spark's dialect, which then applies to files that fit both dialects.
     """
 
     index_base: int = 0
@@ -69,6 +75,11 @@ class FeatureSpecification(msgspec.Struct, frozen=True):
     target_columns: TargetColumns | msgspec.UnsetType = msgspec.UNSET
     stated_roles: StatedRoles | msgspec.UnsetType = msgspec.UNSET
     delimiter: str | msgspec.UnsetType = msgspec.UNSET
+    column_types: ColumnTypes | msgspec.UnsetType = msgspec.UNSET
+    has_backslash_escapes: bool | msgspec.UnsetType = msgspec.UNSET
+
+    def get_column_types(self) -> dict[str, str]:
+        return dict(self.column_types or ())
 
 
 class ReadOptions(msgspec.Struct, frozen=True):
@@ -94,16 +105,18 @@ class ReadOptions(msgspec.Struct, frozen=True):
     crosses: tuple[tuple[str, ...], ...] = ()
     hashing_version: HashingVersion | None = None
     max_invalid_rows: int = 0
-    # An import sets these two: the specification that its rows are added to, which supplies what
-    # is not stated, and the columns that are numeric in any of its files.
+    # An import sets these three: the specification that its rows are added to, which supplies what
+    # is not stated, the columns that are numeric in any of its files, and the types of all files.
     dataset_specification: FeatureSpecification | None = None
     fractional_columns: tuple[str, ...] = ()
+    inferred_types: ColumnTypes | None = None
+    string_columns: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         for name in ("label_column", "weight_column", "offset_column"):
             if (reference := getattr(self, name)) is not None:
                 msgspec.structs.force_setattr(self, name, str(reference))
-        for name in ("numeric_columns", "categorical_columns", "ignore_columns"):
+        for name in ("numeric_columns", "categorical_columns", "string_columns", "ignore_columns"):
             msgspec.structs.force_setattr(self, name, _format_references(getattr(self, name)))
         msgspec.structs.force_setattr(self, "crosses", tuple(map(_format_references, self.crosses)))
         if self.index_base not in (None, 0, 1):
@@ -144,8 +157,14 @@ def merge_specifications(
             target_columns=other.target_columns or merged.target_columns,
             stated_roles=merge_roles(merged.stated_roles, other.stated_roles),
             delimiter=other.delimiter or merged.delimiter,
+            column_types=sort_column_types(merged.get_column_types() | other.get_column_types()),
+            has_backslash_escapes=other.has_backslash_escapes or merged.has_backslash_escapes,
         )
     return merged
+
+
+def sort_column_types(types: Mapping[str, str]) -> ColumnTypes | msgspec.UnsetType:
+    return tuple(sorted(types.items())) or msgspec.UNSET
 
 
 def merge_roles(*roles: StatedRoles | msgspec.UnsetType) -> StatedRoles | msgspec.UnsetType:
@@ -193,7 +212,7 @@ def require_same_specification(
             f"{name} is {fields[name]!r}, expected {value!r}"
             for name, value in _list_fields(expected).items()
             if fields[name] != value
-        )
+        ) or _describe_type_conflicts(actual, expected)
     if difference:
         raise ConflictError(
             f"{actual_source}: the feature specification differs from that of {expected_source}: "
@@ -201,9 +220,23 @@ def require_same_specification(
         )
 
 
+def _describe_type_conflicts(actual: FeatureSpecification, expected: FeatureSpecification) -> str:
+    types = actual.get_column_types()
+    conflicts = "; ".join(
+        f"column {name!r} has the type {types[name]}, expected {expected_type}"
+        for name, expected_type in expected.get_column_types().items()
+        if types.get(name, expected_type) != expected_type
+    )
+    return conflicts and (
+        f"{conflicts}. A stored type never changes, so import the files into one dataset, or "
+        "into new ones with the same --string-columns"
+    )
+
+
 def _list_fields(specification: FeatureSpecification) -> dict[str, Any]:
     fields = msgspec.structs.asdict(specification.hashing) if specification.hashing else {}
     fields.pop("weight_column", None)
+    fields.pop("function", None)  # The version decides it.
     fields["--hashing-version"] = fields.pop("version", None)
     return fields | {
         "index_base": specification.index_base,

@@ -1,7 +1,7 @@
 """Applies a model with hashed columns to a table in memory."""
 
 import contextlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from functools import partial
 from typing import Any
 
@@ -9,19 +9,16 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from dualgap.data.formats.cells import combine_chunks
-from dualgap.data.formats.columns import list_used_columns, normalize_name
-from dualgap.data.formats.hashing import hash_columns
+from dualgap.data.formats.arrow_types import flatten_structs, normalize_name
+from dualgap.data.formats.cells import CONVERSION_ERRORS, combine_chunks
+from dualgap.data.formats.columns import get_hashing, list_used_columns
+from dualgap.data.formats.hashing import ObjectColumn, hash_columns
+from dualgap.data.legacy_hashing.cells import PANDAS_TYPE_NAMES, convert_objects
 from dualgap.data.legacy_keys import validate_column_spellings
 from dualgap.data.model_file import Model
 from dualgap.data.parallel import count_cores, run_in_order
-from dualgap.data.python_cells import (
-    CONVERSION_ERRORS,
-    PANDAS_TYPE_NAMES,
-    convert_number,
-    format_cell,
-)
-from dualgap.data.specification import ColumnHashing, FeatureSpecification
+from dualgap.data.python_cells import convert_number, find_columns, select_field
+from dualgap.data.specification import FIRST_TYPED_VERSION, FeatureSpecification
 from dualgap.errors import InvalidInputError, InvalidRowError
 from dualgap.fork_locks import delay_forks_during_first_call
 
@@ -36,13 +33,12 @@ LOSSLESS_TYPE_SETS: tuple[set[type], ...] = ({str, float}, {int}, {bool}, {bytes
 def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
     """Score a dict of columns, a DataFrame or an Arrow table, as if it were a Parquet file."""
     specification = model.metadata.specification
-    get_hashing(specification)
-    columns = _select_columns(table, specification)
-    row_count, batch_row_count = len(next(iter(columns.values()))), BATCH_CELL_COUNT // len(columns)
+    columns, fields = _select_columns(table, specification)
+    row_count, batch_row_count = len(next(iter(columns.values()))), BATCH_CELL_COUNT // len(fields)
 
     def predict_batch(start: int) -> NDArray[np.float64]:
         batch = slice(start, min(start + batch_row_count, row_count))
-        cells = {name: combine_chunks(column[batch]) for name, column in columns.items()}
+        cells = _select_fields({key: columns[key][batch] for key in columns}, fields, specification)
         try:
             validate_column_spellings(cells, model)
             return model.predict(hash_columns(cells, specification, np.zeros(batch.stop - start)))
@@ -54,35 +50,53 @@ def predict_table(table: Any, model: Model) -> NDArray[np.float64]:
     return np.concatenate([np.empty(0), *run_in_order(iter(tasks), thread_count)])
 
 
-def get_hashing(specification: FeatureSpecification) -> ColumnHashing:
-    if specification.hashing is None:
-        raise InvalidInputError("the model was trained on feature indices, not on a table")
-    return specification.hashing
+def _select_columns(
+    table: Any, specification: FeatureSpecification
+) -> tuple[dict[Any, Any], dict[str, tuple[Any, str]]]:
+    """Return the used columns by key, and each name's key and struct path.
 
-
-def find_keys(keys: Iterable[Any], names: list[str]) -> dict[str, Any]:
-    """Return the key of a table or row that each normalized name refers to."""
-    matches: dict[str, list[Any]] = {name: [] for name in names}
-    for key in keys:
-        matches.get(normalize_name(str(key)), []).append(key)
-    for name, found in matches.items():
-        if len(found) != 1:
-            raise InvalidInputError(f"table has {len(found)} columns named {name!r}; expected 1")
-    return {name: found[0] for name, found in matches.items()}
-
-
-def _select_columns(table: Any, specification: FeatureSpecification) -> dict[str, Any]:
-    """Return the used columns as ChunkedArrays of equal length. No other column is converted."""
+    The columns are ChunkedArrays or lists of equal length. No other column is converted.
+    """
+    has_structs = get_hashing(specification).version >= FIRST_TYPED_VERSION
     try:
-        columns = _list_columns(table)
+        all_columns = _list_columns(table)
         names = list_used_columns(specification, needs_labels=False)
-        keys, cells = find_keys((key for key, _ in columns), names), dict(columns)
-        arrays = [_convert_column(cells[keys[name]], name, specification) for name in names]
-        return dict(zip(names, pa.table(arrays, names).columns, strict=True))
+        fields = find_columns((key for key, _ in all_columns), names, has_structs)
+        cells, columns = dict(all_columns), {}
+        for key in dict(fields.values()):
+            column = _convert_column(cells[key], normalize_name(str(key)), specification)
+            columns[key] = pa.chunked_array([column]) if isinstance(column, pa.Array) else column
+        if len(lengths := set(map(len, columns.values()))) > 1:
+            raise ValueError(f"its columns have the lengths {sorted(lengths)}")
+        return columns, fields
     except InvalidInputError:
         raise
     except CONVERSION_ERRORS as error:
         raise InvalidInputError(f"table is invalid: {error}") from error
+
+
+def _select_fields(
+    columns: dict[Any, Any], fields: dict[str, tuple[Any, str]], specification: FeatureSpecification
+) -> dict[str, Any]:
+    """Return the argument of hash_columns."""
+    selected, flattened = {}, {}
+    for name, (key, path) in fields.items():
+        column = columns[key]
+        if isinstance(column, list) and name == specification.offset_column:
+            numbers = [convert_number(select_field(cell, path), name) for cell in column]
+            selected[name] = pa.array(numbers, pa.float64())
+        elif isinstance(column, list):
+            selected[name] = ObjectColumn(column, path)
+        elif not path:
+            selected[name] = combine_chunks(column)
+        else:
+            if key not in flattened:
+                field = pa.field(str(key), column.type)
+                flattened[key] = dict(flatten_structs(field, combine_chunks(column), fields))
+            if name not in flattened[key]:
+                raise InvalidInputError(f"column {key!r} of type {column.type} has no {path!r}")
+            selected[name] = flattened[key][name]
+    return selected
 
 
 def _list_columns(table: Any) -> list[tuple[Any, Any]]:
@@ -99,7 +113,7 @@ def _list_columns(table: Any) -> list[tuple[Any, Any]]:
 
 
 def _convert_column(cells: Any, name: str, specification: FeatureSpecification) -> Any:
-    """Convert Python objects singly where Arrow would cast them to one inferred type."""
+    """Return an Arrow array, or a list where Arrow would cast objects to one inferred type."""
     if isinstance(cells, pa.Array | pa.ChunkedArray):
         return cells
     if isinstance(cells, Mapping | set | frozenset | str | bytes):
@@ -114,15 +128,19 @@ def _convert_column(cells: Any, name: str, specification: FeatureSpecification) 
     elif hasattr(dtype, "categories"):
         codes = np.asarray(getattr(cells, "cat", cells).codes)
         categories = _convert_column(dtype.categories, name, specification)
+        if isinstance(categories, list):
+            return [categories[code] if code >= 0 else None for code in codes.tolist()]
         return categories.take(pa.array(codes, mask=codes < 0))
+    elif hasattr(dtype, "fill_value"):  # Arrow refuses the sparse arrays of pandas.
+        return _convert_column(np.asarray(cells), name, specification)
     elif dtype is not None and dtype.type.__name__ not in ("object_", *PANDAS_TYPE_NAMES):
-        return pa.array(cells, from_pandas=True)
+        with contextlib.suppress(pa.ArrowNotImplementedError):  # Each cell has a better message.
+            return pa.array(cells, from_pandas=True)
     hashing, cells = get_hashing(specification), list(cells)
     types = set(map(type, cells)) - {type(None)}
-    # The keys of hashing version 1 depend on the Arrow type, such as the scale of its decimals.
-    if any(map(types.issubset, LOSSLESS_TYPE_SETS)) or (hashing.version == 1 and len(types) == 1):
+    if any(map(types.issubset, LOSSLESS_TYPE_SETS)):
         with contextlib.suppress(*CONVERSION_ERRORS):
             return pa.array(cells, from_pandas=True)
-    if name in (*hashing.numeric_columns, specification.offset_column):
-        return pa.array([convert_number(cell, name) for cell in cells], pa.float64())
-    return pa.array([format_cell(cell, name, hashing.version) for cell in cells], pa.string())
+    if hashing.version >= FIRST_TYPED_VERSION or name == specification.offset_column:
+        return cells
+    return convert_objects(cells, name, hashing)

@@ -6,9 +6,13 @@ A key that training never produced has weight 0, unless it collides with another
 import math
 from collections.abc import Iterable, Mapping
 
-from dualgap.data.categories import format_category
-from dualgap.data.formats.hashing import hash_keys
+from xxhash import xxh64_intdigest
+
+from dualgap.data.column_types import encode_text
+from dualgap.data.legacy_hashing.categories import format_category
+from dualgap.data.legacy_hashing.tables import hash_keys
 from dualgap.data.model_file import Model
+from dualgap.data.specification import FIRST_TYPED_VERSION
 
 MAX_ROW_COLLISION_PROBABILITY = 0.01  # That coincidences make a header count as a row.
 MAX_CELL_COUNT = 100  # Keeps the binomial coefficients within the range of a float.
@@ -18,7 +22,11 @@ def count_weights(texts: Iterable[str], name: str, model: Model) -> int:
     """Return how many of these categories of the column have a nonzero weight."""
     hashing = model.metadata.specification.hashing
     assert hashing
-    indices = hash_keys([f"{name}={text}".encode() for text in texts], hashing).tolist()
+    if hashing.version < FIRST_TYPED_VERSION:
+        indices = hash_keys([f"{name}={text}".encode() for text in texts], hashing).tolist()
+    else:
+        key = xxh64_intdigest(name.encode(), hashing.seed)
+        indices = [xxh64_intdigest(text.encode(), key) % hashing.modulus for text in texts]
     return sum(index < len(model.weights) and bool(model.weights[index]) for index in indices)
 
 
@@ -39,8 +47,15 @@ def has_trained_cells(cells: Mapping[str, str], pattern_probability: float, mode
     """
     hashing = model.metadata.specification.hashing
     assert hashing
+    types = model.metadata.specification.get_column_types()
+
+    def format_cell(name: str) -> str:
+        if hashing.version < FIRST_TYPED_VERSION:
+            return format_category(cells[name], hashing.version)
+        return encode_text(cells[name], types.get(name, "string")).decode()
+
     counts = [
-        count_weights([format_category(cells[name], hashing.version)], name, model)
+        count_weights([format_cell(name)], name, model)
         for name in hashing.categorical_columns
         if cells.get(name)
     ][:MAX_CELL_COUNT]

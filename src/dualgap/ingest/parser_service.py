@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from dualgap.data.blocks import encode_block
+from dualgap.data.formats.hashing_kernels import load_hashing_kernels
 from dualgap.data.listing import list_files, require_unmoved, select_distinct_files
 from dualgap.data.locations import format_location, parse_location
 from dualgap.data.normalization import normalize_rows
@@ -93,4 +94,5 @@ def load_kernels() -> None:
     """Load Numba and the kernels that sort, encode and hash rows, for children to inherit."""
     rows, _ = normalize_rows(np.array([0, 2]), np.array([1, 0]), np.ones(2), np.ones(1))
     encode_block(rows)
+    load_hashing_kernels()
     sketch_rows(rows, FeatureSpecification())

@@ -1,10 +1,12 @@
-"""Gives the files of one import the same column roles."""
+"""Gives the files of one import the same column roles and types."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from dualgap.data.specification import FeatureSpecification, ReadOptions
+from dualgap.data.column_types import unify_types
+from dualgap.data.specification import FeatureSpecification, ReadOptions, sort_column_types
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.import_planning import SourceDescription
 
@@ -12,7 +14,7 @@ from dualgap.protocol.import_planning import SourceDescription
 def unify_descriptions(
     descriptions: Sequence[SourceDescription], options: ReadOptions
 ) -> tuple[list[SourceDescription], ReadOptions]:
-    """Make a column numeric if it is in any file, and let files without rows decide nothing.
+    """Give each column one role and one type, and let files without rows decide nothing.
 
     Also return the options with which each file is read as its new description states.
     """
@@ -33,6 +35,12 @@ def unify_descriptions(
             )
         _require_current_parser(file, options)
 
+    file_types = defaultdict(set)
+    for specification in specifications:
+        for name, column_type in specification.get_column_types().items():
+            file_types[name].add(column_type)
+    types = sort_column_types({name: unify_types(file_types[name], name) for name in file_types})
+
     def apply_roles(specification: FeatureSpecification) -> FeatureSpecification:
         if not (hashing := specification.hashing):
             return specification
@@ -42,7 +50,9 @@ def unify_descriptions(
             numeric_columns=tuple(sorted({*hashing.numeric_columns, *(categorical & numeric)})),
             categorical_columns=tuple(sorted(categorical - numeric)),
         )
-        return replace(specification, hashing=hashing)
+        return replace(
+            specification, hashing=hashing, column_types=types or specification.column_types
+        )
 
     unified = [
         replace(
@@ -53,7 +63,9 @@ def unify_descriptions(
     ]
     if hashings:  # A file's parser may run another release, which has another default.
         options = replace(options, hashing_version=hashings[0].version)
-    return unified, replace(options, fractional_columns=tuple(sorted(numeric)))
+    return unified, replace(
+        options, fractional_columns=tuple(sorted(numeric)), inferred_types=types or ()
+    )
 
 
 def _require_current_parser(file: SourceDescription, options: ReadOptions) -> None:

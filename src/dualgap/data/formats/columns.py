@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from dualgap.data.caching import cache_property
+from dualgap.data.formats.arrow_types import normalize_name
 from dualgap.data.formats.kinds import ColumnKind, infer_text_kind
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import quote_text
@@ -18,6 +19,7 @@ from dualgap.data.locations import Location, find_partition_values
 from dualgap.data.specification import (
     DEFAULT_HASH_MODULUS,
     DEFAULT_LABEL_COLUMN,
+    FIRST_TYPED_VERSION,
     ColumnHashing,
     FeatureSpecification,
     ReadOptions,
@@ -72,20 +74,28 @@ class TableSchema:
         return self.names[position]
 
     def find_columns(self, references: Iterable[str], purpose: str) -> set[str]:
-        """Return the names of columns given as names, positions or ranges FIRST-LAST."""
+        """Return the names of columns given as names, positions, ranges FIRST-LAST or structs."""
         names: set[str] = set()
         for reference in references:
             first, _, last = map(normalize_name, reference.partition("-"))
             start, end = self.positions.get(first, -1), self.positions.get(last, -1)
             if first and 0 <= start <= end and normalize_name(reference) not in self.positions:
                 names.update(self.names[start : end + 1])
+            elif fields := self._list_struct_fields(normalize_name(reference)):
+                names.update(fields)
             else:
                 names.add(self.find_column(reference, purpose))
         return names
 
+    def _list_struct_fields(self, parent: str) -> list[str]:
+        names = () if parent in self.positions else self.names
+        return [name for name in names if name.startswith(f"{parent}.")]
 
-def normalize_name(name: str) -> str:
-    return name.strip().lower()
+
+def get_hashing(specification: FeatureSpecification) -> ColumnHashing:
+    if specification.hashing is None:
+        raise InvalidInputError("the model was trained on feature indices, not on a table")
+    return specification.hashing
 
 
 def validate_column_count(column_count: int) -> None:
@@ -150,7 +160,7 @@ def check_roles(schema: TableSchema, hashing: ColumnHashing, request: ReadReques
         raise InvalidInputError(
             f"--cross needs categorical columns, but these are numeric: {_list_names(names)}"
         )
-    stated = schema.find_columns(request.options.categorical_columns, "--categorical-columns")
+    stated = _find_categorical_columns(schema, request.options)
     kinds = dict(zip(schema.names, schema.kinds, strict=True))
     inferred = [name for name in hashing.categorical_columns if name not in stated]
     dates = [name for name in inferred if kinds[name] == "local_date"]
@@ -197,11 +207,18 @@ def list_used_columns(specification: FeatureSpecification, needs_labels: bool) -
     return [name for name in dict.fromkeys(names) if name is not None]
 
 
+def _find_categorical_columns(schema: TableSchema, options: ReadOptions) -> set[str]:
+    """An ignored column may have a stated type, for its crosses."""
+    strings = schema.find_columns(options.string_columns, "--string-columns")
+    strings -= schema.find_columns(options.ignore_columns, "--ignore-columns")
+    return strings | schema.find_columns(options.categorical_columns, "--categorical-columns")
+
+
 def _find_stated_roles(
     schema: TableSchema, options: ReadOptions, hashing: ColumnHashing
 ) -> StatedRoles:
     ignored = schema.find_columns(options.ignore_columns, "--ignore-columns")
-    listed = schema.find_columns(options.categorical_columns, "--categorical-columns")
+    listed = _find_categorical_columns(schema, options)
     dates = (name for name in listed if schema.kinds[schema.positions[name]] == "local_date")
     categorical = hashing.categorical_columns if options.numeric_columns else tuple(listed)
     return StatedRoles(tuple(ignored), categorical, tuple(dates))
@@ -274,12 +291,14 @@ def _apply_options(
         weight_column = schema.find_column(reference, "--weight-column") if reference else None
     targets = label_column, weight_column, offset_column
     numeric = schema.find_columns(options.numeric_columns, "--numeric-columns")
-    categorical = schema.find_columns(options.categorical_columns, "--categorical-columns")
+    categorical = _find_categorical_columns(schema, options)
     ignored = schema.find_columns(options.ignore_columns, "--ignore-columns")
     crosses = {tuple(sorted(schema.find_columns(cross, "--cross"))) for cross in options.crosses}
     version = options.hashing_version or defaults.version
     if any(len(cross) < 2 or version == 1 for cross in crosses):
-        raise InvalidInputError("--cross needs two or more columns, and --hashing-version 2 or 3")
+        raise InvalidInputError("--cross needs two or more columns, and hashing version 2 or later")
+    if options.string_columns and version < FIRST_TYPED_VERSION:
+        raise InvalidInputError(f"--string-columns does not apply to hashing version {version}")
     role_counts = Counter([*targets, *numeric, *categorical, *ignored])
     role_counts.update(name for cross in crosses for name in cross if name in targets)
     if conflicts := sorted(name for name, count in role_counts.items() if name and count > 1):
@@ -292,6 +311,7 @@ def _apply_options(
     numeric = numeric or (features.intersection(defaults.numeric_columns) - categorical)
     return msgspec.structs.replace(
         defaults,
+        function="xxh64" if version >= FIRST_TYPED_VERSION else "murmur3_x86_32",
         modulus=options.feature_count or defaults.modulus,
         label_column=label_column,
         weight_column=weight_column,

@@ -1,9 +1,11 @@
 """CSV and TSV files. Each chunk is parsed alone by pyarrow, so that chunks parse in parallel."""
 
+import codecs
+import contextlib
 import dataclasses
 import functools
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -13,9 +15,16 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from dualgap.data.formats.cells import combine_chunks, convert_text
-from dualgap.data.formats.columns import ROLE_ADVICE
+from dualgap.data.column_types import CELL_PATTERNS, NULL_TEXT, choose_text_type, list_text_types
+from dualgap.data.formats.cells import (
+    combine_chunks,
+    convert_required_numbers,
+    convert_text,
+    require_utf8,
+)
+from dualgap.data.formats.columns import ROLE_ADVICE, list_crossed_columns
 from dualgap.data.formats.escaping import QUOTE, Quoting, has_quoting
+from dualgap.data.formats.invalid_rows import convert_chunk
 from dualgap.data.formats.kinds import is_fractional
 from dualgap.data.formats.layout import detect_layout, is_number, split_records
 from dualgap.data.formats.source import Batch, Chunks, ReadRequest
@@ -30,9 +39,13 @@ from dualgap.data.formats.text import (
     read_text_parts,
 )
 from dualgap.data.limits import MAX_TABLE_ROW_BYTE_COUNT
+from dualgap.data.parallel import count_cores, run_in_order
+from dualgap.data.rows import concatenate_rows
+from dualgap.data.specification import FIRST_TYPED_VERSION
 from dualgap.errors import InvalidInputError, InvalidRowError
 
 CHUNK_BYTE_COUNT = 2**23
+MAX_SCAN_THREAD_COUNT = 4  # Each of an import's parser processes may scan a file.
 HEADER_PADDING = ' \t"\N{BYTE ORDER MARK}'
 
 
@@ -53,13 +66,73 @@ class DelimitedSource(TableSource):
         layout = self._layout
         labeled_names = layout.stored_names if request.needs_labels else layout.complete_names
         self._skips_blank_rows = self.hashing.label_column in labeled_names
+        self._has_types = self.hashing.version >= FIRST_TYPED_VERSION
+        if self._has_types and layout.has_backslash_escapes:
+            self.specification = msgspec.structs.replace(
+                self.specification, has_backslash_escapes=True
+            )
+        self.resolve_types()
+
+    def sample_texts(self, name: str) -> list[str]:
+        """Rows without a label are invalid, or repeat the header."""
+        names = self._layout.stored_names
+        index, label = names.index(name), self.hashing.label_column
+        label_index = names.index(label) if label in names else None
+        return [
+            row.cells[index]
+            for row in self._layout.sample_rows
+            if label_index is None or is_number(row.cells[label_index])
+        ]
+
+    def infer_types(self, names: Sequence[str], stated: Mapping[str, str]) -> dict[str, str]:
+        """Read the file until every column has shown a cell that makes it a string."""
+        candidates = {
+            name: set(() if name in stated else list_text_types(self.sample_texts(name)))
+            for name in names
+        }
+        empty_names = {name for name in names if candidates[name]}
+        no_rows = Batch(concatenate_rows([]), 0, 0)
+
+        def exclude_types(columns: Mapping[str, Any]) -> Batch:
+            if (label := self.hashing.label_column) in columns:
+                convert_required_numbers(columns[label], label, self._layout.delimiter == ";")
+            for name, types in candidates.items():
+                cells = columns[name]
+                if name in empty_names:
+                    if not pc.not_equal(cells, NULL_TEXT.encode()).true_count:
+                        continue
+                    empty_names.discard(name)
+                for item in types.copy():
+                    if pc.match_substring_regex(cells, CELL_PATTERNS[item]).false_count:
+                        types.discard(item)
+            return no_rows
+
+        if empty_names:
+            limit = self.request.options.max_invalid_rows
+            # The import reports an invalid row when it parses the file.
+            with (
+                contextlib.suppress(InvalidRowError),
+                contextlib.closing(self._create_chunks(exclude_types)) as chunks,
+            ):
+                tasks = (functools.partial(convert_chunk, chunk, limit) for chunk in chunks)
+                for _ in run_in_order(tasks, min(count_cores(), MAX_SCAN_THREAD_COUNT)):
+                    if not any(candidates.values()):
+                        break
+        return {
+            name: choose_text_type(list(types))
+            for name, types in candidates.items()
+            if name not in empty_names
+        }
 
     def estimate_row_count(self) -> int:
         return max(0, estimate_line_count(self.request.path) - self._layout.skipped_line_count)
 
     def read_chunks(self) -> Chunks:
         self._validate_skipped_lines()
-        parse = functools.partial(self._parse_chunk, self.check_roles())
+        yield from self._create_chunks(functools.partial(self._convert_cells, self.check_roles()))
+
+    def _create_chunks(self, convert: Callable[[Mapping[str, Any]], Batch]) -> Chunks:
+        parse = functools.partial(self._parse_chunk, convert)
         path, start = self.request.path, self._layout.skipped_byte_count
         for text in read_text_parts(path, CHUNK_BYTE_COUNT, start, self._quoting.find_end):
             if QUOTE in np.frombuffer(text, np.uint8):
@@ -96,7 +169,18 @@ class DelimitedSource(TableSource):
                 starts[record.start_line + 1 : record.stop_line] = False
         return list(np.flatnonzero(starts))
 
-    def _parse_chunk(self, unconfirmed_columns: list[str], chunk: memoryview) -> Batch:
+    def _convert_cells(self, unconfirmed_columns: list[str], columns: Mapping[str, Any]) -> Batch:
+        for name, column_type in self.specification.get_column_types().items():
+            if name in columns and column_type != "number":
+                require_utf8(columns[name], name)
+        batch = self.convert_columns(columns, self._layout.delimiter == ";")
+        for name in columns.keys() & unconfirmed_columns:
+            _refuse_fractions(columns[name], name)
+        return batch
+
+    def _parse_chunk(
+        self, convert: Callable[[Mapping[str, Any]], Batch], chunk: memoryview
+    ) -> Batch:
         delimiter = self._layout.delimiter
         text = np.frombuffer(chunk, np.uint8)
         has_quotes = QUOTE in text
@@ -111,13 +195,14 @@ class DelimitedSource(TableSource):
             row_indices = row_indices[~is_blank]
         columns = dict(zip(self._layout.stored_names, arrays, strict=True))
         if (name := self.hashing.weight_column) and name not in columns:  # Scoring may omit it.
-            columns[name] = pa.repeat(1.0, len(row_indices))
+            columns[name] = pa.repeat(b"1", len(row_indices))
         try:
             if not self.request.needs_labels:  # Otherwise the header is an invalid label.
                 _refuse_header_rows(arrays, self._layout.header_cells)
-            batch = self.convert_columns(columns, delimiter == ";")
-            for name in columns.keys() & unconfirmed_columns:
-                _refuse_fractions(columns[name], name)
+            if self._has_types and self._layout.is_padded:
+                for name in columns.keys() & self.used_names:
+                    columns[name] = _trim_cells(columns[name], name)
+            batch = convert(columns)
         except InvalidRowError as error:
             records = split_records(bytes(chunk).splitlines(keepends=True), delimiter, len(arrays))
             record = next(itertools.islice(records, int(row_indices[error.row_index]), None), None)
@@ -129,6 +214,10 @@ class DelimitedSource(TableSource):
         """Return one binary array per column, with null for an empty cell."""
         delimiter = self._layout.delimiter
         names = [str(position) for position in range(len(self._layout.stored_names))]
+        categories = *self.hashing.categorical_columns, *list_crossed_columns(self.hashing)
+        is_category_first = self._has_types and self._layout.stored_names[0] in categories
+        if is_category_first and bytes(chunk[:3]) == codecs.BOM_UTF8:
+            chunk = memoryview(codecs.BOM_UTF8 + chunk)  # pyarrow removes one from every input.
         read_table = functools.partial(
             pyarrow.csv.read_csv,
             # Blocks that fit in the CPU cache parse twice as fast as a whole chunk.
@@ -192,6 +281,12 @@ def _validate_records(lines: list[bytes], delimiter: str, column_count: int) -> 
             raise InvalidRowError(
                 f"the row exceeds the limit of {MAX_TABLE_ROW_BYTE_COUNT} bytes", record.start_line
             )
+
+
+def _trim_cells(cells: Any, name: str) -> Any:
+    """Return binary cells again, with null for an empty one."""
+    texts = convert_text(cells, name)
+    return pc.if_else(pc.equal(texts, ""), None, texts).view(pa.binary())
 
 
 def _remove_quotes(cells: Any) -> Any:

@@ -9,6 +9,7 @@ from dualgap.data.caching import cache_property
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import CARRIAGE_RETURN, LINE_FEED, find_last_line_end, open_text
 from dualgap.data.limits import MAX_TABLE_ROW_BYTE_COUNT
+from dualgap.data.specification import FIRST_TYPED_VERSION
 from dualgap.kernels import compile_kernel
 
 QUOTE = ord('"')
@@ -49,7 +50,15 @@ class Quoting:
         Without an escaped quote, the dialects differ only in the length of runs of backslashes.
         Hashing version 3 ignores that, and models of version 2 were trained on the unchanged text.
         """
-        return self._convert_cells(text, backslash=b"\\") if self._has_escaped_quote(text) else text
+        is_typed = self._request.hashing_version >= FIRST_TYPED_VERSION
+        if self._has_escaped_quote(text) or (
+            is_typed and QUOTE in text and b"\\\\" in text and self._is_escaped
+        ):
+            return self._convert_cells(text, backslash=b"\\")
+        return text
+
+    def shows_backslash_escapes(self, text: bytes) -> bool:
+        return self._has_escaped_quote(text) and self._is_escaped
 
     def _has_escaped_quote(self, text: bytes) -> bool:
         is_possible = self._request.hashing_version > 1 and QUOTE in text and b'\\"' in text
@@ -76,7 +85,7 @@ class Quoting:
         """
         terminators = rb"%b\r\n" % self._separator
         excluded = b"" if has_quoting(self._delimiter) else terminators
-        is_escaped = self._detect_escaping()
+        is_escaped = self._is_escaped
         end = rb'(?:"(?![^%b])|\Z)' % terminators
         single_line = excluded + rb"\r\n"
         standard = STANDARD_CONTENT % (single_line if is_escaped else excluded) + end
@@ -86,9 +95,12 @@ class Quoting:
         malformed = STANDARD_CONTENT % excluded + b'"?'
         return re.compile(rb'"(?<![^%b]")(?:%b|%b)' % (terminators, cells, malformed))
 
-    def _detect_escaping(self) -> bool:
+    @cache_property
+    def _is_escaped(self) -> bool:
         """Return whether more of the sample is valid in Spark's dialect than in RFC 4180."""
         sample = self._read_dialect_sample()
+        if not ESCAPED_QUOTE.search(sample):  # The file fits both dialects.
+            return bool(self._request.known_specification.has_backslash_escapes)
         standard_length, escaped_length = (
             self._measure_valid_rows(sample + b"\n", content % b"")
             for content in (STANDARD_CONTENT, ESCAPED_CONTENT)

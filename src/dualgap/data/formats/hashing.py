@@ -1,37 +1,45 @@
-"""Feature hashing of table columns. docs/input.md defines it and lists test vectors."""
+"""Feature hashing of table columns. docs/hashing.md defines it and lists test vectors."""
 
-import functools
-import itertools
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
-import mmh3
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
+from xxhash import xxh64_intdigest
 
-from dualgap.data.categories import CROSS_SEPARATOR
-from dualgap.data.formats.cells import convert_numbers, convert_required_numbers, encode_categories
-from dualgap.data.formats.columns import list_crossed_columns
-from dualgap.data.normalization import normalize_rows
+from dualgap.data.column_types import nest_type, split_type
+from dualgap.data.formats.arrow_types import decode_cells, get_container, split_container
+from dualgap.data.formats.category_bytes import encode_cells, get_scalar_type
+from dualgap.data.formats.cells import (
+    compute_portable_log1p,
+    convert_numbers,
+    convert_required_numbers,
+)
+from dualgap.data.formats.hashing_kernels import cross_keys, hash_cells, interleave_fields
+from dualgap.data.formats.text import quote_text
+from dualgap.data.legacy_hashing.tables import hash_legacy_columns
+from dualgap.data.limits import MAX_CROSS_FEATURE_COUNT
+from dualgap.data.normalization import find_row, normalize_rows
+from dualgap.data.python_cells import list_features, validate_cross_size
 from dualgap.data.rows import Rows
-from dualgap.data.specification import ColumnHashing, FeatureSpecification
-from dualgap.kernels import compile_lazy_kernel
+from dualgap.data.specification import FIRST_TYPED_VERSION, FeatureSpecification
+from dualgap.errors import InvalidInputError, InvalidRowError
 
 
-class _Keys(NamedTuple):
-    """The distinct keys of a field, whether each is a feature, and the key of each row."""
+class ObjectColumn(NamedTuple):
+    """Python objects in place of an Arrow array. path selects a field of the structs in them."""
 
-    keys: Any
-    is_present: NDArray[np.bool_]
-    positions: NDArray[np.int32]
+    cells: Sequence[Any]
+    path: str = ""
 
 
-def hash_keys(keys: Collection[bytes], hashing: ColumnHashing) -> NDArray[np.uint32]:
-    """Return the feature index of each key."""
-    digests = map(mmh3.mmh3_32_uintdigest, keys, itertools.repeat(hashing.seed))
-    return np.fromiter(digests, np.uint32, len(keys)) % np.uint32(hashing.modulus)
+class _Features(NamedTuple):
+    """The features of one column or cross, as CSR arrays. A missing cell may have the value 0."""
+
+    offsets: NDArray[np.int64]
+    keys: NDArray[np.uint64]
+    values: NDArray[np.float64]
 
 
 def hash_columns(
@@ -43,73 +51,137 @@ def hash_columns(
     has_decimal_comma: bool = False,
 ) -> Rows:
     """Convert Arrow arrays of equal length, keyed by normalized name. Collisions are summed."""
-    hashing, row_count, base_margins = specification.hashing, len(labels), None
+    hashing, base_margins = specification.hashing, None
     assert hashing
     if name := specification.offset_column:
         base_margins = convert_required_numbers(columns[name], name, has_decimal_comma)
-
-    # Every cell becomes an entry. A missing cell has value 0, which normalize_rows drops.
-    fields = [(name,) for name in hashing.categorical_columns] + [*hashing.crosses]
-    field_count = len(hashing.numeric_columns) + len(fields)
-    indices = np.empty((field_count, row_count), np.int32)
-    values = np.empty((field_count, row_count))
-    for field, name in enumerate(hashing.numeric_columns):
-        numbers = convert_numbers(columns[name], name, has_decimal_comma)
-        numbers = np.where(np.isnan(numbers), 0, numbers)
-        if hashing.numeric_transform == "log":
-            compute_log1p = np.log1p if hashing.version == 1 else _compute_portable_log1p
-            numbers = np.copysign(compute_log1p(np.abs(numbers)), numbers)
-        indices[field] = hash_keys([name.encode()], hashing)
-        values[field] = numbers
-    column_keys = {}
-    for name in dict.fromkeys([*hashing.categorical_columns, *list_crossed_columns(hashing)]):
-        texts, positions = encode_categories(
-            columns[name], name, hashing.version, has_decimal_comma
-        )
-        keys = pc.binary_replace_slice(texts, 0, 0, f"{name}=")
-        column_keys[name] = _Keys(keys, pc.binary_length(texts).to_numpy() > 0, positions)
-    for field, names in enumerate(fields, len(hashing.numeric_columns)):
-        keys, is_present, positions = functools.reduce(
-            _cross_keys, map(column_keys.__getitem__, names)
-        )
-        key_bytes = keys.cast(pa.binary()).to_numpy(zero_copy_only=False)
-        indices[field] = hash_keys(key_bytes, hashing).take(positions)
-        values[field] = is_present.take(positions)
-    offsets = np.arange(row_count + 1) * field_count
-    return normalize_rows(
-        offsets, indices.T.ravel(), values.T.ravel(), labels, weights, class_labels, base_margins
-    )[0]
+    if hashing.version < FIRST_TYPED_VERSION:
+        entries = hash_legacy_columns(columns, hashing, len(labels), has_decimal_comma)
+    else:
+        fields = _hash_fields(columns, specification, has_decimal_comma)
+        entries = _merge_fields(fields, len(labels), hashing.modulus)
+    return normalize_rows(*entries, labels, weights, class_labels, base_margins)[0]
 
 
-def _cross_keys(left: _Keys, right: _Keys) -> _Keys:
-    pairs = pa.array(left.positions.astype(np.int64) << 32 | right.positions).dictionary_encode()
-    first, second = np.divmod(pairs.dictionary.to_numpy(), 2**32)
-    return _Keys(
-        pc.binary_join_element_wise(
-            left.keys.take(first), right.keys.take(second), CROSS_SEPARATOR
-        ),
-        left.is_present[first] & right.is_present[second],
-        pairs.indices.to_numpy(),
-    )
+def _hash_fields(
+    columns: Mapping[str, Any], specification: FeatureSpecification, has_decimal_comma: bool
+) -> list[_Features]:
+    hashing = specification.hashing
+    assert hashing
+    features = {}
+    for name, column_type in specification.get_column_types().items():
+        key = xxh64_intdigest(name.encode(), hashing.seed)
+        features[name] = _hash_column(columns[name], name, column_type, key, has_decimal_comma)
+        if hashing.numeric_transform == "log" and name in hashing.numeric_columns:
+            values = features[name].values
+            np.copysign(compute_portable_log1p(np.abs(values)), values, out=values)
+    names = *hashing.numeric_columns, *hashing.categorical_columns
+    return [features[name] for name in names if name in features] + [
+        _cross_features([features[name] for name in cross], cross)
+        for cross in hashing.crosses
+        if features.keys() >= set(cross)
+    ]
 
 
-@compile_lazy_kernel
-def _compute_portable_log1p(numbers: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return ln(1 + numbers) for numbers >= 0, with the same bits on every machine.
+def _hash_column(
+    column: Any, name: str, column_type: str, key: int, has_decimal_comma: bool
+) -> _Features:
+    if isinstance(column, ObjectColumn):
+        return _hash_objects(column, name, column_type, key)
+    containers, scalar_type = split_type(column_type)
+    cells, offsets = column, np.arange(len(column) + 1)
+    keys = np.full(len(column), key, np.uint64)
+    try:
+        for depth, container in enumerate(containers):
+            cells = decode_cells(cells, name)
+            if get_container(cells.type) != container:
+                if _has_typed_value(cells):
+                    raise InvalidInputError(
+                        f"column {quote_text(name)} has the type {cells.type}; expected "
+                        + nest_type(containers[depth:], scalar_type)
+                    )
+                break
+            element_offsets, map_keys, elements = split_container(cells)
+            lengths = np.diff(element_offsets)
+            cells, offsets, keys = elements, element_offsets[offsets], keys.repeat(lengths)
+            if map_keys is None and scalar_type == "number":
+                map_keys = pa.array(np.arange(len(keys)) - element_offsets[:-1].repeat(lengths))
+            if map_keys is not None:
+                keys = _hash_categories(map_keys, name, "string", keys)[0]
+        else:
+            if scalar_type != "number":
+                return _Features(offsets, *_hash_categories(cells, name, scalar_type, keys))
+            if cells.null_count == len(cells):
+                return _Features(offsets, keys, np.zeros(len(keys)))
+            numbers = convert_numbers(cells, name, has_decimal_comma)
+            return _Features(offsets, keys, np.where(np.isnan(numbers), 0, numbers))
+    except InvalidRowError as error:  # Its row_index counts elements.
+        raise InvalidRowError(str(error), find_row(offsets, error.row_index)) from None
+    return _hash_objects(ObjectColumn(column.to_pylist()), name, column_type, key)  # JSON or nulls.
 
-    The digest of rows must not depend on the CPU, so only correctly rounded operations occur.
-    With 1 + x = m * 2^e and s = (m - 1) / (m + 1), ln(m) = 2 * (s + s^3 / 3 + s^5 / 5 + ...).
-    """
-    sums = numbers + 1
-    # Subtracting the bits of sqrt(1/2) gives the exponent that puts m in [sqrt(1/2), sqrt(2)).
-    exponents = (sums.view(np.int64) - 0x3FE6A09E667F3BCD) >> 52
-    mantissas = (sums.view(np.int64) - (exponents << 52)).view(np.float64)
-    for index, number in enumerate(numbers):
-        ratio = (mantissas[index] - 1) / (mantissas[index] + 1)
-        series = 0.0
-        for power in range(21, 1, -2):
-            series = (series + 1 / power) * (ratio * ratio)
-        rounding_error = (number - (sums[index] - 1)) / sums[index]  # NaN for infinity.
-        logarithm = 2 * ratio + (2 * ratio * series + rounding_error)
-        sums[index] = exponents[index] * 0.6931471805599453 + logarithm
-    return sums
+
+def _has_typed_value(cells: Any) -> bool:
+    is_text = get_scalar_type(cells.type) == "string"
+    return not is_text and cells.is_null(nan_is_null=True).false_count > 0
+
+
+def _hash_categories(
+    cells: Any, name: str, scalar_type: str, seeds: NDArray[np.uint64]
+) -> tuple[NDArray[np.uint64], NDArray[np.float64]]:
+    cells = encode_cells(cells, name, scalar_type)
+    _, offset_buffer, content_buffer = cells.buffers()
+    offsets = np.frombuffer(memoryview(offset_buffer or b"").toreadonly(), np.int64)
+    content = np.frombuffer(memoryview(content_buffer or b"").toreadonly(), np.uint8)
+    keys, values = hash_cells(offsets[cells.offset :], content, seeds)
+    if cells.null_count:
+        values *= cells.is_valid().to_numpy(zero_copy_only=False)
+    return keys, values
+
+
+def _hash_objects(column: ObjectColumn, name: str, column_type: str, key: int) -> _Features:
+    offsets, features = [0], list[tuple[int, float]]()
+    for row, cell in enumerate(column.cells):
+        try:
+            features += list_features(cell, name, column_type, key, column.path)
+        except InvalidInputError as error:
+            raise InvalidRowError(str(error), row) from None
+        offsets.append(len(features))
+    keys = np.array([key for key, _ in features], np.uint64)
+    return _Features(np.array(offsets), keys, np.array([value for _, value in features], float))
+
+
+def _cross_features(columns: list[_Features], names: tuple[str, ...]) -> _Features:
+    (offsets, keys), *others = present = [_select_present_keys(column) for column in columns]
+    counts = np.prod([np.diff(offsets) for offsets, _ in present], axis=0, dtype=np.float64)
+    for row in np.flatnonzero(counts > MAX_CROSS_FEATURE_COUNT)[:1].tolist():
+        try:
+            validate_cross_size(counts[row], names)
+        except InvalidInputError as error:
+            raise InvalidRowError(str(error), row) from None
+    if len(others) > 1:  # The limit does not bound the partial products of a row without features.
+        lengths = np.diff(offsets)
+        keys = keys[(counts > 0).repeat(lengths)]
+        offsets = np.append(0, np.cumsum(lengths * (counts > 0)))
+    for other_offsets, other_keys in others:
+        crossed_offsets = np.append(0, np.cumsum(np.diff(offsets) * np.diff(other_offsets)))
+        keys = cross_keys(offsets, keys, other_offsets, other_keys, int(crossed_offsets[-1]))
+        offsets = crossed_offsets
+    return _Features(offsets, keys, np.ones(len(keys)))
+
+
+def _select_present_keys(features: _Features) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
+    if (is_present := features.values != 0).all():
+        return features.offsets, features.keys
+    return np.append(0, is_present.cumsum())[features.offsets], features.keys[is_present]
+
+
+def _merge_fields(
+    fields: list[_Features], row_count: int, modulus: int
+) -> tuple[NDArray[np.int64], NDArray[np.int32], NDArray[np.float64]]:
+    offsets, start = np.empty((len(fields), row_count + 1), np.int64), 0
+    for field, field_offsets in zip(fields, offsets, strict=True):
+        np.add(field.offsets, start, out=field_offsets)
+        start += len(field.keys)
+    keys = np.concatenate([np.empty(0, np.uint64), *(field.keys for field in fields)])
+    values = np.concatenate([np.empty(0), *(field.values for field in fields)])
+    return interleave_fields(offsets, keys, values, modulus)

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Literal
 
-from dualgap.data.formats.cells import MISSING_NUMBERS
+from dualgap.data.column_types import MISSING_NUMBERS
 
 # whole_float is a floating-point type without a fraction in any cell. mixed has fractions, but
 # mostly a few other texts, which may stand for missing values.

@@ -9,11 +9,11 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
-from dualgap.data.formats.cells import BOOLEAN_NUMBERS, MISSING_NUMBERS
+from dualgap.data.column_types import BOOLEAN_NUMBERS, MISSING_NUMBERS
+from dualgap.data.formats.arrow_types import normalize_name
 from dualgap.data.formats.columns import (
     TableSchema,
     list_used_columns,
-    normalize_name,
     validate_column_count,
 )
 from dualgap.data.formats.escaping import QUOTE, STANDARD_CONTENT, Quoting, has_quoting
@@ -46,11 +46,12 @@ csv.field_size_limit(max(csv.field_size_limit(), 2 * MAX_LINE_BYTE_COUNT))
 
 @dataclass(frozen=True)
 class Record:
-    """A row that occupies the 0-based lines [start_line, stop_line)."""
+    """A row that occupies the 0-based lines [start_line, stop_line). cells are trimmed."""
 
     cells: list[str]
     start_line: int
     stop_line: int
+    untrimmed_cells: list[str]
 
 
 @dataclass(frozen=True)
@@ -65,6 +66,9 @@ class TextLayout:
     skipped_line_count: int
     skipped_byte_count: int
     has_unescaped_quote: bool = False  # Whether an unquoted cell of the sample contains a quote.
+    has_backslash_escapes: bool = False  # Whether the sample shows Spark's dialect.
+    is_padded: bool = False  # Whether spaces around cells belong to the layout.
+    sample_rows: Sequence[Record] = ()  # The first rows that have all cells.
 
 
 def split_records(
@@ -83,9 +87,9 @@ def split_records(
     for cells in reader:
         if not has_quoting(delimiter):
             cells = [_remove_quotes(cell) if '"' in cell else cell for cell in cells]
-        cells = list(map(str.strip, cells)) or [""]
-        if any(cells) or len(cells) == blank_cell_count:
-            yield Record(cells, start_line, reader.line_num)
+        trimmed_cells = list(map(str.strip, cells)) or [""]
+        if any(trimmed_cells) or len(trimmed_cells) == blank_cell_count:
+            yield Record(trimmed_cells, start_line, reader.line_num, cells or [""])
         start_line = reader.line_num
 
 
@@ -95,7 +99,8 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     if len(sample) == SAMPLE_BYTE_COUNT:
         lines.pop()  # It may be incomplete.
     delimiter = request.options.delimiter or _detect_delimiter(lines, request)
-    text = Quoting(request, delimiter).convert_escapes(b"".join(lines))
+    quoting, escaped_text = Quoting(request, delimiter), b"".join(lines)
+    text = quoting.convert_escapes(escaped_text)
     all_records = split_records(text.splitlines(keepends=True), delimiter)
     records = list(itertools.islice(all_records, KIND_SAMPLE_ROW_COUNT))
     if not records and lines and request.expects_single_column:
@@ -106,13 +111,22 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     validate_column_count(column_count)
     first = _skip_titles(records, column_count, request)
     later_records = records[records.index(first) + 1 :]
-    has_unescaped_quote = _has_unescaped_quote(text, delimiter)
+
+    def add_sample(layout: TextLayout, rows: Sequence[Record], is_header: bool) -> TextLayout:
+        rows = [row for row in rows if len(row.cells) == len(first.cells)]
+        return replace(
+            layout,
+            has_unescaped_quote=_has_unescaped_quote(text, delimiter),
+            has_backslash_escapes=quoting.shows_backslash_escapes(escaped_text),
+            is_padded=_has_padded_column([first] if is_header else rows),
+            sample_rows=rows,
+        )
 
     if not _is_header(first, later_records, request):
         if request.model_hashing and first is not records[0]:
             _is_header(records[0], records[1:], request)  # Raises for a title, which is no row.
         layout = _create_positional_layout(delimiter, records, len(first.cells), request)
-        return replace(layout, has_unescaped_quote=has_unescaped_quote)
+        return add_sample(layout, records, is_header=False)
     names = [normalize_name(cell) for cell in first.cells]
     if any("\N{REPLACEMENT CHARACTER}" in name or "\0" in name for name in names):
         raise InvalidInputError(
@@ -123,15 +137,17 @@ def detect_layout(request: ReadRequest) -> TextLayout:
     skipped_byte_count = sum(map(len, lines[: first.stop_line]))
     schema = TableSchema(names, kinds, True)
     complete_names = _list_complete_names(later_records, names)
-    return TextLayout(
-        delimiter,
-        schema,
-        names,
-        complete_names,
-        first.cells,
-        first.stop_line,
-        skipped_byte_count,
-        has_unescaped_quote,
+    layout = TextLayout(
+        delimiter, schema, names, complete_names, first.cells, first.stop_line, skipped_byte_count
+    )
+    return add_sample(layout, later_records, is_header=True)
+
+
+def _has_padded_column(rows: Sequence[Record]) -> bool:
+    """Return whether all cells of one column have surrounding whitespace."""
+    return any(
+        all(row.cells[index] != row.untrimmed_cells[index] for row in rows)
+        for index in range(len(rows[0].cells))
     )
 
 

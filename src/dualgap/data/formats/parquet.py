@@ -7,8 +7,8 @@ import itertools
 import os
 import re
 from abc import abstractmethod
-from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -16,10 +16,21 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from dualgap.data.column_types import nest_type
+from dualgap.data.formats.arrow_types import (
+    LIST_TYPES,
+    create_empty_array,
+    flatten_structs,
+    get_list_lengths,
+    list_scalars,
+    normalize_name,
+    refuse_pandas_extension,
+)
+from dualgap.data.formats.category_bytes import get_scalar_type
 from dualgap.data.formats.cells import combine_chunks, convert_numbers, convert_required_numbers
 from dualgap.data.formats.columns import (
     TableSchema,
-    normalize_name,
+    list_used_columns,
     resolve_offset_column,
     validate_column_count,
 )
@@ -41,6 +52,7 @@ from dualgap.data.normalization import find_row
 from dualgap.data.specification import (
     DEFAULT_LABEL_COLUMN,
     DEFAULT_VECTOR_COLUMN,
+    FIRST_TYPED_VERSION,
     FeatureSpecification,
     TargetColumns,
 )
@@ -49,13 +61,6 @@ from dualgap.errors import InvalidInputError, InvalidRowError
 INDEX_COLUMN, VALUE_COLUMN = "indices", "values"
 VECTOR_FIELDS = ["type", "size", "indices", "values"]
 COLUMN_COUNT_KEY = b"column_count"
-LIST_TYPES = (
-    pa.ListType,
-    pa.LargeListType,
-    pa.FixedSizeListType,
-    pa.ListViewType,
-    pa.LargeListViewType,
-)
 BATCH_VALUE_COUNT = 2**20
 MAX_WHOLE_GROUP_VALUE_COUNT = 2**22
 READ_BUFFER_BYTE_COUNT = 2**20
@@ -64,6 +69,7 @@ SIGNATURE = b"PAR1"
 TRAILER_BYTE_COUNT = 9
 # Each choice of label and weight columns costs one more hash of the file.
 MAX_ALTERNATIVE_COUNT = 64
+SAMPLE_ROW_COUNT = 1000
 
 
 def open_parquet_source(request: ReadRequest) -> Source:
@@ -214,40 +220,108 @@ def _has_footer(stream: Any, end: int, trailer: bytes) -> bool:
 
 
 class TableParquetSource(TableSource, ParquetSource):
+    """Its columns are the fields of the file's structs, and its other top-level columns."""
+
     def __init__(self, request: ReadRequest, metadata: Any, arrow_schema: Any) -> None:
         super().__init__(request, metadata, arrow_schema)
-        self.resolve_columns(
-            TableSchema(self._names, list(map(self._infer_kind, self._names)), True)
-        )
+        known = request.known_specification
+        self._known_names = set(list_used_columns(known, True) if known.hashing else ())
+        columns = [
+            (name, parent, cells)
+            for parent, field in zip(self._names, arrow_schema, strict=True)
+            for name, cells in self._flatten_column(field, create_empty_array(field.type))
+        ]
+        validate_column_count(len(columns))
+        self._parents = {name: parent for name, parent, _ in columns}
+        self._empty_columns = {name: cells for name, _, cells in columns}
+        self._classify_numbers = functools.cache(self._scan_numbers)
+        names = [name for name, _, _ in columns]
+        self.resolve_columns(TableSchema(names, list(map(self._infer_kind, names)), True))
+        parents = (self._parents[name] for name in self.used_names if name in self._parents)
         # One stored column gives the row count if all others come from the path.
-        used_names = [name for name in self.used_names if name in self._fields]
-        self._used_names = used_names or self._names[:1]
+        self._used_names = list(dict.fromkeys(parents)) or self._names[:1]
+        for name in self._used_names if request.hashing_version >= FIRST_TYPED_VERSION else ():
+            refuse_pandas_extension(self._fields[name])
+        self.resolve_types()
 
     def read_chunks(self) -> Chunks:
         self.check_roles()
         yield from super().read_chunks()
 
+    def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
+        fields = (self._flatten_column(self._fields[name], columns[name]) for name in columns)
+        return super().convert_columns(dict(itertools.chain.from_iterable(fields)))
+
+    def infer_types(self, names: Sequence[str], stated: Mapping[str, str]) -> dict[str, str]:
+        types = {}
+        for name in names:
+            containers, scalars = list_scalars(self._empty_columns[name], name)
+            if pa.types.is_null(scalars.type):
+                continue
+            scalar_type = get_scalar_type(scalars.type)
+            if scalar_type is None:
+                raise InvalidInputError(
+                    f"column {name!r} has the unsupported type {scalars.type}; list it in "
+                    "--ignore-columns"
+                )
+            if scalar_type.startswith("float") and name not in stated:
+                if (content := self._classify_numbers(name)) == "none":
+                    continue
+                scalar_type = scalar_type if content == "fractions" else "integer"
+            types[name] = nest_type(containers, scalar_type)
+        return types
+
+    def sample_texts(self, name: str) -> list[str]:
+        if get_scalar_type(list_scalars(self._empty_columns[name], name)[1].type) != "string":
+            return []
+        for cells in self._scan_scalars(name, SAMPLE_ROW_COUNT):
+            contents = cells.drop_null().cast(pa.large_binary()).to_pylist()
+            return [content.decode(errors="replace") for content in contents]
+        return []
+
+    def _flatten_column(self, field: Any, cells: Any) -> Iterable[tuple[str, Any]]:
+        if self.request.hashing_version < FIRST_TYPED_VERSION:
+            return [(normalize_name(field.name), cells)]
+        return flatten_structs(field, cells, self._known_names)
+
+    def _scan_scalars(self, name: str, batch_size: int = 2**16) -> Iterator[Any]:
+        parent = self._parents[name]
+        for cells in self._scan_column(parent, batch_size):
+            columns = dict(self._flatten_column(self._fields[parent], cells))
+            yield list_scalars(columns[name], name)[1]
+
     def _infer_kind(self, name: str) -> ColumnKind:
-        column_type, options = self._fields[name].type, self.request.options
-        if pa.types.is_dictionary(column_type):
-            column_type = column_type.value_type
-        is_decimal = pa.types.is_decimal(column_type)
-        if pa.types.is_integer(column_type) or (is_decimal and column_type.scale <= 0):
-            return "integer"
-        if not ((is_decimal or pa.types.is_floating(column_type)) and self.request.infers_roles):
+        try:
+            containers, scalars = list_scalars(self._empty_columns[name], name)
+        except InvalidInputError:  # An unsupported column may be ignored.
             return "other"
-        if name in options.fractional_columns:
+        scalar_type, is_decimal = get_scalar_type(scalars.type), pa.types.is_decimal(scalars.type)
+        if scalar_type == "integer":
+            return "integer"
+        if not ((is_decimal or pa.types.is_floating(scalars.type)) and self.request.infers_roles):
+            return "other"
+        if name in self.request.options.fractional_columns or (containers and not is_decimal):
             return "real"
-        if is_decimal:
-            return "real" if any(map(_has_decimal_fraction, self._scan_column(name))) else "integer"
-        kind: ColumnKind = "empty"  # A flag of 0 and 1 is the same feature in either role.
-        for cells in self._scan_column(name):
+        if (content := self._classify_numbers(name)) == "fractions":
+            return "real"
+        # A flag of 0 and 1 is the same feature in either role.
+        return "integer" if is_decimal else "whole_float" if content == "whole" else "empty"
+
+    def _scan_numbers(self, name: str) -> Literal["none", "flags", "whole", "fractions"]:
+        """Classify the values of a column of floats or decimals."""
+        content: Literal["none", "flags", "whole"] = "none"
+        for cells in self._scan_scalars(name):
             numbers = convert_numbers(cells, name)
-            if (np.floor(numbers) < numbers).any():
-                return "real"
+            if pa.types.is_decimal(cells.type):
+                if _has_decimal_fraction(cells):
+                    return "fractions"
+            elif (np.floor(numbers) < numbers).any():
+                return "fractions"
             if ((numbers < 0) | (numbers > 1)).any():
-                kind = "whole_float"
-        return kind
+                content = "whole"
+            elif content == "none" and not np.isnan(numbers).all():
+                content = "flags"
+        return content
 
 
 def _has_decimal_fraction(cells: Any) -> bool:
@@ -384,14 +458,14 @@ class SparseParquetSource(ParquetSource, IndexedSource):
             index_lists, value_lists = columns[INDEX_COLUMN], columns.get(VALUE_COLUMN)
         else:
             index_lists, value_lists = _split_vectors(columns[self._vector_column])
-        lengths = _get_list_lengths(index_lists)
+        lengths = get_list_lengths(index_lists)
         offsets = np.append(0, np.cumsum(lengths))
         indices = index_lists.flatten()
         if indices.null_count:
             entry = pc.index(indices.is_null(), True).as_py()
             raise InvalidRowError("a feature index is null", find_row(offsets, entry))
         if value_lists is not None:
-            is_different = _get_list_lengths(value_lists) != lengths
+            is_different = get_list_lengths(value_lists) != lengths
             if is_different.any():
                 raise InvalidRowError(
                     f"{INDEX_COLUMN} and {VALUE_COLUMN} differ in length",
@@ -434,7 +508,7 @@ def _split_vectors(vectors: Any) -> tuple[Any, Any]:
     kinds, _, indices, values = vectors.flatten()
     is_dense = pc.equal(kinds, 1)
     if is_dense.true_count:
-        lengths = _get_list_lengths(values)
+        lengths = get_list_lengths(values)
         offsets = np.append(0, np.cumsum(lengths))
         positions = np.arange(offsets[-1]) - offsets[:-1].repeat(lengths)
         dense_indices = pa.LargeListArray.from_arrays(offsets, positions)
@@ -464,11 +538,6 @@ def _is_numeric(column_type: Any) -> bool:
 
 def _is_list(column_type: Any) -> bool:
     return isinstance(column_type, LIST_TYPES)
-
-
-def _get_list_lengths(lists: Any) -> Any:
-    lengths = pc.list_value_length(lists)
-    return (lengths.fill_null(0) if lengths.null_count else lengths).to_numpy()
 
 
 def _is_vector(column_type: Any) -> bool:

@@ -23,7 +23,13 @@ from dualgap.data.specification import (
 from dualgap.errors import InvalidInputError, InvalidRowError
 
 LABEL_OPTIONS = ("label_column", "weight_column", "offset_column")
-HASHING_OPTIONS = ("numeric_columns", "categorical_columns", "numeric_transform", "crosses")
+HASHING_OPTIONS = (
+    "numeric_columns",
+    "categorical_columns",
+    "string_columns",
+    "numeric_transform",
+    "crosses",
+)
 TEXT_TABLE_OPTIONS = ("header", "delimiter")
 TABLE_OPTIONS = (*LABEL_OPTIONS, *HASHING_OPTIONS, "ignore_columns", *TEXT_TABLE_OPTIONS)
 WHOLE_CHUNK = slice(None)

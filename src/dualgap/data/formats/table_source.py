@@ -1,21 +1,40 @@
 """What CSV and Parquet tables share once their cells are Arrow arrays."""
 
-from collections.abc import Mapping
+from abc import abstractmethod
+from collections.abc import Mapping, Sequence
 from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from dualgap.data.formats.cells import convert_required_numbers, encode_categories
+from dualgap.data.column_types import (
+    MISSING_NUMBERS,
+    NULL_TEXT,
+    choose_text_type,
+    list_text_types,
+    nest_type,
+    parse_text,
+    split_type,
+)
+from dualgap.data.formats.arrow_types import decode_cells
+from dualgap.data.formats.category_bytes import encode_cells
+from dualgap.data.formats.cells import convert_required_numbers
 from dualgap.data.formats.columns import (
     TableSchema,
     check_roles,
+    list_crossed_columns,
     list_used_columns,
     resolve_specification,
 )
 from dualgap.data.formats.hashing import hash_columns
 from dualgap.data.formats.source import Batch, Source
+from dualgap.data.formats.text import quote_text
+from dualgap.data.legacy_hashing.cells import encode_categories
+from dualgap.data.specification import FIRST_TYPED_VERSION, sort_column_types
+from dualgap.errors import InvalidInputError
 
 
 class TableSource(Source):
@@ -35,7 +54,59 @@ class TableSource(Source):
             name: text for name, text in schema.constants.items() if name in self.used_names
         }
 
+    def resolve_types(self) -> None:
+        """Add the stored types to the specification, and infer those that an import lacks."""
+        if self.hashing.version < FIRST_TYPED_VERSION:
+            return
+        request, hashing, constants = self.request, self.hashing, self._schema.constants
+        known = dict(request.options.inferred_types or ())
+        known |= request.known_specification.get_column_types()
+        strings = self._schema.find_columns(request.options.string_columns, "--string-columns")
+        stated = dict.fromkeys(strings, "string") | dict.fromkeys(hashing.numeric_columns, "number")
+        names = {*hashing.numeric_columns, *hashing.categorical_columns}
+        names.update(list_crossed_columns(hashing))
+        types = {name: known[name] for name in names if name in known}
+        if not request.model_specification and request.options.inferred_types is None:
+            unknown = sorted(names - types.keys())
+            types |= self.infer_types([name for name in unknown if name not in constants], stated)
+            types |= {
+                name: choose_text_type(list_text_types([constants[name]]))
+                for name in unknown
+                if constants.get(name, "") not in ("", NULL_TEXT)
+            }
+        for name in types.keys() & stated.keys():
+            types[name] = nest_type(split_type(types[name])[0], stated[name])
+        self.specification = msgspec.structs.replace(
+            self.specification, column_types=sort_column_types(types)
+        )
+
+    @abstractmethod
+    def infer_types(self, names: Sequence[str], stated: Mapping[str, str]) -> dict[str, str]:
+        """Return the type of each named column that has a value. stated has some scalar types."""
+
+    @abstractmethod
+    def sample_texts(self, name: str) -> Sequence[str]:
+        """Return the first cells of a column if they are text."""
+
+    def _refuse_conflicting_texts(self) -> None:
+        """Predictions are exempt, because that of a row must not depend on other rows."""
+        stored_types = self.request.known_specification.get_column_types()
+        for name, column_type in self.specification.get_column_types().items():
+            is_parsed = column_type not in ("string", "number") and "<" not in column_type
+            if not (is_parsed and name in stored_types):
+                continue
+            sample = () if name in self._schema.constants else self.sample_texts(name)
+            texts = {text for text in sample if text.strip().lower() not in MISSING_NUMBERS}
+            if len(texts) > 1 and not any(parse_text(text, column_type) for text in texts):
+                raise InvalidInputError(
+                    f"column {quote_text(name)} has text such as {quote_text(min(texts))}, but "
+                    f"its stored type is {column_type}; to hash it as text, import into a new "
+                    "dataset with --string-columns"
+                )
+
     def check_roles(self) -> list[str]:
+        if self.request.needs_labels:
+            self._refuse_conflicting_texts()
         return check_roles(self._schema, self.hashing, self.request)
 
     def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
@@ -54,16 +125,30 @@ class TableSource(Source):
         rows = hash_columns(
             columns, self.specification, labels, weights, class_labels, has_decimal_comma
         )
-        return Batch(rows, 0, row_count, encode_groups(columns, self._group_column, weights))
+        is_string = self.specification.get_column_types().get(self._group_column or "") == "string"
+        groups = encode_groups(columns, self._group_column, weights, is_string)
+        return Batch(rows, 0, row_count, groups)
 
 
 def encode_groups(
-    columns: Mapping[str, Any], name: str | None, weights: NDArray[np.float64] | None
+    columns: Mapping[str, Any],
+    name: str | None,
+    weights: NDArray[np.float64] | None,
+    is_string: bool = False,
 ) -> Any:
-    """Return Batch.groups, which like Batch.rows omits the rows of weight 0."""
+    """Return Batch.groups, which like Batch.rows omits the rows of weight 0.
+
+    Strings are groups as they are. In other text, the spellings of one value are one group.
+    """
     if name is None:
         return None
-    texts, positions = encode_categories(columns[name], name, version=2)
+    cells = decode_cells(columns[name], name)
+    if is_string or cells.type in (pa.string(), pa.large_string()):
+        encoded = encode_cells(cells, name, "string").fill_null(b"").dictionary_encode()
+        texts, positions = encoded.dictionary.cast(pa.binary()), encoded.indices.to_numpy()
+        texts = pc.if_else(pc.equal(texts, NULL_TEXT.encode()), b"", texts).view(pa.string())
+    else:
+        texts, positions = encode_categories(cells, name, version=2)
     return pa.DictionaryArray.from_arrays(
         positions if weights is None else positions[weights > 0], texts
     )

@@ -1,4 +1,4 @@
-"""Seeded property tests: each value has the documented key in every format and interface."""
+"""Seeded property tests: each value has the key of hashing version 3 in every interface."""
 
 import csv
 import io
@@ -16,8 +16,13 @@ import pytest
 
 from dualgap import predict_row, predict_table
 from dualgap.data.formats import delimited
-from tests.data.comparison import hash_key, write_file
-from tests.data.test_categories import MODULUS, create_table_model, predict_file
+from tests.data.comparison import (
+    MODULUS,
+    create_table_model,
+    hash_legacy_key,
+    predict_file,
+    write_file,
+)
 
 ZONES = "", "", "Z", " UTC", "+09", "-0530", " +01:00"
 TIME_PARTS = ("00:00", "12:30", "25:61"), ("", ":00", ":05.600", ":00.0", ":05.123456789"), ZONES
@@ -41,7 +46,7 @@ def generate_texts(generator):
 
 
 def format_documented_text(cell):
-    """Implements step 3 of "Feature hashing" in docs/input.md, without the product's code."""
+    """Implements version 3 of docs/hashing.md, without the product's code."""
     text = re.sub(r"\\+", r"\\", unicodedata.normalize("NFC", cell.strip()))
     if text in ("\\N", "nan", "NaN"):
         return ""
@@ -99,8 +104,8 @@ def predict_in_every_interface(path, cells, model):
 
 
 def assert_keys(path, cells, expected_texts):
-    model = create_table_model(path, "label,a\n1,x\n")
-    indices = [hash_key(f"a={text}", MODULUS) if text else 0 for text in expected_texts]
+    model = create_table_model(path, "label,a\n1,x\n", hashing_version=3)
+    indices = [hash_legacy_key(f"a={text}", MODULUS) if text else 0 for text in expected_texts]
     for interface, predictions in predict_in_every_interface(path, cells, model):
         for cell, prediction, index in zip(cells, predictions, indices, strict=True):
             assert prediction == index + model.intercept, (interface, cell)

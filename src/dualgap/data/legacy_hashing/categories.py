@@ -1,4 +1,4 @@
-"""The text of a category in each hashing version, alike for every way to write one value."""
+"""The text of a category in hashing versions 1 to 3, alike for every way to write one value."""
 
 import re
 import unicodedata
@@ -36,7 +36,7 @@ CROSS_SEPARATOR = "\x1f"
 
 
 def format_category(text: str, version: HashingVersion, has_decimal_comma: bool = False) -> str:
-    """Return the canonical form of trimmed text, which docs/input.md defines, or "" if missing.
+    """Return the canonical form of trimmed text, which docs/hashing.md defines, or "" if missing.
 
     Stored models depend on the result, so any change to it needs a new version.
     """

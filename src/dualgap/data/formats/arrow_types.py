@@ -1,0 +1,142 @@
+"""Reduces Arrow's types to scalars, lists and maps."""
+
+from collections.abc import Collection, Iterator
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from dualgap.errors import InvalidInputError
+
+LIST_TYPES = (
+    pa.ListType,
+    pa.LargeListType,
+    pa.FixedSizeListType,
+    pa.ListViewType,
+    pa.LargeListViewType,
+)
+EXTENSION_NAME_KEY = b"ARROW:extension:name"
+UUID_HYPHEN_POSITIONS = [8, 12, 16, 20]  # Among the 32 hexadecimal digits.
+
+
+def normalize_name(name: str) -> str:
+    return name.strip().lower()
+
+
+def decode_cells(cells: Any, name: str) -> Any:
+    """Expand dictionaries, which may be longer than the batch, and the types that lack kernels."""
+    cell_type = cells.type
+    if pa.types.is_dictionary(cell_type):
+        return decode_cells(cells.dictionary, name).take(cells.indices)
+    if pa.types.is_run_end_encoded(cell_type):
+        return decode_cells(pc.run_end_decode(cells), name)
+    if isinstance(cell_type, pa.BaseExtensionType):
+        refuse_pandas_extension(pa.field(name, cell_type))
+        if cell_type.extension_name == "arrow.uuid":
+            return _format_uuids(cells.storage)
+        if cell_type.extension_name == "arrow.bool8":
+            return cells.storage.cast(pa.bool_())
+        return decode_cells(cells.storage, name)
+    if pa.types.is_decimal(cell_type) and cell_type.bit_width < 128:
+        return cells.cast(pa.decimal128(cell_type.precision, cell_type.scale))
+    if pa.types.is_string_view(cell_type):
+        return cells.cast(pa.large_string())
+    return cells.cast(pa.large_binary()) if pa.types.is_binary_view(cell_type) else cells
+
+
+def refuse_pandas_extension(field: Any) -> None:
+    """Periods and intervals are stored as numbers, which would have other keys than their text."""
+    if extension_name := _get_pandas_extension(field):
+        raise InvalidInputError(
+            f"column {field.name!r} has the unsupported type {extension_name}; convert it with "
+            "astype(str), or list it in --ignore-columns"
+        )
+
+
+def _get_pandas_extension(field: Any) -> str:
+    """The name is in the metadata unless pandas has registered its types in this process."""
+    stored_name = (field.metadata or {}).get(EXTENSION_NAME_KEY, b"").decode(errors="replace")
+    name: str = getattr(field.type, "extension_name", stored_name)
+    return name if name.startswith("pandas.") else ""
+
+
+def _format_uuids(cells: Any) -> Any:
+    content = np.frombuffer(cells.buffers()[1] or b"", np.uint8)[16 * cells.offset :]
+    digits = np.frombuffer(content[: 16 * len(cells)].data.hex().encode(), np.uint8)
+    text = np.insert(digits.reshape(-1, 32), UUID_HYPHEN_POSITIONS, ord("-"), axis=1)
+    texts = pa.Array.from_buffers(pa.binary(36), len(cells), [None, pa.py_buffer(text.tobytes())])
+    return pc.if_else(cells.is_valid(), texts, None).cast(pa.large_string())
+
+
+def get_container(cell_type: Any) -> str | None:
+    if pa.types.is_map(cell_type):
+        return "map"
+    return "list" if isinstance(cell_type, LIST_TYPES) else None
+
+
+def get_list_lengths(lists: Any) -> Any:
+    lengths = pc.list_value_length(lists)
+    return (lengths.fill_null(0) if lengths.null_count else lengths).to_numpy()
+
+
+def split_container(cells: Any) -> tuple[NDArray[np.int64], Any, Any]:
+    """Return the offsets of lists or maps, the keys of maps or else None, and the elements."""
+    if is_map := pa.types.is_map(cells.type):
+        cells = cells.view(pa.list_(cells.type.field(0)))
+    offsets = np.append(0, np.cumsum(get_list_lengths(cells), dtype=np.int64))
+    keys, elements = cells.flatten().flatten() if is_map else (None, cells.flatten())
+    return offsets, keys, elements
+
+
+def list_scalars(cells: Any, name: str) -> tuple[list[str], Any]:
+    """Return the containers of a column without structs, and all of its scalars."""
+    containers, cells = [], decode_cells(cells, name)
+    while container := get_container(cells.type):
+        containers.append(container)
+        cells = decode_cells(split_container(cells)[2], name)
+    return containers, cells
+
+
+def create_empty_array(cell_type: Any) -> Any:
+    return pa.chunked_array([], cell_type).combine_chunks()
+
+
+def flatten_structs(
+    field: Any, cells: Any, expected_names: Collection[str], name: str | None = None
+) -> Iterator[tuple[str, Any]]:
+    """Yield the normalized name and the cells of each column that field consists of.
+
+    Cells of the null type stand for all of expected_names that a struct in their position has.
+    """
+    name = normalize_name(field.name) if name is None else name
+    if _get_pandas_extension(field) or not _may_have_struct(cells.type):
+        yield name, cells
+        return
+    cells = decode_cells(cells, name)
+    if pa.types.is_struct(cells.type):
+        for child, child_cells in zip(cells.type, cells.flatten(), strict=True):
+            child_name = f"{name}.{normalize_name(child.name)}"
+            yield from flatten_structs(child, child_cells, expected_names, child_name)
+    elif get_container(cells.type):
+        offsets, keys, elements = split_container(cells)
+        child = pa.field(name, elements.type)
+        for child_name, child_cells in flatten_structs(child, elements, expected_names, name):
+            if keys is None:
+                yield child_name, pa.LargeListArray.from_arrays(offsets, child_cells)
+            else:
+                yield child_name, pa.MapArray.from_arrays(offsets, keys, child_cells)
+    else:
+        names = [other for other in expected_names if other.startswith(f"{name}.")]
+        is_struct = pa.types.is_null(cells.type) and names and name not in expected_names
+        yield from ((other, cells) for other in (names if is_struct else [name]))
+
+
+def _may_have_struct(cell_type: Any) -> bool:
+    if pa.types.is_struct(cell_type) or pa.types.is_null(cell_type):
+        return True
+    for attribute in "storage_type", "item_type", "value_type":
+        if hasattr(cell_type, attribute):
+            return _may_have_struct(getattr(cell_type, attribute))
+    return False
