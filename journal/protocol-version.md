@@ -12,10 +12,14 @@ The version byte of the frame header is the protocol version. It was 2 in all th
 
 - **A newer caller** gets the old node's error frame, and derives "the cluster must be upgraded" from its version byte. For a node, that
   peer is unavailable, so a node that was upgraded too early waits. A client tries its other coordinators once, and then fails.
-- **An older caller** that understands this scheme derives "this program must be upgraded" likewise, which ends a node.
+- **An older caller** that understands this scheme derives "this program must be upgraded" likewise. That ends a node only in a heartbeat.
 - **Releases up to 0.3.0** would report only "message has format version 3". So a node answers version 2 in version 2: it serves six
   requests that change nothing, and refuses the others with its own text. The 0.3.0 code pins these six in a test, including the two that
   a reader sends only after an error. Readers of 0.1.0 and 0.2.0 use a subset and HTTP, and also follow the upgrade in its test.
+
+At first every refusal of an old caller was final. In a trial of the former rolling procedure, in reverse order, the upgraded workers
+ended both old coordinators, which had called them at their known addresses. An autoscaler with a new image could thus have stopped all reads.
+Now servers, workers and probes of a coordinator refuse as "unavailable". In six such trials, with SQLite and etcd, the data and the active job survived.
 
 The handshake does not cover what an old node does without a peer:
 

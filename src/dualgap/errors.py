@@ -88,8 +88,12 @@ class ForeignClusterError(UnavailableError):
     """The node at an address belongs to another cluster than the caller, and did nothing."""
 
 
-class OutdatedPeerError(UnavailableError):
-    """The node at an address has a lower protocol version than the caller, and did nothing."""
+class ProtocolVersionError(UnavailableError):
+    """The node at an address has another protocol version than the caller, and did nothing."""
+
+
+class OutdatedProgramError(ProtocolVersionError):
+    """The caller's protocol version is the lower one."""
 
 
 class DiskFailureError(UnavailableError):

@@ -1,6 +1,7 @@
 """Programs of earlier releases beside programs of this one."""
 
 import subprocess
+import sys
 
 import pytest
 
@@ -80,6 +81,45 @@ def test_old_cluster_is_refused(tmp_path, python_command, release):
         wait_until_ready(worker)
 
 
+def test_old_cluster_outlasts_nodes_that_are_upgraded_too_early(tmp_path, cache):
+    """The leader knows their addresses, and calls them for the next import and job."""
+    python_command = extract_release("0.3.0", cache)
+    counts = {"metadata": 3, "server": 3, "coordinator": 1, "worker": 2}
+    with (
+        MixedCluster(tmp_path, counts) as cluster,
+        ClientProcess(python_command, cluster.urls) as old_client,
+    ):
+        for node in cluster.nodes:
+            cluster.start_node(node, python_command)
+        for node in cluster.nodes:
+            wait_until_ready(node)
+        upgraded_nodes = [cluster.list_nodes(role)[0] for role in ("server", "worker")]
+        cluster.stop_nodes(upgraded_nodes)
+        for node in upgraded_nodes:
+            cluster.start_node(node)
+            wait_until(lambda node=node: "the cluster must be upgraded" in cluster.read_log(node))
+        old_client.call_method("import_files", "rows", write_rows(tmp_path, 0))
+        assert old_client.call_method("train_model", "ctr", "rows")["certified"]
+        assert all(node.process.poll() is None for node in cluster.nodes)
+
+
+def test_node_exits_if_its_coordinator_has_a_later_version(tmp_path):
+    program = (
+        "import runpy, sys; from dualgap.transport import versions; del sys.argv[:2]; "
+        "versions.PROTOCOL_VERSION += 1; runpy.run_module('dualgap', run_name='__main__')"
+    )
+    with MixedCluster(tmp_path, {"coordinator": 1, "worker": 1}) as cluster:
+        coordinator, worker = cluster.nodes
+        cluster.start_node(coordinator, (sys.executable, "-c", program))
+        cluster.start_node(worker)
+        assert worker.process.wait(STOP_TIMEOUT) == 2
+        assert "this program must be upgraded" in cluster.read_log(worker)
+
+
+def has_tried_to_lead(cluster, node):
+    return node.process.poll() is not None or "event=term_" in cluster.read_log(node)
+
+
 @pytest.mark.parametrize("metadata_count", [0, 3])
 def test_old_nodes_change_nothing(tmp_path, python_command, release, metadata_count):
     server_count = metadata_count or 1
@@ -101,9 +141,10 @@ def test_old_nodes_change_nothing(tmp_path, python_command, release, metadata_co
             cluster.stop_nodes([coordinator])
             for node in old_nodes[:2]:
                 cluster.start_node(node, python_command, release)
-            assert old_nodes[1].process.wait(STOP_TIMEOUT) == 2
+            wait_until(lambda: has_tried_to_lead(cluster, old_nodes[1]))
+            assert "event=term_started" not in cluster.read_log(old_nodes[1])
             cluster.start_current_release([coordinator])
-            assert old_nodes[0].process.wait(STOP_TIMEOUT) == 2
+            assert [node.process.wait(STOP_TIMEOUT) for node in old_nodes[:2]] == [2, 2]
 
             assert client.get_dataset("rows") == dataset
             assert client.import_files("rows", write_rows(tmp_path, 1)).added

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from dualgap.client.connection import Connection
-from dualgap.errors import FormatVersionError, OutdatedPeerError
+from dualgap.errors import FormatVersionError, OutdatedProgramError, ProtocolVersionError
 from dualgap.protocol.api import GetClusterTag
 from dualgap.transport.addresses import parse_address
 from dualgap.transport.frames import ERROR, HEADER, REPLY, REQUEST, encode_header
@@ -31,8 +31,8 @@ async def get_cluster_tag(request):
 @pytest.mark.parametrize(
     ("version", "error_type", "message"),
     [
-        (PROTOCOL_VERSION - 1, OutdatedPeerError, "the cluster must be upgraded"),
-        (PROTOCOL_VERSION + 1, FormatVersionError, "this program must be upgraded"),
+        (PROTOCOL_VERSION - 1, ProtocolVersionError, "the cluster must be upgraded"),
+        (PROTOCOL_VERSION + 1, OutdatedProgramError, "this program must be upgraded"),
     ],
 )
 @run_on_uvloop
@@ -80,3 +80,14 @@ async def test_client_fails_over_from_an_outdated_coordinator():
             assert await connection.send_read(GetClusterTag()) == "tag"
         finally:
             await connection.network.close()
+
+
+@pytest.mark.parametrize("version", [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1])
+@run_on_uvloop
+async def test_client_does_not_retry_another_version(version):
+    server, address = await start_peer(version)
+    async with server, asyncio.timeout(TIMEOUT):
+        connection = Connection(address, None, 10 * TIMEOUT)
+        with pytest.raises(FormatVersionError, match="must be upgraded"):
+            await connection.send_read(GetClusterTag())
+        await connection.network.close()

@@ -11,7 +11,7 @@ from dualgap.concurrency import get_loop_time
 from dualgap.errors import (
     FormatVersionError,
     InvalidInputError,
-    OutdatedPeerError,
+    ProtocolVersionError,
     UnavailableError,
 )
 from dualgap.node.changes import commit_planned_change
@@ -162,7 +162,7 @@ class Connection:
 
         While a coordinator stays silent, those that have failed are called again. causes collects
         the distinct errors of all attempts, because the deadline cuts the last attempt short.
-        If none answers and one is outdated, the error is final.
+        If none answers and one has another protocol version, the error is final.
         """
         # A cluster that needs DeclareServerLost may be unable to read its own id.
         if not (self.network.cluster_tag or isinstance(request, GetClusterTag | DeclareServerLost)):
@@ -173,7 +173,7 @@ class Connection:
         start = self._addresses.index(self.address)
         untried = self._addresses[start:] + self._addresses[:start]
         calls: dict[asyncio.Task[Reply], str] = {}
-        outdated_error = None
+        version_error = None
         deadline = min(deadline, get_loop_time() + self.retry_timeout)
         try:
             while untried or calls:
@@ -187,7 +187,7 @@ class Connection:
                     timeout=wait_seconds + hedge_seconds,
                     return_when=asyncio.FIRST_COMPLETED,
                 )
-                if outdated_error and not (done or untried):
+                if version_error and not (done or untried):
                     break
                 if not (done or untried) and get_loop_time() < deadline:
                     untried = [item for item in self._addresses if item not in calls.values()]
@@ -197,13 +197,13 @@ class Connection:
                         self.address = address
                         return task.result()
                     causes[str(error)] = causes.pop(str(error), None)
-                    if isinstance(error, OutdatedPeerError):
-                        outdated_error = error
+                    if isinstance(error, ProtocolVersionError):
+                        version_error = error
         finally:
             for task in calls:
                 task.cancel()
             await asyncio.gather(*calls, return_exceptions=True)
-        if outdated_error:
-            raise FormatVersionError(str(outdated_error))
+        if version_error:
+            raise FormatVersionError(str(version_error))
         listing = "; ".join(list(causes)[-MAX_CAUSE_COUNT:])
         raise UnavailableError(f"the cluster is unavailable: {listing}")

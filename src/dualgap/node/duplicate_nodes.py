@@ -1,6 +1,6 @@
 """Refuses a second process with the id of a running node, such as one on a copied directory."""
 
-from dualgap.errors import CallTimeoutError, ConflictError, OutdatedPeerError, UnavailableError
+from dualgap.errors import CallTimeoutError, ConflictError, ProtocolVersionError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
 
@@ -18,7 +18,7 @@ async def require_stopped_process(
     """
     try:
         running = await context.network.call(previous.address, GetIdentity(), PROBE_TIMEOUT)
-    except (CallTimeoutError, OutdatedPeerError) as error:
+    except (CallTimeoutError, ProtocolVersionError) as error:
         if previous.role == "server" and context.metadata.replica_count == 1:
             raise UnavailableError(
                 f"node {previous.node_id} may still be running: {error}"

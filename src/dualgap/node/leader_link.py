@@ -16,9 +16,11 @@ from dualgap.consensus.metadata import MetadataStore
 from dualgap.errors import (
     CollectedError,
     ForeignClusterError,
+    FormatVersionError,
     LostRecordError,
     MissingBlobError,
-    OutdatedPeerError,
+    OutdatedProgramError,
+    ProtocolVersionError,
     UnavailableError,
 )
 from dualgap.node.cluster_binding import ClusterBinding, ServerDisks
@@ -121,9 +123,10 @@ class LeaderLink:
         # A number in [0, 1) that spreads the polls of different nodes over time.
         self._jitter = xxh32_intdigest(context.node_id.encode()) / 2**32
         self._refusal: str | None = None
-        self._outdated_error: str | None = None
+        self._version_error: str | None = None
         self._join_error = "it is starting"
         self._has_leader = False
+        context.router.is_coordinator = role == "coordinator"
         context.router.add_handler(GetIdentity, self._get_identity)
         context.router.add_handler(CheckReadiness, self._check_readiness, Access.READER)
         if role != "coordinator":
@@ -210,8 +213,8 @@ class LeaderLink:
     async def _check_readiness(self, request: CheckReadiness) -> None:
         if not self.joined.is_set():
             raise UnavailableError(f"this node has not joined the cluster: {self._join_error}")
-        if self._outdated_error and not self._has_leader:
-            raise UnavailableError(self._outdated_error)
+        if self._version_error and not self._has_leader:
+            raise UnavailableError(self._version_error)
         await require_ready_role(self._context, self.identity.role, self.blobs.server_set)
         if not self._has_leader:
             addresses = ", ".join(self._coordinator_addresses)
@@ -334,11 +337,13 @@ class LeaderLink:
             except ForeignClusterError as error:
                 self._refusal = str(error)
                 return None
+            except OutdatedProgramError as error:
+                raise FormatVersionError(str(error)) from error
             except UnavailableError as error:
-                if isinstance(error, OutdatedPeerError):
-                    if self._outdated_error is None:
+                if isinstance(error, ProtocolVersionError):
+                    if self._version_error is None:
                         logger.warning("heartbeat_refused error=%r", str(error))
-                    self._outdated_error = str(error)
+                    self._version_error = str(error)
                 self._unanswered_counts[address] = unanswered_count + 1
                 if unanswered_count == 0:
                     continue
@@ -350,7 +355,7 @@ class LeaderLink:
                 self._poll_seconds = 0.0 if is_worker else get_loop_time() - start_time
                 return reply.address
             await self.binding.adopt_cluster_id(reply.cluster_id)
-            self._leader_address, self._has_leader, self._outdated_error = address, True, None
+            self._leader_address, self._has_leader, self._version_error = address, True, None
             self._is_training, self._speed = reply.is_training, reply.speed
             if reply.server_set is not None:
                 self.blobs.server_set, self._server_set_id = reply.server_set, reply.server_set_id

@@ -94,6 +94,7 @@ class Router:
 
     def __init__(self) -> None:
         self.admit_caller: Callable[[str], Awaitable[None]] | None = None
+        self.is_coordinator = False
         self._routes: dict[str, dict[Access, _Route]] = {}
 
     def add_handler(

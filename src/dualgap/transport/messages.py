@@ -6,10 +6,11 @@ from typing import Any
 
 import msgspec
 
-from dualgap.errors import DualgapError, InternalError, InvalidInputError
+from dualgap.errors import DualgapError, FormatVersionError, InternalError, InvalidInputError
 from dualgap.transport.calls import Access, Request, Router, decode_message, get_reply_decoder
 from dualgap.transport.frames import ERROR, MAX_MESSAGE_SIZE, REPLY
 from dualgap.transport.versions import (
+    PROBE_REQUESTS,
     PROTOCOL_VERSION,
     READER_REQUESTS,
     create_outdated_program_error,
@@ -84,7 +85,9 @@ async def serve_request_in_parts(
     try:
         name, cluster_tag, request_body = decode_message(_REQUEST_DECODER, body, name)
         if version != PROTOCOL_VERSION and name not in READER_REQUESTS:
-            raise create_outdated_program_error(version, PROTOCOL_VERSION)
+            refusal = create_outdated_program_error(version, PROTOCOL_VERSION)
+            is_final = router.is_coordinator and name not in PROBE_REQUESTS
+            raise FormatVersionError(str(refusal)) if is_final else refusal
         if router.admit_caller is not None:
             await router.admit_caller(cluster_tag)
         reply = await router.dispatch_request(name, memoryview(request_body), access)
