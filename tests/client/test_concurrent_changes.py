@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from dualgap import ReadOptions, create_job_options
 from dualgap.cli.main import main
-from dualgap.client import imports, memory_sources
+from dualgap.client import import_lease, imports, memory_sources
 from dualgap.client.connection import Connection
 from dualgap.client.local_sources import LocalFiles
 from dualgap.data.specification import FeatureSpecification
@@ -131,21 +131,21 @@ def test_replacement_keeps_a_grown_file_that_is_rotated_to_a_listed_name(
 def test_replacement_ends_while_files_with_one_first_row_arrive(
     shared_client, tmp_path, unique_name, monkeypatch
 ):
-    describe_changed_files, paths = LocalFiles.describe_changed_files, []
+    describe_files, paths = LocalFiles.describe_files, []
 
     def add_file():
         paths.append(tmp_path / f"part-{len(paths)}.libsvm")
         paths[-1].write_text(f"0 1:1\n1 {len(paths) + 1}:1\n")
 
     async def describe_after_arrival(*arguments, **keywords):
+        await describe_files(*arguments, **keywords)
         add_file()
-        return await describe_changed_files(*arguments, **keywords)
 
     add_file()
     shared_client.import_files(unique_name, tmp_path)
     add_file()
     paths[0].unlink()
-    monkeypatch.setattr(LocalFiles, "describe_changed_files", describe_after_arrival)
+    monkeypatch.setattr(LocalFiles, "describe_files", describe_after_arrival)
     shared_client.import_files(unique_name, tmp_path, replace=True)
     assert list_names(shared_client, unique_name) == ["part-1"]
 
@@ -158,18 +158,18 @@ def test_replacement_ignores_unrelated_file_changes_after_parsing(
         if change == "add_incomplete_file":
             (directory / "next.parquet").write_bytes(b"PAR1")
         else:
-            Path(paths[1] if change == "remove_file" else nested_path).unlink()
+            Path(paths[1] if change == "remove_file" else nested_path).unlink(missing_ok=True)
 
     def plan_after_change(*arguments):
         change_files()
-        return plan_changes(*arguments)
+        return decide_import(*arguments)
 
-    directory, plan_changes = tmp_path / "directory", imports.plan_changes
+    directory, decide_import = tmp_path / "directory", imports.decide_import
     directory.mkdir()
     nested_path = Path(paths[2]).rename(directory / "part-2.libsvm")
     shared_client.import_files(unique_name, paths[:2])
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(imports, "plan_changes", plan_after_change)
+        patch.setattr(imports, "decide_import", plan_after_change)
         shared_client.import_files(unique_name, [paths[1], directory], replace=True)
     assert sorted(list_names(shared_client, unique_name)) == ["part-1", "part-2"]
 
@@ -194,7 +194,10 @@ def test_keep_last_never_deletes_the_newest_file_of_an_import_of_the_first_relea
 ):
     (new,) = shared_client.import_files(f"{unique_name}-new", paths[0]).added
     names = [f"hour={hour}" for hour in hours]
-    partitions = tuple(Partition(name, name, new.block_list, new.summary, 1) for name in names)
+    partitions = tuple(
+        Partition(name, name, new.block_list, new.summary, 1, has_alphabetical_order=True)
+        for name in names
+    )
     stamp = shared_client._send_read(api.OpenImport(unique_name)).stamp
     shared_client._send_write(
         api.AddPartitions(unique_name, FeatureSpecification(), partitions, stamp)
@@ -396,7 +399,7 @@ def test_expiry_of_a_lease_does_not_repeat_a_committed_load(
         return reply
 
     shared_client.export_model(source_models[0], tmp_path / "model.npz")
-    monkeypatch.setattr(imports, "RENEWAL_SECONDS", 0.01)
+    monkeypatch.setattr(import_lease, "RENEWAL_SECONDS", 0.01)
     monkeypatch.setattr(Connection, "send_read", expire_lease)
     with intercept_request(api.AddVersion, delay_reply):
         assert shared_client.upload_model(unique_name, tmp_path / "model.npz").version == 1

@@ -14,6 +14,10 @@ from dualgap.ingest.parser_pool import ParserPool
 from tests.client.problems import write_partitions
 
 
+def list_identities(partitions):
+    return [part.identity for part in partitions]
+
+
 def compress_file(path, modification_time):
     compressed_path = path.with_suffix(".libsvm.gz")
     compressed_path.write_bytes(gzip.compress(path.read_bytes(), mtime=modification_time))
@@ -29,17 +33,18 @@ def test_recompressed_copy_is_skipped(shared_client, tmp_path, unique_name, repl
         result = shared_client.import_files(
             unique_name, copies, expected_partitions=7, replace=replaces_others
         )
-        assert (result.skipped, result.others) == (stored, ())
+        assert (list_identities(result.skipped), result.others) == (list_identities(stored), ())
         stored += result.added
-        assert len(stored) == 2 and shared_client.get_dataset(unique_name).partitions == stored
+        assert len(stored) == 2 and list_identities(result.partitions) == list_identities(stored)
+        assert shared_client.get_dataset(unique_name).partitions == result.partitions
 
 
-def test_copies_within_one_import_are_separate_partitions(shared_client, tmp_path, unique_name):
+def test_copies_within_one_import_count_once(shared_client, tmp_path, unique_name):
     (path,) = write_partitions(tmp_path, 1)
     shared_client.import_files(unique_name, path)
     for modification_time in (1, 2):
         shared_client.import_files(unique_name, [compress_file(path, modification_time), path])
-        assert len(shared_client.get_dataset(unique_name).partitions) == 2
+        assert len(shared_client.get_dataset(unique_name).partitions) == 1
 
 
 def test_copies_in_two_datasets_count_once(shared_client, tmp_path, unique_name):
@@ -85,4 +90,4 @@ def test_copy_is_skipped_on_a_cpu_with_other_logarithms(
     result = shared_client.import_files(
         unique_name, [tmp_path / "copy.csv.gz", tmp_path / "other.csv"]
     )
-    assert (result.skipped, len(result.added)) == (stored, 1)
+    assert (list_identities(result.skipped), len(result.added)) == (list_identities(stored), 1)

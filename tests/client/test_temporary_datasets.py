@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from dualgap import ReadOptions, create_job_options
-from dualgap.client import imports
+from dualgap.client import submissions
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.api import DeleteDataset
 
@@ -29,21 +29,21 @@ def test_leftover_dataset_with_other_read_options_is_not_used(
     train_file, unique_name, feature_count, row_count
 ):
     read_options = ReadOptions(feature_count=feature_count, max_invalid_rows=3 - row_count)
-    with mock.patch.object(imports, "delete_if_present"):  # As if the client was killed.
+    with mock.patch.object(submissions, "delete_if_present"):  # As if the client was killed.
         for _ in range(2):
             assert train_file(read_options, unique_name) == (row_count, feature_count)
     assert train_file(ReadOptions()) == (3, 10)
 
 
 def test_dataset_is_imported_again_after_another_submission_deleted_it(train_file, monkeypatch):
-    import_sources = imports.import_sources
+    import_sources = submissions.import_sources
 
     async def import_and_delete(connection, dataset, *arguments, **options):
-        monkeypatch.setattr(imports, "import_sources", import_sources)
+        monkeypatch.setattr(submissions, "import_sources", import_sources)
         await import_sources(connection, dataset, *arguments, **options)
         await connection.send_write(DeleteDataset(dataset))
 
-    monkeypatch.setattr(imports, "import_sources", import_and_delete)
+    monkeypatch.setattr(submissions, "import_sources", import_and_delete)
     assert train_file(ReadOptions()) == (3, 10)
 
 

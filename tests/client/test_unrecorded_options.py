@@ -1,6 +1,6 @@
 """Imports into datasets of release 0.2.0, which stored only some of their read options."""
 
-from contextlib import suppress
+import shutil
 from pathlib import Path
 
 import pyarrow as pa
@@ -14,10 +14,10 @@ from dualgap.client import imports
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import InvalidInputError
 from dualgap.protocol.api import AddPartitions
+from dualgap.protocol.records import FilePath
 from tests.client.test_stored_specification import SPARSE_COLUMNS
 from tests.data.comparison import write_file
 from tests.data.test_directories import VECTOR_TYPE
-from tests.known_issues import KnownIssueError, mark_known_issue
 
 WEIGHTED = ReadOptions(weight_column="weight")
 
@@ -25,7 +25,7 @@ WEIGHTED = ReadOptions(weight_column="weight")
 @pytest.fixture
 def import_like_second_release(shared_client, unique_name, monkeypatch):
     class ReleasedRequest:
-        def __new__(cls, dataset, specification, partitions, *arguments):
+        def __new__(cls, dataset, specification, partitions, stamp, identities):
             fields = {"unterminated_byte_count": None, "stated_feature_count": 0}
             partitions = tuple(structs.replace(part, **fields) for part in partitions)
             if specification.vector_column:  # The content digest did not cover it.
@@ -33,8 +33,11 @@ def import_like_second_release(shared_client, unique_name, monkeypatch):
                 digest = xxhash.xxh3_128_hexdigest(Path(part.name).read_bytes())
                 identity = digest + part.identity[len(digest) :]
                 partitions = (structs.replace(part, identity=identity),)
+            partitions = tuple(
+                structs.replace(part, paths=(FilePath(part.name),)) for part in partitions
+            )
             specification = FeatureSpecification(*structs.astuple(specification)[:3])
-            return AddPartitions(dataset, specification, partitions, *arguments)
+            return AddPartitions(dataset, specification, partitions, stamp)
 
     def import_file(*arguments):
         with monkeypatch.context() as patch:
@@ -64,8 +67,10 @@ def test_file_with_other_targets_does_not_count_twice(
 ):
     path = write_sparse_file(tmp_path, 1)
     import_like_second_release(path, options)
-    with pytest.raises(InvalidInputError, match="has this file with other"):
+    with pytest.raises(InvalidInputError, match="from this path with other rows"):
         shared_client.import_files(unique_name, path, other_options)
+    with pytest.raises(InvalidInputError, match="has this file with other"):
+        shared_client.import_files(unique_name, path, other_options, append=True)
     assert not shared_client.import_files(unique_name, path, options).added
     assert not shared_client.import_files(unique_name, path).added
 
@@ -81,7 +86,7 @@ def test_file_with_another_vector_column_does_not_count_twice(
     pq.write_table(pa.table({"label": [1], **vectors}), path)
     import_like_second_release(path, options)
     with pytest.raises(InvalidInputError, match="has this file with other"):
-        shared_client.import_files(unique_name, path)
+        shared_client.import_files(unique_name, path, append=True)
     assert not shared_client.import_files(unique_name, path, options).added
 
 
@@ -143,7 +148,6 @@ def test_omitted_feature_count_does_not_keep_a_partial_file(
         shared_client.import_files(unique_name, partial, options)
 
 
-@mark_known_issue("unrecorded-sparse-columns")
 def test_file_with_many_numeric_columns_does_not_count_twice(
     shared_client, tmp_path, unique_name, import_like_second_release
 ):
@@ -151,7 +155,7 @@ def test_file_with_many_numeric_columns_does_not_count_twice(
     pq.write_table(pa.table({"indices": [[1]] * 3, **columns}), path := tmp_path / "rows.parquet")
     import_like_second_release(path, ReadOptions(label_column="c11", weight_column="c10"))
     other_options = ReadOptions(label_column="c0", weight_column="c1")
-    with suppress(InvalidInputError):
-        if shared_client.import_files(unique_name, path, other_options).added:
-            assert len(shared_client.get_dataset(unique_name).partitions) == 2
-            raise KnownIssueError("the file has two partitions")
+    copy = shutil.copy(path, tmp_path / "copy.parquet")
+    for file in (path, copy):
+        with pytest.raises(InvalidInputError, match=r"other rows|the same features"):
+            shared_client.import_files(unique_name, file, other_options)

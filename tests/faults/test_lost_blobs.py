@@ -36,14 +36,14 @@ def stop_nodes(cluster, nodes):
 
 @contextlib.contextmanager
 def hold_import_before_commit(client, paths, monkeypatch):
-    written, released, plan_changes = threading.Event(), threading.Event(), imports.plan_changes
+    written, released, decide_import = threading.Event(), threading.Event(), imports.decide_import
 
     def plan_after_release(*arguments):
         written.set()
         released.wait()
-        return plan_changes(*arguments)
+        return decide_import(*arguments)
 
-    monkeypatch.setattr(imports, "plan_changes", plan_after_release)
+    monkeypatch.setattr(imports, "decide_import", plan_after_release)
     with ThreadPoolExecutor(1) as executor:
         result = executor.submit(client.import_files, "rows", paths)
         try:

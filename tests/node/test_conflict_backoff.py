@@ -1,8 +1,6 @@
 import asyncio
 import random
 
-import pytest
-
 from dualgap.errors import StaleRequestError
 from dualgap.node.changes import commit_planned_change
 from dualgap.protocol.api import DeleteDataset
@@ -12,9 +10,8 @@ CLIENT_COUNT = 256
 PLANNING_SECONDS = 0.01
 
 
-@pytest.mark.parametrize("detects_conflict", [False, True])
-def test_competing_changes_need_few_attempts(monkeypatch, detects_conflict):
-    """All attempts share one processor. With detects_conflict, a stale plan returns None."""
+def test_competing_changes_need_few_attempts(monkeypatch):
+    """All attempts share one processor."""
     generator, processor = random.Random(0), asyncio.Lock()
     monkeypatch.setattr(random, "SystemRandom", lambda: generator)
     attempts, commits = [], []
@@ -23,11 +20,10 @@ def test_competing_changes_need_few_attempts(monkeypatch, detects_conflict):
         return len(commits)
 
     async def plan_change():
-        commit_count = len(commits)
-        attempts.append(commit_count)
+        attempts.append(len(commits))
         async with processor:
             await asyncio.sleep(PLANNING_SECONDS)
-        return None if detects_conflict and commit_count < len(commits) else DeleteDataset("rows")
+        return DeleteDataset("rows")
 
     async def send_change(change):
         if change.min_response_index < len(commits):

@@ -2,9 +2,11 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
-from dualgap.protocol.file_origins import FileOrigin
+from dualgap.protocol.records import FilePath
 from tests.node.test_node_registry import list_absent_nodes, restart_leader
 from tests.node.test_node_registry import simulation as simulation
 from tests.simulation.runner import wait_until
@@ -30,10 +32,10 @@ def test_worker_with_imported_rows_expires_only_if_drained(simulation):
     async def stop_workers():
         await wait_until(lambda: simulation.history.states[-1].datasets)
         name, dataset = next(iter((await client.send_request(api.ListDatasets())).items()))
-        origins = {dataset.partitions[0].identity: (FileOrigin("log", "0" * 32, ("worker-1",)),)}
+        partition = replace(dataset.partitions[0], paths=(FilePath("log", (), ("worker-1",)),))
         lease = await client.send_request(api.OpenImport("lease"))
         await client.send_change(
-            api.AddPartitions(name, dataset.specification, (), lease.stamp, origins=origins)
+            api.AddPartitions(name, dataset.specification, (partition,), lease.stamp)
         )
         for node_id in ("worker-1", "worker-2"):
             simulation.cluster.machines[node_id].begin_outage(loses_power=False)

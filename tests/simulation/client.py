@@ -22,7 +22,6 @@ from dualgap.errors import (
 )
 from dualgap.protocol import api, transitions
 from dualgap.protocol.transitions import count_responses
-from dualgap.transport.frames import REPLY
 from tests.simulation.cluster import DownloadModel
 from tests.simulation.network import MemoryNetwork
 from tests.simulation.state import get_submitted_options
@@ -43,7 +42,6 @@ class CheckedClient:
         self._history = history
         self._changes = {}
         self._random = cluster.random
-        self._old_client_share = cluster.scenario.old_client_share
 
     async def send_request(self, request, address=None):
         """Repeat request on random coordinators, or on address, until one answers."""
@@ -56,12 +54,11 @@ class CheckedClient:
 
     def open_request(self, request):
         """Return the change with a request id. From now on it may take effect."""
-        is_old_client = self._old_client_share and self._random.random() < self._old_client_share
         request = replace(
             request,
             request_id=f"request-{len(self._changes)}",
             min_response_index=count_responses(self._history.states[-1].root),
-            retries_conflicts=not is_old_client,
+            command_id=request.command_id or f"command-{len(self._changes)}",
         )
         self._changes[request.request_id] = request
         self._history.open_requests.append(request)
@@ -112,15 +109,7 @@ class CheckedClient:
     def _is_response_correct(self, state, request, reply):
         """A change must be refused as stale if it has a conflict, and otherwise evaluated."""
         changes = self._list_concurrent_changes(state, request)
-        has_conflict = any(is_conflict(request, change) for change in changes)
-        if isinstance(request, api.SubmitJob) and not request.retries_conflicts:
-            model = "model", request.options.model
-            writes = (change for change in changes if model in get_accessed_names(change)[0])
-            is_overtaken = any(self._was_applied(state, change) for change in writes)
-            if isinstance(reply, StaleRequestError):  # This refusal is committed.
-                is_new_job = request.options.job_id not in list_job_ids(state)
-                return is_overtaken and is_new_job and request.request_id in state.root.responses
-            has_conflict = is_overtaken and self._was_applied(state, request)
+        has_conflict = any(has_common_name(request, change) for change in changes)
         if not isinstance(reply, StaleRequestError | ForgottenRequestError):
             is_correct = is_error_correct if isinstance(reply, DualgapError) else is_reply_correct
             return not has_conflict and is_correct(state, request, reply)
@@ -134,16 +123,6 @@ class CheckedClient:
             and request.request_id not in state.root.responses
             and isinstance(reply, ForgottenRequestError) == may_be_forgotten
         )
-
-    def _was_applied(self, state, change):
-        """Tell whether change has succeeded by state. A submission must have created its job."""
-        states = (*self._history.states[: state.root.sequence], state)
-        for previous, current in itertools.pairwise(states):
-            if response := current.root.responses.get(change.request_id):
-                is_submission = isinstance(change, api.SubmitJob)
-                is_attached = is_submission and change.options.job_id in list_job_ids(previous)
-                return response[0] == REPLY and not is_attached
-        return False
 
     def _list_concurrent_changes(self, state, request):
         """Return those that were committed after open_request, and before request itself."""
@@ -169,20 +148,6 @@ class CheckedClient:
             raise
         except DualgapError as error:
             return error
-
-
-def list_job_ids(state):
-    return [job.options.job_id for job in state.jobs]
-
-
-def is_conflict(request, change):
-    """An old client's import conflicts only with deletions. Its submission has another rule."""
-    match request:
-        case api.SubmitJob(retries_conflicts=False):
-            return False
-        case api.AddPartitions(retries_conflicts=False):
-            return isinstance(change, api.DeleteDataset) and has_common_name(request, change)
-    return has_common_name(request, change)
 
 
 def has_common_name(request, change):

@@ -95,7 +95,6 @@ class Scenario:
     max_rounds: int = 200
     job_timeout: float | None = None
     read_seconds: float = 0.3
-    old_client_share: float = 0.0
     constants: dict[str, float] = field(default_factory=dict)
     fault_sequences: tuple[tuple[Fault, ...], ...] = ()
 
@@ -142,17 +141,13 @@ def generate_scenario(seed, fault_kinds=None):
     )
 
 
-def add_old_clients(scenario):
-    """Send half or all of the changes as release 0.2.0 does, and add concurrent ones."""
-    return replace(
-        scenario,
-        old_client_share=random.Random(f"old_clients/{scenario.seed}").choice([0.5, 1.0]),
-        activities=(*scenario.activities, "edit_datasets", "edit_datasets", "race_jobs"),
-    )
+def add_concurrent_changes(scenario):
+    activities = (*scenario.activities, "edit_datasets", "edit_datasets", "race_jobs")
+    return replace(scenario, activities=activities)
 
 
 def add_delayed_submissions(scenario):
-    scenario = add_old_clients(scenario)
+    scenario = add_concurrent_changes(scenario)
     return replace(scenario, activities=(*scenario.activities, "delay_submission"))
 
 
@@ -167,7 +162,7 @@ def add_coordinator_disk_faults(scenario):
 
 # These are separate from generate_scenario, so that a seed alone keeps its workload and faults.
 EXTENSIONS = {
-    "old_clients": add_old_clients,
+    "concurrent_changes": add_concurrent_changes,
     "delayed_submissions": add_delayed_submissions,
     "coordinator_disks": add_coordinator_disk_faults,
 }

@@ -1,10 +1,10 @@
-"""Seeds with clients of release 0.2.0 or faults of coordinators' disks, and what they detect."""
+"""Seeds with concurrent changes or faults of coordinators' disks, and what they detect."""
 
 import pytest
 
 from dualgap.consensus import known_record
 from dualgap.errors import StaleRequestError
-from dualgap.protocol import api, transitions
+from dualgap.protocol import api
 from dualgap.protocol.records import JobOptions
 from tests.simulation.cluster import Cluster
 from tests.simulation.runner import Simulation, wait_until
@@ -27,28 +27,15 @@ def require_violation(extension, expected_check):
     assert failure.value.check == expected_check
 
 
-@pytest.mark.parametrize(
-    ("request_type", "list_names"),
-    [
-        pytest.param(api.AddPartitions, api.Change.list_accessed_names, id="refused_import"),
-        pytest.param(api.SubmitJob, api.Change.list_accessed_names, id="refused_submission"),
-        pytest.param(api.AddPartitions, lambda _: [], id="import_after_deletion"),
-        pytest.param(api.DeleteDataset, lambda _: [], id="deletion_after_import"),
-    ],
-)
-def test_wrong_conflict_rule_for_old_clients_is_caught(monkeypatch, request_type, list_names):
-    original = request_type.list_conflicting_names
-    monkeypatch.setattr(
-        request_type,
-        "list_conflicting_names",
-        lambda request: (original if request.retries_conflicts else list_names)(request),
-    )
-    require_violation("old_clients", "linearizability")
+@pytest.mark.parametrize("request_type", [api.AddPartitions, api.DeleteDataset])
+def test_ignored_conflict_is_caught(monkeypatch, request_type):
+    monkeypatch.setattr(request_type, "list_accessed_names", lambda _: [])
+    require_violation("concurrent_changes", "linearizability")
 
 
 def send_overtaken_submission():
-    """An old client's submission arrives after a later job of its model has ended."""
-    simulation = Simulation(Scenario(0, activities=(), old_client_share=1.0))
+    """A submission arrives after a later job of its model has ended."""
+    simulation = Simulation(Scenario(0, activities=()))
     client = simulation.client
 
     async def send_requests():
@@ -61,9 +48,9 @@ def send_overtaken_submission():
     simulation.run_scenario(send_requests)
 
 
-def test_overtaken_submission_of_an_old_client_is_caught(monkeypatch):
+def test_overtaken_submission_is_caught(monkeypatch):
     send_overtaken_submission()
-    monkeypatch.setattr(transitions, "require_unchanged_head", lambda root, request: None)
+    monkeypatch.setattr(api.SubmitJob, "list_accessed_names", lambda _: [])
     with pytest.raises(Violation) as failure:
         send_overtaken_submission()
     assert failure.value.check == "linearizability"

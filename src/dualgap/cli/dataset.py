@@ -1,7 +1,7 @@
 """List, show or delete datasets."""
 
 import argparse
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from dualgap.cli.client_options import add_actions, create_client
 from dualgap.cli.output import print_json, print_record, print_records
@@ -34,6 +34,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="delete all but the N most recently imported partitions",
     )
+    actions["delete"].add_argument(
+        "--dry-run", action="store_true", help="print what would be deleted, and change nothing"
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> None:
@@ -62,6 +65,22 @@ def describe_dataset(name: str, partitions: Sequence[Partition]) -> dict[str, ob
     }
 
 
+def print_dry_run(
+    fields: dict[str, object], changes: Mapping[str, Sequence[Partition]], is_json: bool
+) -> None:
+    """changes has the partitions that the command would have "added" or "deleted"."""
+    print_message("dry run: nothing was changed")
+    if is_json:
+        print_json(fields | {key: [part.name for part in changes[key]] for key in changes})
+        return
+    rows = [
+        {"would_be": key, "name": part.name, "row_count": part.summary.row_count}
+        for key, partitions in changes.items()
+        for part in partitions
+    ]
+    print_record(fields | ({"changes": rows} if rows else {}), is_json=False)
+
+
 def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
     fields = describe_dataset(name, dataset.partitions)
     partitions = [
@@ -83,12 +102,17 @@ def _print_dataset(name: str, dataset: Dataset, is_json: bool) -> None:
 
 
 def _delete_dataset(client: Client, arguments: argparse.Namespace) -> None:
-    result = client.delete_partitions(arguments.name, arguments.partition, arguments.keep_last)
+    result = client.delete_partitions(
+        arguments.name, arguments.partition, arguments.keep_last, dry_run=arguments.dry_run
+    )
     if not (result.deleted or result.is_lost) and arguments.keep_last is None:
         print_message("an earlier command has already deleted these partitions")
-    fields = {
+    fields: dict[str, object] = {
         "name": arguments.name,
         "deleted_partition_count": len(result.deleted),
         "partition_count": len(result.kept),
     }
-    print_record(fields, arguments.json)
+    if arguments.dry_run:
+        print_dry_run(fields, {"deleted": result.deleted}, arguments.json)
+    else:
+        print_record(fields, arguments.json)

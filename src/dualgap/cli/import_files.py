@@ -4,7 +4,7 @@ import argparse
 import time
 
 from dualgap.cli.client_options import add_client_arguments, create_client
-from dualgap.cli.dataset import describe_dataset
+from dualgap.cli.dataset import describe_dataset, print_dry_run
 from dualgap.cli.output import print_record
 from dualgap.cli.progress import print_message
 from dualgap.cli.read_options import add_input_arguments, get_read_options
@@ -18,6 +18,23 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add("--dataset", required=True, metavar="NAME", help="created if it does not exist")
     add("--replace", action="store_true", help="delete the dataset's other partitions too")
+    add(
+        "--missing",
+        choices=("keep", "delete"),
+        help="with --on-workers --replace: what happens to a partition inside the named paths "
+        "whose rows no listed file has (default: refuse the import)",
+    )
+    add(
+        "--overwrite",
+        action="store_true",
+        help="a file replaces the partition that has its path, and takes its position",
+    )
+    add(
+        "--append",
+        action="store_true",
+        help="the files' rows are new, even if they share a path or runs of rows with others",
+    )
+    add("--dry-run", action="store_true", help="print what would change, and change nothing")
     add(
         "--on-workers",
         action="store_true",
@@ -47,18 +64,16 @@ def run_command(arguments: argparse.Namespace) -> None:
             expected_partitions=arguments.expected_partitions,
             on_workers=arguments.on_workers,
             replace=arguments.replace,
+            missing=arguments.missing,
+            overwrite=arguments.overwrite,
+            append=arguments.append,
+            dry_run=arguments.dry_run,
         )
         import_seconds = time.monotonic() - start_time
-    fields = describe_dataset(arguments.dataset, result.list_partitions())
-    kept = result.list_kept_partitions() if arguments.replace else []
-    if kept:
-        names = ", ".join(partition.name for partition in kept)
-        options = " ".join(f"--partition {partition.identity}" for partition in kept)
-        print_message(
-            f"kept {len(kept)} partitions whose files may have been lost with a worker or its "
-            f"disk, or truncated, because nothing proves their removal: {names}; "
-            f"`dualgap dataset delete {arguments.dataset} {options}` deletes them"
-        )
+    fields = describe_dataset(arguments.dataset, result.partitions)
+    if result.missing:
+        names = ", ".join(partition.name for partition in result.missing)
+        print_message(f"kept {len(result.missing)} partitions whose files are missing: {names}")
     fields |= {
         "added_partition_count": len(result.added),
         "added_row_count": sum(partition.summary.row_count for partition in result.added),
@@ -66,7 +81,10 @@ def run_command(arguments: argparse.Namespace) -> None:
         "skipped_partition_count": len(result.skipped),
         "restored_partition_count": len(result.restored),
         "deleted_partition_count": len(result.deleted),
-        "kept_partition_count": len(kept),
+        "kept_partition_count": len(result.missing),
         "import_seconds": import_seconds,
     }
-    print_record(fields, arguments.json)
+    if arguments.dry_run:
+        print_dry_run(fields, {"added": result.added, "deleted": result.deleted}, arguments.json)
+    else:
+        print_record(fields, arguments.json)

@@ -5,9 +5,8 @@ status or versions starts quickly.
 """
 
 import re
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
-from functools import partial
+from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
+from contextlib import suppress
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -17,21 +16,13 @@ from msgspec import structs
 
 from dualgap.client.connection import Connection
 from dualgap.client.deletions import DeletionResult, delete_partitions
-from dualgap.client.hashing_inheritance import find_inherited_version
-from dualgap.client.import_changes import ImportResult, Source
-from dualgap.client.imports import (
-    SpecificationChangedError,
-    StaleListingError,
-    find_dataset,
-    import_sources,
-    submit_with_sources,
-)
+from dualgap.client.imports import ImportOptions, import_sources
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
-from dualgap.client.worker_volumes import WorkerVolumes
-from dualgap.data.listing import is_listed_under
-from dualgap.data.locations import AnyLocation, format_location, list_locations
+from dualgap.client.sources import Listing
+from dualgap.client.submissions import submit_with_sources
+from dualgap.data.locations import AnyLocation, list_locations
 from dualgap.data.output_files import validate_model_suffix
 from dualgap.data.specification import (
     DEFAULT_LABEL_COLUMN,
@@ -42,7 +33,7 @@ from dualgap.data.specification import (
 from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.fork_locks import delay_forks
 from dualgap.protocol import api
-from dualgap.protocol.duplicates import strip_compression
+from dualgap.protocol.import_decision import ImportResult, ImportRules, MissingAction
 from dualgap.protocol.records import Dataset, Job, JobOptions, Partition, Version
 from dualgap.storage.placement import GetServerSet
 from dualgap.transport.calls import Reply, Request
@@ -57,9 +48,6 @@ ProgressCallback = Callable[[api.JobStatus], None]
 DEFAULT_READ_OPTIONS = ReadOptions()
 IDENTITY_PATTERN = re.compile(r"[0-9a-f]{32}-\S+")
 JOB_POLL_SECONDS = 1.0
-MAX_SPECIFICATION_CHANGE_COUNT = 20
-# A replacement then keeps the partitions of concurrent imports, which could otherwise starve it.
-MAX_WORKER_RELISTING_COUNT = 3
 # A job resumes after a restart of the whole cluster, so waiting for it outlasts one.
 DEFAULT_JOB_RETRY_TIMEOUT = 300.0
 
@@ -115,106 +103,44 @@ class Client:
         expected_partitions: int | None = None,
         on_workers: bool = False,
         replace: bool = False,
+        missing: MissingAction | None = None,
+        overwrite: bool = False,
+        append: bool = False,
+        dry_run: bool = False,
     ) -> ImportResult:
-        """Add each file that dataset does not contain as a partition, all in one commit.
+        """Run `dualgap import`: add the files whose rows dataset lacks, all in one commit.
 
         expected_partitions, the dataset's final size, only affects the size of blocks. With
-        on_workers, files are paths in the workers' import directories. With replace, the same
-        commit deletes the dataset's other partitions, except those whose files may have been lost
-        with a worker or its disk.
+        on_workers, files are paths in the workers' import directories. A refusal by the rules for
+        replace, missing, overwrite and append raises ConflictError, and changes nothing.
         """
-        paths = list_locations(files)
-        listed_identities = set[str]()  # The partitions that are older than the last listing.
-
-        async def require_current_listing(listing: LocalFiles, result: ImportResult) -> None:
-            """A concurrent import may have added a deleted partition, or skipped its file."""
-            if not (deleted := result.deleted):
-                return
-            missing_names = {strip_compression(part.name) for part in deleted}
-            missing_names -= {strip_compression(item.name) for item in listing.descriptions}
-            has_new_partition = not listed_identities.issuperset(part.identity for part in deleted)
-            digests = {part.identity.partition("-")[0] for part in deleted}
-            try:
-                changed = await listing.describe_changed_files(
-                    paths, skip_invalid=not has_new_partition
-                )
-            except InvalidInputError as error:  # A file is being written or removed.
-                raise StaleListingError from error
-            # A file that keeps growing has the first row of its superseded partition.
-            first_rows = {part.first_row_digest for part in result.list_partitions()}
-            removed = [part for part in deleted if part.first_row_digest not in first_rows]
-            for file, item in changed:
-                has_returned = (
-                    item.content_digest in digests
-                    or strip_compression(item.name) in missing_names
-                    or (bool(removed) and await listing.shares_first_row(file, removed))
-                )
-                if has_new_partition or has_returned:
-                    raise StaleListingError
-
-        async def require_listed_partitions(result: ImportResult) -> None:
-            """Only a later listing shows whether a concurrent import's file is among paths.
-
-            A file that a worker has read under one of them is, so its partition stays.
-            """
-            directories = list(map(format_location, paths))
-            for part in result.list_kept_partitions():
-                is_among_paths = part.volume_id is not None and any(
-                    is_listed_under(part.name, directory) for directory in directories
-                )
-                if part.identity not in listed_identities and not is_among_paths:
-                    raise StaleListingError
-
-        def run_import(
-            sources: list[Source],
-            volumes: WorkerVolumes | None,
-            validate_deletions: Callable[[ImportResult], Awaitable[None]] | None,
-        ) -> ImportResult:
-            nonlocal read_options
-            if inherited_options := self._inherit_hashing_version(options, sources):
-                read_options = inherited_options
-                raise SpecificationChangedError
-
-            def validate_specification(current: FeatureSpecification | None) -> None:
-                is_shared = all(item.description.specification == current for item in sources)
-                assumed = options.dataset_specification
-                if (current or read_options.dataset_specification) != assumed and not is_shared:
-                    raise SpecificationChangedError
-
-            return self._run_coroutine(
-                import_sources(
-                    self._connection,
-                    dataset,
-                    sources,
-                    negative_sampling_rate,
-                    expected_partitions,
-                    replace,
-                    read_options.max_invalid_rows,
-                    validate_specification,
-                    volumes,
-                    validate_deletions if replace else None,
-                )
-            )
-
-        for attempt_index in range(MAX_SPECIFICATION_CHANGE_COUNT):
-            options = self._add_specification(read_options, [dataset])
-            if replace and (record := self._run_coroutine(find_dataset(self._connection, dataset))):
-                listed_identities = {part.identity for part in record.partitions}
-            with suppress(SpecificationChangedError, StaleListingError):
-                if on_workers:
-                    with delay_forks():
-                        from dualgap.client.worker_sources import open_worker_files
-
-                    opening = open_worker_files(self._connection, dataset, paths, options)
-                    may_repeat = attempt_index < MAX_WORKER_RELISTING_COUNT
-                    validate = require_listed_partitions if may_repeat else None
-                    return run_import(*self._run_coroutine(opening), validate)
-                with self._open_local_files(paths, options) as (sources, listing):
-                    return run_import(sources, None, partial(require_current_listing, listing))
-        raise SpecificationChangedError(
-            f"other commands changed dataset {dataset!r} {MAX_SPECIFICATION_CHANGE_COUNT} times "
-            "during the import"
+        if missing and not (on_workers and replace):
+            raise InvalidInputError("--missing requires --on-workers and --replace")
+        connection, paths = self._connection, list_locations(files)
+        options = ImportOptions(
+            negative_sampling_rate,
+            expected_partitions,
+            read_options.max_invalid_rows,
+            ImportRules(replace, missing, overwrite, append),
+            dry_run,
         )
+        with delay_forks():
+            from dualgap.client.worker_sources import WorkerFiles
+
+        local_files, worker_files = LocalFiles(read_options), WorkerFiles(connection, paths)
+
+        async def list_sources(specification: FeatureSpecification | None) -> Listing:
+            specification = specification or read_options.dataset_specification
+            file_options = structs.replace(read_options, dataset_specification=specification)
+            if on_workers:
+                return await worker_files.list_sources(file_options)
+            await local_files.describe_files(paths, file_options)
+            return Listing(local_files.create_sources(connection.blobs))
+
+        try:
+            return self._run_coroutine(import_sources(connection, dataset, list_sources, options))
+        finally:
+            self._run_coroutine(local_files.close())
 
     def import_matrix(
         self,
@@ -241,7 +167,9 @@ class Client:
             from dualgap.client.memory_sources import open_rows
 
         sources = open_rows(self._connection.blobs, partitions, feature_count)
-        return self._run_coroutine(import_sources(self._connection, dataset, sources, 1.0, None))
+        return self._run_coroutine(
+            import_sources(self._connection, dataset, sources, ImportOptions())
+        )
 
     def list_datasets(self) -> dict[str, Dataset]:
         return self._send_read(api.ListDatasets())
@@ -249,8 +177,13 @@ class Client:
     def get_dataset(self, dataset: str) -> Dataset:
         return self._send_read(api.GetDataset(dataset))
 
-    def delete_dataset(self, dataset: str, identities: Sequence[str] | None = None) -> None:
-        """Delete the partitions with the given identities, or the dataset. Jobs keep their rows."""
+    def delete_dataset(
+        self, dataset: str, identities: Sequence[str] | None = None, *, dry_run: bool = False
+    ) -> DeletionResult | None:
+        """Delete the partitions with the given identities, or the dataset. Jobs keep their rows.
+
+        With dry_run, return what would be deleted instead.
+        """
         identities = [identities] if isinstance(identities, str) else identities
         request = api.DeleteDataset(dataset, None if identities is None else tuple(identities))
         for identity in request.identities or ():
@@ -258,15 +191,23 @@ class Client:
                 raise InvalidInputError(
                     f"{identity!r} is not a partition's identity; delete_partitions accepts names"
                 )
+        if dry_run:
+            return self.delete_partitions(dataset, identities, dry_run=True)
         self._send_write(request)
+        return None
 
     def delete_partitions(
-        self, dataset: str, selectors: Sequence[str] | None = None, keep_last: int | None = None
+        self,
+        dataset: str,
+        selectors: Sequence[str] | None = None,
+        keep_last: int | None = None,
+        *,
+        dry_run: bool = False,
     ) -> DeletionResult:
         """Run `dualgap dataset delete`. selectors are the arguments of --partition."""
         selectors = [selectors] if isinstance(selectors, str) else selectors
         return self._run_coroutine(
-            delete_partitions(self._connection, dataset, selectors, keep_last)
+            delete_partitions(self._connection, dataset, selectors, keep_last, dry_run)
         )
 
     def submit_job(
@@ -286,25 +227,21 @@ class Client:
             return self._send_write(api.SubmitJob(options, attach))
         read_options = self._add_job_specification(read_options, options)
         files = list_locations(files)
-        with self._open_local_files(files, read_options) as (sources, _):
-            if not (inherited_options := self._inherit_hashing_version(read_options, sources)):
-                return self._run_coroutine(
-                    submit_with_sources(
-                        self._connection,
-                        options,
-                        sources,
-                        negative_sampling_rate,
-                        read_options.max_invalid_rows,
-                        attach,
-                    )
+        local_files = LocalFiles(read_options)
+        try:
+            self._run_coroutine(local_files.describe_files(files))
+            return self._run_coroutine(
+                submit_with_sources(
+                    self._connection,
+                    options,
+                    local_files.create_sources(self._connection.blobs),
+                    negative_sampling_rate,
+                    read_options.max_invalid_rows,
+                    attach,
                 )
-        return self.submit_job(
-            options,
-            files,
-            inherited_options,
-            negative_sampling_rate=negative_sampling_rate,
-            attach=attach,
-        )
+            )
+        finally:
+            self._run_coroutine(local_files.close())
 
     def wait_for_job(self, job_id: str, on_progress: ProgressCallback | None = None) -> Job:
         """Return the job once it has ended. on_progress receives each round once."""
@@ -468,25 +405,3 @@ class Client:
                 index = self._run_coroutine(read_weight_index(self._connection.blobs, version))
                 return structs.replace(options, dataset_specification=index.specification)
         return options
-
-    def _inherit_hashing_version(
-        self, options: ReadOptions, sources: Sequence[Source]
-    ) -> ReadOptions | None:
-        """Return other options if the sources must be described again with an earlier version."""
-        if not sources:
-            return None
-        specification = sources[0].description.specification
-        lookup = find_inherited_version(self._connection, specification, options)
-        version = self._run_coroutine(lookup)
-        return structs.replace(options, hashing_version=version) if version else None
-
-    @contextmanager
-    def _open_local_files(
-        self, paths: Sequence[AnyLocation], options: ReadOptions
-    ) -> Iterator[tuple[list[Source], LocalFiles]]:
-        local_files = LocalFiles(options)
-        try:
-            self._run_coroutine(local_files.describe_files(paths))
-            yield local_files.create_sources(self._connection.blobs), local_files
-        finally:
-            self._loop.run_coroutine(local_files.close())

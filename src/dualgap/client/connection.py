@@ -98,7 +98,7 @@ class Connection:
         return await self._retry_request(request, 0.0, WRITE_HEDGE_SECONDS, self.retry_timeout)
 
     async def send_planned_change(
-        self, plan_change: Callable[[], Awaitable[Change[Reply] | None]]
+        self, plan_change: Callable[[], Awaitable[Change[Reply]]]
     ) -> Reply:
         """Use this for a change that depends on reads, and make them inside plan_change."""
         return await commit_planned_change(

@@ -22,7 +22,11 @@ class DeletionResult:
 
 
 async def delete_partitions(
-    connection: Connection, name: str, selectors: Sequence[str] | None, keep_last: int | None
+    connection: Connection,
+    name: str,
+    selectors: Sequence[str] | None,
+    keep_last: int | None,
+    dry_run: bool = False,
 ) -> DeletionResult:
     """With neither selectors nor keep_last, all partitions are deleted."""
     if keep_last is not None and keep_last < 1:
@@ -42,7 +46,7 @@ async def delete_partitions(
             return DeleteDataset(name)
         if dataset is None:  # The leader tells a repeated deletion from an unknown name.
             result = DeletionResult()
-            if keep_last is not None:
+            if keep_last is not None or dry_run:
                 raise NotFoundError(f"dataset {name!r} does not exist")
             return DeleteDataset(name, ())
         selected = dataset.partitions
@@ -62,7 +66,7 @@ async def delete_partitions(
         }
         return DeleteDataset(name, tuple(deleted), used_selectors)
 
-    await connection.send_planned_change(plan_deletion)
+    await (plan_deletion() if dry_run else connection.send_planned_change(plan_deletion))
     return result
 
 
@@ -97,12 +101,12 @@ def _match_file_name(partitions: Sequence[Partition], file_name: str) -> list[Pa
 def _require_known_order(partitions: Sequence[Partition], keep_last: int) -> None:
     """Refuse a selection that depends on which partitions of release 0.1.0 form one import.
 
-    That release stored no volume_id, and sorted the files of an import lexicographically.
+    That release sorted the files of an import lexicographically.
     """
     possible_imports: list[list[Partition]] = []
     previous_name = None
     for part in partitions:
-        is_old = not part.fingerprint and part.volume_id == ""
+        is_old = part.has_alphabetical_order
         if not is_old or previous_name is None or part.name <= previous_name:
             possible_imports.append([])
         possible_imports[-1].append(part)

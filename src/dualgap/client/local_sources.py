@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from dualgap.client.import_changes import Source
+from dualgap.client.sources import Source
 from dualgap.cluster.fork_server import fork_server
 from dualgap.concurrency import gather_results, start_shared_task
 from dualgap.data.locations import AnyLocation, format_location, parse_location
@@ -18,7 +18,6 @@ from dualgap.data.specification import ReadOptions
 from dualgap.ingest.importer import Segment, write_partition
 from dualgap.ingest.parser_pool import (
     DescribeFiles,
-    HashFirstRow,
     ListFiles,
     ParseFile,
     ParseResult,
@@ -26,7 +25,7 @@ from dualgap.ingest.parser_pool import (
 )
 from dualgap.ingest.source_columns import unify_descriptions
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
-from dualgap.protocol.records import Partition
+from dualgap.protocol.records import FilePath, Partition
 from dualgap.storage.blob_client import BlobClient
 
 # A parser starts its next files while the servers sync the last segments of its previous ones.
@@ -40,7 +39,8 @@ class LocalFiles:
 
     def __init__(self, options: ReadOptions) -> None:
         self.descriptions: list[SourceDescription] = []
-        self._options = options
+        self._stated_options = self._options = options
+        self._described: dict[bytes, tuple[SourceFile, SourceDescription]] = {}
         self._pool = ParserPool(count_cores(), fork_server.fork_parser)
         self._files: list[SourceFile] = []
         self._results: dict[int, ParseResult] = {}
@@ -50,54 +50,44 @@ class LocalFiles:
         self._prefetch_loops: list[asyncio.Task[None]] = []
         self._prefetches: dict[tuple[object, ...], asyncio.Task[list[Segment]]] = {}
 
-    async def describe_files(self, paths: Sequence[AnyLocation]) -> None:
-        for file, description in await self._describe_new_files(paths):
-            self._files.append(file)
-            self.descriptions.append(description)
-        self.descriptions, self._options = unify_descriptions(self.descriptions, self._options)
-        byte_count = sum(file.byte_count for file in self._files)
-        self._bytes_per_core = max(1, byte_count / self._pool.process_count)
-
-    async def describe_changed_files(
-        self, paths: Sequence[AnyLocation], skip_invalid: bool
-    ) -> list[tuple[SourceFile, SourceDescription]]:
-        """Return the files that were added or modified since describe_files."""
-        return await self._describe_new_files(paths, allow_missing=True, skip_invalid=skip_invalid)
-
-    async def shares_first_row(self, file: SourceFile, partitions: Sequence[Partition]) -> bool:
-        digests = await self._pool.collect_replies(HashFirstRow(file, self._options))
-        return any(part.first_row_digest in digests for part in partitions)
-
-    async def _describe_new_files(
-        self, paths: Sequence[AnyLocation], allow_missing: bool = False, skip_invalid: bool = False
-    ) -> list[tuple[SourceFile, SourceDescription]]:
-        pool = self._pool
+    async def describe_files(
+        self, paths: Sequence[AnyLocation], options: ReadOptions | None = None
+    ) -> None:
+        """List the files under paths. A later call reads only those that are new or modified."""
+        if options is not None and options != self._stated_options:
+            self._stated_options, self._described = options, {}
+        pool, options = self._pool, self._stated_options
         fork_server.start_process(next(map(parse_location, paths), None))
         locations = [os.fsencode(format_location(path)) for path in paths]
-        (states,) = await pool.collect_replies(ListFiles(locations, allow_missing))
+        (states,) = await pool.collect_replies(ListFiles(locations))
         names = list(states)
         batch_size = len(names) // (DESCRIBE_REQUESTS_PER_PARSER * pool.process_count) + 1
         thread_count = math.ceil(pool.process_count / max(1, len(names)))
-        listed = frozenset(self._files)
-        groups = (names[start : start + batch_size] for start in range(0, len(names), batch_size))
-        requests = (
-            DescribeFiles(
-                group,
-                self._options,
+
+        async def describe_batch(batch: list[bytes]) -> None:
+            request = DescribeFiles(
+                batch,
+                options,
                 thread_count,
-                listed,
-                skip_invalid,
-                {name: states[name] for name in group},
+                frozenset(self._described[name][0] for name in batch if name in self._described),
+                listed_states={name: states[name] for name in batch},
             )
-            for group in groups
+            for file, description in await pool.collect_replies(request):
+                self._described[os.fsencode(file.name)] = file, description
+
+        starts = range(0, len(names), batch_size)
+        await gather_results(describe_batch(names[start : start + batch_size]) for start in starts)
+        self._files = [self._described[name][0] for name in names]
+        self.descriptions, self._options = unify_descriptions(
+            [self._described[name][1] for name in names], options
         )
-        batches = await gather_results(map(pool.collect_replies, requests))
-        return [reply for batch in batches for reply in batch]
+        byte_count = sum(file.byte_count for file in self._files)
+        self._bytes_per_core = max(1, byte_count / pool.process_count)
 
     def start_prefetch(self, expected_plans: Mapping[int, PartitionPlan]) -> None:
         """Parse the first files into memory until the first partition is written.
 
-        A file is parsed again if its actual plan has another rows_per_block or other prefixes.
+        A file is parsed again if its actual plan has another rows_per_block.
         """
 
         def select_files() -> Iterator[tuple[int, PartitionPlan]]:
@@ -113,7 +103,7 @@ class LocalFiles:
         async def prefetch_files(plans: Iterator[tuple[int, PartitionPlan]]) -> None:
             for index, plan in plans:
                 task = start_shared_task(collect_segments(index, plan))
-                self._prefetches[index, plan.rows_per_block, plan.prefixes] = task
+                self._prefetches[index, plan.rows_per_block] = task
                 await asyncio.wait([task])
 
         shared_plans = select_files()
@@ -124,8 +114,8 @@ class LocalFiles:
 
     def create_sources(self, blobs: BlobClient) -> list[Source]:
         return [
-            Source(description, partial(self._write_file, blobs, index))
-            for index, description in enumerate(self.descriptions)
+            Source(item, partial(self._write_file, blobs, index), (_create_path(item),))
+            for index, item in enumerate(self.descriptions)
         ]
 
     async def close(self) -> None:
@@ -137,14 +127,14 @@ class LocalFiles:
 
     async def _write_file(self, blobs: BlobClient, index: int, plan: PartitionPlan) -> Partition:
         partition = await self._write_segments(blobs, index, replace(plan, traffic_share=1.0))
-        return replace(self._results[index].complete_partition(partition), volume_id=None)
+        return self._results[index].complete_partition(partition)
 
     async def _write_segments(
         self, blobs: BlobClient, index: int, plan: PartitionPlan
     ) -> Partition:
         for task in self._prefetch_loops:
             task.cancel()
-        if prefetch := self._prefetches.pop((index, plan.rows_per_block, plan.prefixes), None):
+        if prefetch := self._prefetches.pop((index, plan.rows_per_block), None):
             prefetched = await prefetch
 
             async def pop_segment() -> Segment | None:
@@ -163,3 +153,10 @@ class LocalFiles:
         thread_count = max(1, math.ceil(file.byte_count / self._bytes_per_core))
         request = ParseFile(file, self._options, plan, thread_count)
         return self._pool.parse_file(request, partial(self._results.__setitem__, index))
+
+
+def _create_path(description: SourceDescription) -> FilePath:
+    name = description.name
+    resolved = name if "://" in name else os.path.realpath(name)
+    resolved = os.fsencode(resolved).decode(errors="backslashreplace")
+    return FilePath(resolved, () if resolved == name else (name,), None, description.content_digest)

@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from dualgap.client.import_changes import Source
+from dualgap.client.sources import Source
 from dualgap.data.parallel import count_cores
 from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows
@@ -31,10 +31,10 @@ def open_rows(
         async with semaphore:
             segments = encode_segments([rows], plan, count_cores())
             partition = await write_segments(blobs, segments, plan)
-            return replace(partition, volume_id=None, unterminated_byte_count=0, is_appended=True)
+            return replace(partition, unterminated_byte_count=0, is_appended=True)
 
     return [
-        Source(_describe_rows(rows, name, feature_count), partial(write_rows, rows), is_file=False)
+        Source(_describe_rows(rows, name, feature_count), partial(write_rows, rows))
         for name, rows in partitions.items()
     ]
 

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 
 from dualgap.client.connection import Connection
-from dualgap.client.imports import submit_with_sources
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
+from dualgap.client.submissions import submit_with_sources
 from dualgap.client.temporary_cluster import await_with_nodes
 from dualgap.cluster.local import LocalCluster
 from dualgap.data.locations import list_locations

@@ -9,10 +9,10 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
-from dualgap.client.import_changes import ImportResult
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError
 from dualgap.fork_locks import delay_forks
+from dualgap.protocol.import_decision import ImportResult
 from dualgap.protocol.import_planning import ColumnChoice, SourceDescription
 from dualgap.protocol.records import Partition
 

@@ -3,11 +3,11 @@
 import numpy as np
 
 from dualgap.client.connection import Connection
-from dualgap.client.imports import commit_with_lease
+from dualgap.client.import_lease import RenewedLease, run_with_lease
 from dualgap.concurrency import map_concurrently, run_blocking
 from dualgap.data.model_file import Model
 from dualgap.errors import InvalidInputError
-from dualgap.protocol.api import IMPORT_LEASE_SECONDS, AddVersion, ImportLease
+from dualgap.protocol.api import IMPORT_LEASE_SECONDS, AddVersion
 from dualgap.protocol.records import Version
 from dualgap.protocol.validation import validate_name
 from dualgap.storage.digests import Digest
@@ -25,7 +25,7 @@ async def upload_model(connection: Connection, name: str, model: Model) -> Versi
             f"version {metadata.version} of {metadata.model!r} is not certified"
         )
 
-    async def write_weights(lease: ImportLease) -> Version:
+    async def write_weights(lease: RenewedLease) -> Version:
         async def write_part(start: int) -> Digest:
             values = model.weights[start : start + FEATURES_PER_PART]
             content = await run_blocking(encode_weight_part, start + np.arange(len(values)), values)
@@ -59,10 +59,8 @@ async def upload_model(connection: Connection, name: str, model: Model) -> Versi
             weights=await blobs.put_record(index, lease.stamp, IMPORT_LEASE_SECONDS),
         )
 
-    async def plan_upload(lease: ImportLease, cache: dict[str, Version]) -> AddVersion | None:
-        if name in cache:
-            return AddVersion(cache[name], lease.stamp)
-        cache[name] = await write_weights(lease)
-        return None
+    async def add_version(lease: RenewedLease) -> Version:
+        version = await lease.run_until_expired(write_weights(lease))
+        return await connection.send_write(AddVersion(version, lease.stamp))
 
-    return await commit_with_lease(connection, plan_upload)
+    return await run_with_lease(connection, add_version)

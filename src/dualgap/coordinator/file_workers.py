@@ -52,9 +52,8 @@ class FileWorkers:
                     dataset = await self._term.reader.read_dataset(root, name)
                 except DualgapError:
                     return node_id in root.file_workers
-                cached[digest] = set[str]().union(
-                    *(part.workers or () for part in dataset.partitions),
-                    *(item.workers for origins in dataset.origins.values() for item in origins),
-                )
+                cached[digest] = {
+                    worker for part in dataset.partitions for worker in part.workers or ()
+                }
         self._workers_by_dataset = {digest: cached[digest] for digest in root.datasets.values()}
         return any(node_id in workers for workers in self._workers_by_dataset.values())

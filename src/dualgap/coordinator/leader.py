@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time
-from dualgap.coordinator.conflict_reservations import ConflictReservations
+from dualgap.coordinator.dataset_queue import DatasetQueue
 from dualgap.coordinator.disk_releases import (
     add_awaited_server,
     release_disks,
@@ -19,10 +19,8 @@ from dualgap.coordinator.identity_migration import IdentityMigration
 from dualgap.coordinator.job_queue import JobQueue
 from dualgap.coordinator.lost_job_records import remove_lost_job_records
 from dualgap.coordinator.metadata_monitor import MetadataMonitor
-from dualgap.coordinator.old_replacements import find_lost_identities
 from dualgap.coordinator.operations import Operations
 from dualgap.coordinator.preloader import Preloader
-from dualgap.coordinator.retrying_imports import RetryingImports
 from dualgap.coordinator.term import TICK_SECONDS, Term
 from dualgap.coordinator.weight_migration import migrate_weights
 from dualgap.errors import UnavailableError
@@ -68,8 +66,7 @@ class Leader:
         self._operations = Operations(term)
         self._identities = IdentityMigration(term, self._operations.run_exclusively)
         self._file_workers = FileWorkers(term)
-        self._retrying_imports = RetryingImports()
-        self._reservations = ConflictReservations()
+        self._dataset_queue = DatasetQueue()
         self._removal_deadline = 0.0
         self._server_set = term.blobs.server_set
         self._server_set_id = term.create_id()
@@ -131,15 +128,8 @@ class Leader:
             case api.OpenImport():
                 self._update_server_set()
                 stamp = writer.renew_import_lease(request.lease_id, request.stamp)
-                self._retrying_imports.record_renewal(request)
-                return api.ImportLease(
-                    stamp,
-                    self._server_set,
-                    self._term.context.address,
-                    self._retrying_imports.has_import(request.dataset),
-                )
+                return api.ImportLease(stamp, self._server_set, self._term.context.address)
             case api.CloseImport():
-                self._retrying_imports.remove_lease(request.lease_id)
                 return writer.release_import_lease(request.lease_id)
             case api.DeleteModel() | api.DeleteDataset():
                 self._removal_deadline = get_loop_time() + LOST_RECORD_REMOVAL_SECONDS
@@ -148,13 +138,10 @@ class Leader:
         assert isinstance(request, api.Change)
         operations = self._operations
         handler = functools.partial(_CHANGE_HANDLERS[type(request)], operations)
-        if isinstance(request, api.AddPartitions):  # This calls workers, so it precedes the lock.
-            lost_identities = await find_lost_identities(self._term, request)
-            handler = functools.partial(handler, lost_identities=lost_identities)
-        elif isinstance(request, api.SubmitJob):
+        if isinstance(request, api.SubmitJob):
             overlap_check = await operations.prepare_submission(request)
             handler = functools.partial(handler, overlap_check=overlap_check)
-        async with self._reservations.admit_change(request):
+        async with self._dataset_queue.admit_request(request):
             return await operations.run_exclusively(lambda: operations.apply_once(request, handler))
 
     async def _wait_for_node(self, node_id: str) -> None:

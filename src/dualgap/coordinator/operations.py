@@ -5,7 +5,7 @@ import contextlib
 import functools
 import logging
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from dualgap.concurrency import run_blocking, start_shared_task
 from dualgap.coordinator.disk_releases import add_awaited_server, require_disk
 from dualgap.coordinator.job_planning import write_initial_manifest
-from dualgap.coordinator.old_replacements import refuse_unproven_deletions
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
 from dualgap.data.specification import FeatureSpecification, merge_specifications
@@ -30,7 +29,6 @@ from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.dataset_evaluation import validate_dataset
 from dualgap.protocol import api, transitions
 from dualgap.protocol.candidates import get_candidate_options, list_candidates
-from dualgap.protocol.duplicates import remove_duplicates
 from dualgap.protocol.planning import compute_weight_sum
 from dualgap.protocol.records import (
     Candidate,
@@ -67,12 +65,8 @@ class OverlapCheck(NamedTuple):
     error_message: str
 
 
-def _record_response(
-    root: Root, request: api.Change[Any], kind: int, body: bytes, is_applied: bool = False
-) -> Root:
+def _record_response(root: Root, request: api.Change[Any], kind: int, body: bytes) -> Root:
     names = request.list_changed_names()
-    if is_applied:
-        names += [("head", name) for name_kind, name in names if name_kind == "model"]
     return transitions.record_response(root, request.request_id, kind, body, names)
 
 
@@ -140,9 +134,7 @@ class Operations:
             )
             raise
 
-    async def add_partitions(
-        self, request: api.AddPartitions, lost_identities: Collection[str] = ()
-    ) -> None:
+    async def add_partitions(self, request: api.AddPartitions) -> None:
         validate_name("dataset", request.dataset)
         root = self._writer.root
         dataset = Dataset(request.specification, ())
@@ -152,19 +144,12 @@ class Operations:
         specification = merge_specifications(
             [(owner, dataset.specification), ("import", request.specification)]
         )
-        restored = {partition.identity: partition for partition in request.restored_partitions}
-        kept = tuple(restored.get(part.identity, part) for part in dataset.partitions)
-        if request.kept_identities is not None:
-            identities = set(request.kept_identities)
-            kept = tuple(partition for partition in kept if partition.identity in identities)
-            if len(kept) < len(identities):
-                raise NotFoundError(f"partitions of {owner} were deleted during the import")
-        partitions = remove_duplicates(kept + request.partitions)
-        refuse_unproven_deletions(dataset, request, lost_identities)
-        origins = dataset.origins if request.origins is None else request.origins
-        updated = replace(dataset, specification=specification, partitions=partitions)
-        history = request.listing_history or dataset.listing_history
-        updated = replace(updated, listing_history=history).replace_origins(origins)
+        partitions = {part.identity: part for part in (*dataset.partitions, *request.partitions)}
+        identities = partitions.keys() if request.identities is None else request.identities
+        if not partitions.keys() >= set(identities):
+            raise NotFoundError(f"partitions of {owner} were deleted during the import")
+        ordered = tuple(partitions[identity] for identity in identities)
+        updated = replace(dataset, specification=specification, partitions=ordered)
         if updated != dataset:
             await self._store_dataset(request, updated, request.stamp)
         else:
@@ -193,7 +178,7 @@ class Operations:
             dataset, partitions=partitions, used_selectors=selectors | request.used_selectors
         )
         with self._writer.hold_stamp() as stamp:
-            await self._store_dataset(request, dataset.replace_origins(dataset.origins), stamp)
+            await self._store_dataset(request, dataset, stamp)
 
     async def prepare_submission(self, request: api.SubmitJob) -> OverlapCheck | None:
         """Compare the rows for submit_job. Call this outside run_exclusively."""
@@ -226,7 +211,6 @@ class Operations:
             )
             return await self._reader.read_job(root, job_id)
         transitions.require_idle_model(root, options.model)
-        transitions.require_unchanged_head(root, request)
         source = transitions.find_certified_version(root, options.model)
         source = source if options.warm_start else None
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
@@ -445,8 +429,7 @@ class Operations:
         def apply_request(root: Root) -> Root:
             updated = transition(root)
             body = msgspec.msgpack.encode(get_reply(updated))
-            is_attached = isinstance(request, api.SubmitJob) and updated is root
-            return _record_response(updated, request, REPLY, body, is_applied=not is_attached)
+            return _record_response(updated, request, REPLY, body)
 
         return await self._writer.commit_change(apply_request, stamp)
 

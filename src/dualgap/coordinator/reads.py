@@ -13,6 +13,7 @@ from dualgap.consensus.root_register import RootRegister
 from dualgap.coordinator.references import list_references
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import LostRecordError, MissingBlobError, NotFoundError, UnavailableError
+from dualgap.legacy.datasets import decode_dataset
 from dualgap.node.leader_link import list_registered_nodes
 from dualgap.protocol import transitions
 from dualgap.protocol.api import (
@@ -74,9 +75,12 @@ class StateReader:
         raise UnavailableError(message)
 
     async def _read_cached_record(self, digest: Digest, record_type: type[Record]) -> Record:
-        record: Record = await self._records[record_type].get_result(
-            digest, lambda: self._blobs.get_record(digest, record_type, READ_TIMEOUT)
-        )
+        async def fetch_record() -> Record | Dataset:
+            if record_type is Dataset:
+                return decode_dataset(await self._blobs.get_blob(digest, READ_TIMEOUT))
+            return await self._blobs.get_record(digest, record_type, READ_TIMEOUT)
+
+        record: Record = await self._records[record_type].get_result(digest, fetch_record)
         return record
 
     async def _is_record_expected(self, digest: Digest, record_type: type[Record]) -> bool:
@@ -211,4 +215,7 @@ class StateReader:
         return await self.read_archived_jobs(root) + root.jobs
 
     async def count_responses(self, request: CountResponses) -> int:
-        return transitions.count_responses(await self.read_root())
+        root = await self.read_root()
+        if request.name is None:
+            return transitions.count_responses(root)
+        return transitions.count_responses_at_change(root, request.name)

@@ -14,38 +14,38 @@ from dualgap.transport.calls import Reply
 
 # Each conflict means that another change has committed, so the cluster is available.
 MAX_CONFLICT_COUNT = 200
-# A plan needs more passes only if concurrent changes keep invalidating it, which is a conflict too.
-MAX_PLANNING_PASS_COUNT = 5
 # Only one of the overlapping attempts commits, and they slow each other. The backoff is therefore
 # a multiple of an attempt's duration, which adapts it to the number of competitors.
 BACKOFF_FACTOR_PER_CONFLICT, MAX_BACKOFF_SECONDS = 3, 15.0
 
 
-def identify_change(change: Change[Reply], response_count: int) -> Change[Reply]:
+def identify_change(
+    change: Change[Reply], response_count: int, command_id: str = ""
+) -> Change[Reply]:
     return replace(
         change,
         request_id=secrets.token_hex(8),
         min_response_index=response_count,
-        retries_conflicts=True,
+        command_id=command_id,
     )
 
 
 async def commit_planned_change(
     count_responses: Callable[[], Awaitable[int]],
-    plan_change: Callable[[], Awaitable[Change[Reply] | None]],
+    plan_change: Callable[[], Awaitable[Change[Reply]]],
     send_change: Callable[[Change[Reply]], Awaitable[Reply]],
 ) -> Reply:
     """Commit a result of plan_change, at most once, in the state that plan_change has read.
 
-    plan_change is called again after a conflict, and if it returns None because its reads are old.
+    plan_change is called again after a conflict.
     """
+    command_id = secrets.token_hex(8)
     for conflict_count in range(MAX_CONFLICT_COUNT):
         start_time = get_loop_time()
         try:
-            for _ in range(MAX_PLANNING_PASS_COUNT):
-                response_count = await count_responses()
-                if (change := await plan_change()) is not None:
-                    return await send_change(identify_change(change, response_count))
+            response_count = await count_responses()
+            change = await plan_change()
+            return await send_change(identify_change(change, response_count, command_id))
         except ForgottenRequestError as error:
             raise UnavailableError(str(error)) from error
         except StaleRequestError:

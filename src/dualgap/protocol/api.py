@@ -6,7 +6,6 @@ import msgspec
 
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary
-from dualgap.protocol.file_origins import ListingHistory, PartitionOrigins
 from dualgap.protocol.records import (
     BlockReference,
     Dataset,
@@ -20,9 +19,8 @@ from dualgap.storage.placement import ServerSet
 from dualgap.transport.calls import Reply, Request
 
 Role = Literal["coordinator", "server", "worker"]
-# A request that may delete partitions of a dataset also changes its "deletion" name.
-# A change of a model also changes its "head" name, unless it is refused or attaches to a job.
-ObjectName = tuple[Literal["dataset", "deletion", "model", "head", "job", "node"], str]
+# An import changes the "import" name of its dataset too, so that later ones can detect it.
+ObjectName = tuple[Literal["dataset", "import", "model", "job", "node"], str]
 IMPORT_LEASE_SECONDS = 60.0
 MAX_WAIT_SECONDS = 5.0
 TEMPORARY_DATASET_PREFIX = "train-input"
@@ -34,12 +32,12 @@ class Change(Request[Reply], frozen=True, kw_only=True):
     min_response_index is the reply to a CountResponses that preceded the first copy, and the reads
     that the request is based on. The leader raises StaleRequestError if one of the request's names
     has changed since then, so a request that its sender has abandoned cannot undo a later one.
-    retries_conflicts is False for clients up to release 0.2.0, which fail on that error.
+    The sender then plans a new request, which has the same command_id.
     """
 
     request_id: str = ""
     min_response_index: int = 0
-    retries_conflicts: bool = False
+    command_id: str = ""
 
     def list_changed_names(self) -> list[ObjectName]:
         raise NotImplementedError
@@ -48,17 +46,18 @@ class Change(Request[Reply], frozen=True, kw_only=True):
         return []
 
     def list_accessed_names(self) -> list[ObjectName]:
-        """Omit a "deletion" name, which never changes without its dataset."""
-        names = *self.list_changed_names(), *self.list_read_names()
-        return [name for name in names if name[0] != "deletion"]
-
-    def list_conflicting_names(self) -> list[ObjectName]:
         """Return the names whose change makes the request stale."""
-        return self.list_accessed_names()
+        names = *self.list_changed_names(), *self.list_read_names()
+        return [name for name in names if name[0] != "import"]
 
 
 class CountResponses(Request[int], frozen=True):
-    """Return the number of responses to changes that were ever committed."""
+    """Return the number of responses to changes that were ever committed.
+
+    With name, return a number that increases at least with each change of that name.
+    """
+
+    name: ObjectName | None = None
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -139,7 +138,6 @@ class ImportLease(msgspec.Struct, frozen=True):
     stamp: int
     server_set: ServerSet
     leader_address: str
-    has_retrying_import: bool = False
 
 
 class OpenImport(Request[ImportLease], frozen=True):
@@ -147,15 +145,10 @@ class OpenImport(Request[ImportLease], frozen=True):
 
     Repeat the request with that stamp every few seconds to renew it, also with a new leader. If
     the reply has another stamp, the lease had expired and uncommitted blobs must be written again.
-
-    is_retrying reports that the import into dataset has had a conflict. The reply's
-    has_retrying_import tells whether an import into dataset has recently reported one.
     """
 
     lease_id: str
     stamp: int | None = None
-    dataset: str = ""
-    is_retrying: bool = False
 
 
 class AnnounceBlocks(Request[None], frozen=True):
@@ -177,32 +170,19 @@ class CloseImport(Request[None], frozen=True):
 
 
 class AddPartitions(Change[None], frozen=True):
-    """Atomically add the partitions whose identity is new. Their blobs were put with stamp.
+    """Add partitions, or update those with their identities. New blobs were put with stamp.
 
-    With kept_identities, the dataset's other partitions are deleted in the same commit. If one of
-    those to keep is no longer there, the request fails with NotFoundError. origins and
-    listing_history replace those of the dataset, and restored_partitions replace the partitions
-    with their identities.
+    With identities, the dataset then has only those partitions, in that order.
     """
 
     dataset: str
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
     stamp: int
-    kept_identities: tuple[str, ...] | None = None
-    origins: PartitionOrigins | None = None
-    restored_partitions: tuple[Partition, ...] = ()
-    listing_history: ListingHistory | None = None
+    identities: tuple[str, ...] | None = None
 
     def list_changed_names(self) -> list[ObjectName]:
-        if self.kept_identities is None:
-            return [("dataset", self.dataset)]
-        return [("dataset", self.dataset), ("deletion", self.dataset)]
-
-    def list_conflicting_names(self) -> list[ObjectName]:
-        if self.retries_conflicts or self.kept_identities is not None:
-            return [("dataset", self.dataset)]
-        return [("deletion", self.dataset)]  # It may have skipped a file whose partition is gone.
+        return [("dataset", self.dataset), ("import", self.dataset)]
 
 
 class ListDatasets(Request[dict[str, Dataset]], frozen=True):
@@ -239,7 +219,7 @@ class DeleteDataset(Change[None], frozen=True):
     used_selectors: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
 
     def list_changed_names(self) -> list[ObjectName]:
-        return [("dataset", self.dataset), ("deletion", self.dataset)]
+        return [("dataset", self.dataset)]
 
 
 class SubmitJob(Change[Job], frozen=True):
@@ -257,9 +237,6 @@ class SubmitJob(Change[Job], frozen=True):
     def list_read_names(self) -> list[ObjectName]:
         names = (*self.options.datasets, self.options.validation_dataset)
         return [("dataset", name) for name in names if name is not None]
-
-    def list_conflicting_names(self) -> list[ObjectName]:
-        return self.list_accessed_names() if self.retries_conflicts else []
 
 
 class JobStatus(msgspec.Struct, frozen=True):

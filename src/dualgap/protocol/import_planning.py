@@ -103,7 +103,7 @@ def compute_identities(
     """Return CONTENT-OCCURRENCE-OPTIONS for each source.
 
     The options are hashed in resolved form, so that stating a default does not make a file new.
-    Identical files in one command are distinct partitions, told apart by the occurrence number.
+    Identical matrices in one command are distinct partitions, told apart by the occurrence number.
     """
     occurrences = Counter[Digest]()
     identities = []
@@ -124,7 +124,8 @@ def find_known_partitions(
     sources: Sequence[SourceDescription], stored: Sequence[Partition], negative_sampling_rate: float
 ) -> dict[int, Partition]:
     """Return the stored partitions that have the content of a source, by source index."""
-    stored_by_content = {partition.identity.rpartition("-")[0]: partition for partition in stored}
+    stored_by_content = {f"{path.content_digest}-0": part for part in stored for path in part.paths}
+    stored_by_content |= {part.identity.rpartition("-")[0]: part for part in stored}
     known = {}
     for index, identity in enumerate(compute_identities(sources, negative_sampling_rate)):
         if partition := stored_by_content.get(identity.rpartition("-")[0]):

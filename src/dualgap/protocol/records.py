@@ -3,19 +3,20 @@
 from typing import ClassVar, Literal
 
 import msgspec
-from msgspec.structs import replace
 
 from dualgap.data.objective import Loss
 from dualgap.data.row_identity import RowIdentity
 from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import RowSummary
 from dualgap.protocol.default_gap import NOMINAL_GAP
-from dualgap.protocol.file_origins import ListingHistory, PartitionOrigins, list_origin_workers
 from dualgap.storage.blob_client import BlobRange
 from dualgap.storage.blob_messages import ProtectedStamps
 from dualgap.storage.digests import Digest, compute_digest
 
 JobState = Literal["queued", "running", "certified", "failed", "cancelled"]
+
+# A file that more workers have counts as one of every worker.
+MAX_RECORDED_WORKERS = 8
 
 
 class BlockReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -36,14 +37,27 @@ class BlockList(msgspec.Struct, frozen=True, omit_defaults=True):
     row_digests: tuple[int, ...] = ()
 
 
+class FilePath(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Where an import has listed a file. A worker's paths are relative to its import directory.
+
+    resolved has no symbolic links, and aliases are the other paths under which the file was named.
+    workers had the file; it is empty if all could read it, and None for a file of the client.
+    is_reused means that a later import has listed other rows under this path.
+    """
+
+    resolved: str
+    aliases: tuple[str, ...] = ()
+    workers: tuple[str, ...] | None = None
+    content_digest: Digest = ""
+    is_reused: bool = False
+
+
 class Partition(msgspec.Struct, frozen=True):
     """An imported file. identity hashes its content and read options, so imports are idempotent.
 
     feature_count is the declared column count, at least summary.feature_count. rows_identity hashes
     the parsed rows, so it is equal for a recompressed copy. It is empty if there are no rows.
-    workers had the file on their disks. It is empty if many had it, and None if it is not known to
-    have come from a worker. fingerprint identifies the file that a worker read. volume_id is None
-    if a client read the rows. unterminated_byte_count is the size of a file that ended within a
+    unterminated_byte_count is the size of a file that ended within a
     line, otherwise 0, and None up to release 0.2.0. predecessors are the identities that the file
     had before it grew, and those of its lagging copies. portable_identity supplements a
     rows_identity that depends on the CPU. stated_feature_count is --features, or 0.
@@ -51,6 +65,10 @@ class Partition(msgspec.Struct, frozen=True):
 
     row_identity is None without rows, in a job's plan, and until the leader has hashed the rows of
     an earlier release. is_appended states that the rows are new, even if others share runs of them.
+
+    name is the path at the first import. paths are those of the last import that listed a file with
+    all rows, and empty for a matrix. has_alphabetical_order means that release 0.1.0, which did not
+    sort files naturally, gave the partition its position.
     """
 
     identity: str
@@ -60,10 +78,7 @@ class Partition(msgspec.Struct, frozen=True):
     feature_count: int
     negative_sampling_rate: float = 1.0
     rows_identity: str = ""
-    workers: tuple[str, ...] | None = None
     invalid_row_count: int = 0
-    fingerprint: str = ""
-    volume_id: str | None = ""
     unterminated_byte_count: int | None = None
     predecessors: tuple[str, ...] = ()
     portable_identity: str = ""
@@ -72,6 +87,14 @@ class Partition(msgspec.Struct, frozen=True):
     is_compressed_text: bool = False
     row_identity: RowIdentity | None = None
     is_appended: bool = False
+    paths: tuple[FilePath, ...] = ()
+    has_alphabetical_order: bool = False
+
+    @property
+    def workers(self) -> tuple[str, ...] | None:
+        """Those that had the file. It is empty if all could read it, and None if none read it."""
+        groups = [path.workers for path in self.paths if path.workers is not None]
+        return tuple(sorted(set[str]().union(*groups))) if groups else None
 
     def lacks_read_options(self) -> bool:
         """Whether a release up to 0.2.0 wrote it, and stored no --features or sparse columns."""
@@ -83,15 +106,12 @@ class Dataset(msgspec.Struct, frozen=True):
 
     used_selectors has the arguments of earlier deletions with --partition. Each maps to the
     identities that had it as their file name and were not selected, so that a retry skips them.
-    origins has the workers' files in which imports last saw each partition.
     """
 
-    record_version: ClassVar[int] = 2
+    record_version: ClassVar[int] = 3
     specification: FeatureSpecification
     partitions: tuple[Partition, ...]
     used_selectors: dict[str, tuple[str, ...]] = {}
-    origins: PartitionOrigins = {}
-    listing_history: ListingHistory | None = None
 
     def compute_partition_digest(self) -> str:
         """Imports of one identity can skip other rows, or declare other column counts."""
@@ -100,25 +120,6 @@ class Dataset(msgspec.Struct, frozen=True):
             for part in self.partitions
         ]
         return compute_digest(msgspec.json.encode(keys))
-
-    def collect_file_names(self, partition: Partition) -> set[str]:
-        """Return the paths that the file of partition had at its import and in the last listing."""
-        return {partition.name, *(item.name for item in self.origins.get(partition.identity, ()))}
-
-    def replace_origins(self, origins: PartitionOrigins) -> "Dataset":
-        """Omit the origins of deleted partitions, and update the workers of the others."""
-        origins = {
-            part.identity: origins[part.identity]
-            for part in self.partitions
-            if part.identity in origins
-        }
-        partitions = tuple(
-            replace(part, workers=list_origin_workers(origins[part.identity]))
-            if part.identity in origins
-            else part
-            for part in self.partitions
-        )
-        return replace(self, partitions=partitions, origins=origins)
 
 
 class JobOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

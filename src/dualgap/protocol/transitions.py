@@ -16,7 +16,7 @@ from dualgap.errors import (
     NotFoundError,
     StaleRequestError,
 )
-from dualgap.protocol.api import Change, ObjectName, SubmitJob
+from dualgap.protocol.api import Change, ObjectName
 from dualgap.protocol.default_gap import NOMINAL_GAP
 from dualgap.protocol.records import (
     Job,
@@ -69,6 +69,11 @@ def count_responses(root: Root) -> int:
     return root.forgotten_response_count + len(root.responses)
 
 
+def count_responses_at_change(root: Root, name: ObjectName) -> int:
+    """Return an upper bound on the response count after the last change of name."""
+    return root.name_response_counts.get(_hash_name(name), _get_forgotten_name_bound(root))
+
+
 def require_recent_request(root: Root, request: Change[Any]) -> None:
     """Refuse a request without a response in root, if one of its names may have changed since.
 
@@ -78,8 +83,7 @@ def require_recent_request(root: Root, request: Change[Any]) -> None:
         return
 
     def has_changed(name: ObjectName) -> bool:
-        count = root.name_response_counts.get(_hash_name(name), _get_forgotten_name_bound(root))
-        return count > request.min_response_index
+        return count_responses_at_change(root, name) > request.min_response_index
 
     may_be_forgotten = request.min_response_index < root.forgotten_response_count
     if may_be_forgotten and any(map(has_changed, request.list_accessed_names())):
@@ -87,22 +91,9 @@ def require_recent_request(root: Root, request: Change[Any]) -> None:
             f"{count_responses(root) - request.min_response_index} changes were committed "
             "since this request was first sent, and it may have been applied"
         )
-    if name := next(filter(has_changed, request.list_conflicting_names()), None):
+    if name := next(filter(has_changed, request.list_accessed_names()), None):
         raise StaleRequestError(
             f"{name[0]} {name[1]!r} was changed after this request began; repeat the request"
-        )
-
-
-def require_unchanged_head(root: Root, request: SubmitJob) -> None:
-    """Refuse a new job that another change of its model has overtaken.
-
-    Only this limits a request without retries_conflicts, which must not fail for a forgotten name.
-    """
-    model = request.options.model
-    response_count = root.name_response_counts.get(_hash_name(("head", model)), 0)
-    if request.request_id and response_count > request.min_response_index:
-        raise StaleRequestError(
-            f"model {model!r} was changed after this request began; repeat the request"
         )
 
 

@@ -10,7 +10,6 @@ from dualgap.data.metrics import MetricSums
 from dualgap.data.model_file import ModelMetadata
 from dualgap.data.specification import ReadOptions
 from dualgap.protocol.api import NodeStatus
-from dualgap.protocol.file_origins import FileOrigin, VolumeState
 from dualgap.protocol.import_planning import PartitionPlan, SourceDescription, SourceFile
 from dualgap.protocol.manifest import Block
 from dualgap.protocol.records import Partition, Version
@@ -21,29 +20,25 @@ from dualgap.transport.calls import Request
 POLL_SECONDS = 2.0
 
 
+class ListedFile(msgspec.Struct, frozen=True):
+    """resolved and aliases are those of FilePath."""
+
+    file: SourceFile
+    resolved: str
+    aliases: tuple[str, ...]
+
+
 class FileListing(msgspec.Struct, frozen=True):
-    """File names are relative to the import directory.
+    """named_paths maps each requested path to its forms with and without symbolic links.
 
-    origins describes files, and the request's stored_origins that are unmodified. Of the others,
-    removed_files were removed or overwritten on a file system whose marker has recorded them, or in
-    an object store. A file that is unreadable or has no bytes left is in neither.
-    unproven_removals are not in removed_files, but a later listing may report them there.
-    lost_mount_points are those of the request's stored_volumes that were replaced, unmounted or
-    reverted.
-
-    For a client of release 0.2.0, stored_files are those of the request's stored_names that exist,
-    and devices numbers the file system of each name in files and stored_files.
+    Those and the files' names are relative to the import directory. empty_paths are the requested
+    paths without files. is_remote means that the import directory is a URI.
     """
 
-    files: tuple[SourceFile, ...] = ()
-    missing_paths: tuple[str, ...] = ()
-    origins: tuple[FileOrigin, ...] = ()
-    removed_files: tuple[Digest, ...] = ()
-    devices: dict[str, int] = {}
-    volumes: tuple[VolumeState, ...] = ()
-    lost_mount_points: tuple[str, ...] = ()
-    stored_files: tuple[SourceFile, ...] = ()
-    unproven_removals: tuple[Digest, ...] = ()
+    files: tuple[ListedFile, ...]
+    named_paths: dict[str, tuple[str, ...]]
+    empty_paths: tuple[str, ...]
+    is_remote: bool = False
 
 
 class ListWorkerFiles(Request[FileListing | None], frozen=True):
@@ -56,10 +51,7 @@ class ListWorkerFiles(Request[FileListing | None], frozen=True):
 
     operation_id: str
     paths: tuple[str, ...]
-    node_id: str | None = None
-    stored_origins: tuple[FileOrigin, ...] = ()
-    stored_volumes: tuple[VolumeState, ...] = ()
-    stored_names: tuple[str, ...] = ()
+    node_id: str
 
 
 class DescribeWorkerFile(Request[SourceDescription | None], frozen=True):

@@ -41,11 +41,11 @@ class ImportDirectory:
 
     async def list_files(self, request: ListWorkerFiles) -> FileListing:
         context = self._context
-        if request.node_id not in (None, context.node_id):
+        if request.node_id != context.node_id:
             raise UnavailableError(f"worker {context.node_id} has its address {context.address}")
         if self._directory is None:
-            return FileListing((), request.paths)
-        return await run_blocking(create_listing, self._directory, request, context.incarnation)
+            return FileListing((), {}, request.paths)
+        return await run_blocking(create_listing, self._directory, request.paths)
 
     async def describe_file(self, request: DescribeWorkerFile) -> SourceDescription:
         path = self._locate_path(request.file.name)

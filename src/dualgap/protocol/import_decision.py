@@ -1,0 +1,265 @@
+"""Decides which partitions a dataset has after an import. It performs no I/O.
+
+The rules are those of "Datasets" in docs/operations.md. They use only rows, paths and the
+command's arguments, never the history of a file or disk.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
+from posixpath import dirname
+from typing import Literal
+
+from msgspec.structs import replace
+
+from dualgap.errors import ConflictError, InvalidInputError
+from dualgap.protocol.duplicates import find_overlap, get_rows_key, require_same_sampling_rate
+from dualgap.protocol.records import Partition
+
+MissingAction = Literal["keep", "delete"]
+MAX_PRINTED_NAME_COUNT = 10
+
+
+@dataclass(frozen=True)
+class ImportRules:
+    """The options of `dualgap import` that decide about stored partitions."""
+
+    replace: bool = False
+    missing: MissingAction | None = None
+    overwrite: bool = False
+    append: bool = False
+
+    def __post_init__(self) -> None:
+        if self.missing not in (None, "keep", "delete"):
+            raise InvalidInputError(f"--missing {self.missing!r} is not 'keep' or 'delete'")
+        if self.overwrite and self.append:
+            raise InvalidInputError("--overwrite excludes --append")
+
+
+@dataclass(frozen=True)
+class ImportResult:
+    """partitions are the dataset's after the import, in order.
+
+    Of those that it had before, skipped stay and have the rows of a listed file, missing stay
+    because of --missing keep, and deleted include the earlier versions of grown or overwritten
+    files. restored are those of skipped whose blobs were lost, and have been written again.
+    """
+
+    partitions: tuple[Partition, ...]
+    added: tuple[Partition, ...]
+    skipped: tuple[Partition, ...]
+    missing: tuple[Partition, ...]
+    deleted: tuple[Partition, ...]
+    restored: tuple[Partition, ...] = ()
+
+    @property
+    def others(self) -> tuple[Partition, ...]:
+        """The earlier partitions that are not skipped."""
+        return (*self.list_kept_partitions(), *self.deleted)
+
+    def list_kept_partitions(self) -> list[Partition]:
+        """Return those that stay although no listed file has their rows."""
+        listed = {part.identity for part in (*self.added, *self.skipped)}
+        return [part for part in self.partitions if part.identity not in listed]
+
+    def list_partitions(self) -> list[Partition]:
+        return list(self.partitions)
+
+
+def decide_import(
+    stored: Sequence[Partition],
+    files: Sequence[Partition],
+    prefixes: Iterable[tuple[Partition, Partition]],
+    named_paths: Collection[str],
+    rules: ImportRules,
+) -> ImportResult:
+    """Return the result of importing files, or raise ConflictError.
+
+    files has a partition for each listed file, in order and with the listed paths. The second
+    partition of each pair in prefixes starts with the rows of the first. named_paths are the
+    arguments of --on-workers.
+    """
+    relations = _RowRelations([*stored, *files], prefixes)
+    listed = _merge_copies(files, relations)
+    path_index = _PathIndex(files)
+
+    # Each earlier partition has a successor among the listed ones, stays, or is deleted.
+    earlier = [part for part in stored if part.summary.row_count]
+    successors = {
+        part.identity: holder for part in earlier if (holder := relations.find_holder(part, listed))
+    }
+    continued = set(successors.values())
+    kept: dict[str, Partition] = {}
+    for part in (part for part in earlier if part.identity not in successors):
+        if rules.overwrite and (rewritten := path_index.find_files(part)):
+            if holder := relations.find_holder(rewritten[0], listed.keys() - continued):
+                successors[part.identity] = holder
+        elif not rules.replace or (rules.missing != "delete" and is_inside(part, named_paths)):
+            kept[part.identity] = part
+    if rules.replace and kept and rules.missing is None:
+        raise ConflictError(_describe_missing(list(kept.values()), path_index))
+
+    # A file adds nothing if a partition that stays has its rows.
+    holders = {key: relations.find_holder(part, kept) for key, part in listed.items()}
+    listed = {key: part for key, part in listed.items() if not holders[key]}
+    skipped = set(filter(None, holders.values()))
+    new = {key: part for key, part in listed.items() if key not in continued}
+    for key, part in kept.items():
+        others = [
+            file for file in path_index.find_files(part) if not relations.find_holder(file, [key])
+        ]
+        for file in others if not (rules.replace or rules.append) else ():
+            if relations.find_holder(file, new):
+                raise ConflictError(_describe_rewrite(file, part))
+        kept[key] = _release_paths(part, [file for file in others if file.summary.row_count])
+
+    inherited = {successors.get(part.identity) for part in earlier if part.is_appended}
+    listed = {
+        key: replace(part, is_appended=True) if rules.append or key in inherited else part
+        for key, part in listed.items()
+    }
+    by_identity = kept | listed
+    order = list(listed)
+    if not rules.replace or rules.missing == "keep":
+        order = [successors.get(part.identity, part.identity) for part in earlier] + order
+    else:
+        by_identity = {key: replace(listed[key], has_alphabetical_order=False) for key in order}
+    partitions = tuple(by_identity[key] for key in dict.fromkeys(order) if key in by_identity)
+
+    stored_identities = {part.identity for part in stored}
+    skipped |= listed.keys() & stored_identities
+    result = ImportResult(
+        partitions,
+        added=tuple(part for part in partitions if part.identity not in stored_identities),
+        skipped=tuple(part for part in partitions if part.identity in skipped),
+        missing=tuple(kept.values()) if rules.replace else (),
+        deleted=tuple(part for part in stored if part.identity not in by_identity),
+    )
+    _refuse_shared_rows(result, set(successors.values()))
+    return result
+
+
+def is_inside(partition: Partition, named_paths: Collection[str]) -> bool:
+    """Whether a worker has listed the file of partition at or under one of named_paths."""
+    for path in (path for path in partition.paths if path.workers is not None):
+        for name in (path.resolved, *path.aliases):
+            while name.strip("/"):
+                if name in named_paths or "." in named_paths:
+                    return True
+                name = dirname(name)
+    return False
+
+
+class _RowRelations:
+    """The first of partitions with equal rows represents the others."""
+
+    def __init__(
+        self, partitions: Sequence[Partition], prefixes: Iterable[tuple[Partition, Partition]]
+    ) -> None:
+        first: dict[object, Partition] = {}
+        self.originals = {
+            part.identity: first.setdefault(get_rows_key(part), part) for part in partitions
+        }
+        self._longer = defaultdict[str, list[Partition]](list)
+        for shorter, longer in prefixes:
+            self._longer[self.originals[shorter.identity].identity].append(
+                self.originals[longer.identity]
+            )
+
+    def find_holder(self, partition: Partition, identities: Collection[str]) -> str | None:
+        """Return the longest among identities that has all rows of partition."""
+        if not partition.summary.row_count:
+            return None
+        holder, pending, visited = None, [self.originals[partition.identity]], set[str]()
+        for candidate in pending:
+            if candidate.identity not in visited:
+                visited.add(candidate.identity)
+                pending += self._longer.get(candidate.identity, ())
+                if candidate.identity in identities and (
+                    not holder or holder.summary.row_count <= candidate.summary.row_count
+                ):
+                    holder = candidate
+        if holder:
+            require_same_sampling_rate(partition.name, partition.negative_sampling_rate, holder)
+        return holder.identity if holder else None
+
+
+class _PathIndex:
+    def __init__(self, files: Sequence[Partition]) -> None:
+        self._files = defaultdict[tuple[str, str], list[Partition]](list)
+        for file in files:
+            for path in file.paths:
+                for name in (path.resolved, *path.aliases):
+                    for node_id in ("*", *(path.workers or ("",))):
+                        self._files[name, node_id].append(file)
+
+    def find_files(self, partition: Partition) -> list[Partition]:
+        """Return the listed files that have a path of partition, on one of its workers."""
+        return [
+            file
+            for path in partition.paths
+            if not path.is_reused
+            for node_id in ((*path.workers, "") if path.workers else ("*",))
+            for file in self._files.get((path.resolved, node_id), ())
+        ]
+
+
+def _merge_copies(files: Sequence[Partition], relations: _RowRelations) -> dict[str, Partition]:
+    """Return the partitions of a fresh import by identity, using stored ones where possible."""
+    distinct: dict[str, Partition] = {}
+    for file in (file for file in files if file.summary.row_count):
+        original = relations.originals[file.identity]
+        require_same_sampling_rate(file.name, file.negative_sampling_rate, original)
+        paths = distinct[original.identity].paths if original.identity in distinct else ()
+        distinct[original.identity] = replace(original, paths=paths + file.paths or original.paths)
+    return {
+        key: part for key, part in distinct.items() if relations.find_holder(part, distinct) == key
+    }
+
+
+def _release_paths(partition: Partition, files: Sequence[Partition]) -> Partition:
+    """Mark the paths that now belong to files, so that --overwrite replaces only those."""
+    names = {
+        name for file in files for path in file.paths for name in (path.resolved, *path.aliases)
+    }
+    paths = (replace(p, is_reused=True) if p.resolved in names else p for p in partition.paths)
+    return replace(partition, paths=tuple(paths)) if names else partition
+
+
+def _refuse_shared_rows(result: ImportResult, successors: set[str]) -> None:
+    """--append exempts a partition from the comparison with later versions of other files, too."""
+    added = {part.identity for part in result.added}
+    stored = [part for part in result.partitions if part.identity not in added]
+    changed = [part for part in result.added if part.identity in successors]
+    new = [part for part in result.added if part.identity not in successors]
+    overlap = find_overlap([part for part in stored if not part.is_appended], changed)
+    if overlap := overlap or find_overlap([*stored, *changed], new):
+        raise ConflictError(
+            f"{overlap.format_message()}; pass --overwrite if the file corrects the partition that "
+            "has its path, or --append if all its rows are new; otherwise omit one of the files, "
+            "or remove the stored one with `dualgap dataset delete --partition`"
+        )
+
+
+def _describe_rewrite(file: Partition, partition: Partition) -> str:
+    return (
+        f"{file.name}: partition {partition.name!r} was imported from this path with other rows "
+        "or other read options; pass --overwrite to replace that partition, or --append if the "
+        "file's rows are new"
+    )
+
+
+def _describe_missing(partitions: Sequence[Partition], path_index: _PathIndex) -> str:
+    def describe_partition(partition: Partition) -> str:
+        workers = f" on {', '.join(partition.workers)}" if partition.workers else ""
+        state = "truncated or rewritten" if path_index.find_files(partition) else "gone"
+        return f"{partition.paths[0].resolved}{workers} ({state})"
+
+    names = list(map(describe_partition, partitions[:MAX_PRINTED_NAME_COUNT]))
+    names += ["..."] * (len(partitions) > len(names))
+    return (
+        f"no listed file has all rows of {len(partitions)} partitions inside the named paths: "
+        f"{', '.join(names)}. A partition may be the only copy of its rows. To slide a window, "
+        "name only the paths that stay. Otherwise pass --overwrite for rewritten files, or "
+        "--missing keep or --missing delete"
+    )
