@@ -15,3 +15,5 @@ They are separate from `volumes`, so a retired worker counts as a loss in only o
 **Tests.** `tests/client/test_unchecked_volumes.py`.
 
 **Cost.** Up to 1,024 states per dataset. If a retired worker's id returns with a new disk, that import keeps the partitions of the files that were removed since the previous one.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

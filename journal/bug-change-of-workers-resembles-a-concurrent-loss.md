@@ -11,3 +11,5 @@ Without one, it happened in 2 of 5 at both.
 **Open.** No fix was tried. 6ecd629 stays, because [the bug that it fixed](bug-rebased-import-misses-recorded-loss.md) deleted the only copy of rows.
 
 **Test.** `test_window_slides_after_a_worker_joins_between_two_imports` is expected to fail.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

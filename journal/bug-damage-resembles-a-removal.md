@@ -33,3 +33,5 @@ for a restore stops a window of hours of the day at each midnight.
 **Cost.** A disk's loss also keeps the files that expired elsewhere since the previous import. Partitions are kept too if an owner cuts off
 a file's last rows, or moves a window back to expired files. Each listing inspects each mount point twice, and a dataset's record grows
 by up to 13 kB, and about 50 bytes per worker.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

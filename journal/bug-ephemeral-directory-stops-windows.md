@@ -19,3 +19,5 @@ deleted. The first replacement of such a directory still keeps the files that ex
 expected to fail.
 
 **Cost.** A dataset's record has one more fingerprint for each partition whose file was removed.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -16,3 +16,5 @@ It marks its new files if the other import omitted a worker that has files.
 
 **Cost.** One optional field in a record that no release has. If a worker is added or retired between two concurrent listings,
 a new partition whose file is removed before the next import stays until the operator deletes it.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

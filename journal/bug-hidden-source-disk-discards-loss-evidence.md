@@ -19,3 +19,5 @@ and that a grown file counts once.
 **Cost.** `lost_mount_points` replaces `has_lost_volume` in a worker's reply; no release has either. If two volumes are missing at one import,
 as those of an absent worker with files on two mounts are, files that are removed or overwritten on them before their next listing
 keep their partitions until the operator deletes them.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -30,3 +30,5 @@ the conflict: those that were already queued made the retry stale.
 
 **Open.** An import fails after 200 conflicts and commits nothing. That takes a change during each attempt that does not wait for it: a deletion,
 or an import that has waited for its timeout. The expected-failure tests force both, with a limit of 4 conflicts.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

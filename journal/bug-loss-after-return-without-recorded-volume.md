@@ -13,3 +13,5 @@ A listing does not distinguish an unmounted volume from a lost one, so its retai
 **Workaround.** Import once after a disk returns, before moving files to it.
 
 **Test.** `test_file_that_moves_to_a_returned_worker_without_a_marker_is_kept` is expected to fail.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -13,3 +13,5 @@
 **Test.** `test_replacement_imports_one_new_unterminated_row` in `tests/client/test_changed_logs.py`.
 
 **Cost.** None.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

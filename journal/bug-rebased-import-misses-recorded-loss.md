@@ -14,3 +14,5 @@ It kept them if the first commit preceded the move.
 **Test.** `tests/client/test_loss_before_rebase.py`.
 
 **Cost.** A new plan after such a conflict. Not timed.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

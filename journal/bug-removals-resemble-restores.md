@@ -15,3 +15,5 @@ That rule was [too wide](bug-restore-resembles-wrapped-numbers.md).
 `tests/client/test_changed_logs.py`.
 
 **Cost.** A restore without modification times that leaves exactly these files passes for the owner's change.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

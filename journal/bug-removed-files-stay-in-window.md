@@ -10,3 +10,5 @@
 the cost. If none of a file's workers is listed, every worker is asked about it, and the one with the marker answers.
 
 **Tests.** `test_window_*` and `test_worker_with_the_address_and_disk_of_another` in `tests/client/test_worker_volumes.py`.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -34,3 +34,5 @@ equals a restore in place, and of a file that was overwritten and then truncated
 **Cost.** Workers need write access to the marker, which grows by 33 bytes per file. Without it, the partitions of removed files stay. So
 do those of a directory that is removed and written again, of a bucket whose objects all change at once, and of files that an earlier
 release imported and no listing has seen since. A listing syncs each new file. Datasets and `AddPartitions` have a new field.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -19,3 +19,5 @@ number precedes theirs has expired, provided that a new file continues the serie
 
 **Cost.** A partition is also kept if its file is replaced by an older one, or if it was the newest and all others were compressed.
 [Some damage](bug-damage-resembles-a-removal.md) still resembles a removal.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

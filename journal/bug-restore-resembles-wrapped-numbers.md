@@ -18,3 +18,5 @@ A refilled window of hours leaves the same disk after midnight.
 
 **Cost.** A refilled window keeps, and reports, expired files until their names are reused if it skips a number after wrapping. With names such
 as `DD-HH`, it can keep one file per wrap.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -19,3 +19,5 @@ a new inode and its old modification time or rows, it was restored, and the newe
 
 **Cost.** A directory that is removed and written again keeps its old partitions at any depth. An origin has 13 bytes per directory, and
 a listing makes two more system calls per file.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -15,3 +15,5 @@ would delete files that moved to another worker's own disk. Both delete more, wh
 **Workaround.** Import once after the disks return, before changing their files, or run the printed command.
 
 **Test.** `test_window_slides_after_two_workers_return_intact` is expected to fail. The shared file system has no test of its own.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -17,3 +17,5 @@ The next listing of a file clears its mark.
 **Tests.** `tests/client/test_loss_during_import.py`. Six cases fail without the fix; the other six check that the window slides without a loss.
 
 **Cost.** After such a loss, a new partition whose file is removed before the next import stays until the operator deletes it.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

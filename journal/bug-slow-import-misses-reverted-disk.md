@@ -13,3 +13,5 @@ was considered but not implemented: a rebased plan does not recompute its origin
 **Workaround.** Run one `--on-workers` import of a dataset at a time.
 
 **Test.** `test_file_that_moves_to_a_disk_that_is_reverted_during_an_import_is_kept` is expected to fail.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -13,3 +13,5 @@ file is gone stays while any worker has a known shorter copy.
 **Tests.** The first two of `tests/client/test_changed_logs.py`.
 
 **Cost.** An expired log stays until its lagging mirror has expired too.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

@@ -18,3 +18,5 @@ during the fifth walk, and if only one of two workers with a shared file system 
 **Tests.** `tests/client/test_withheld_removals.py`.
 
 **Cost.** One field of a reply, which a 0.2.0 client ignores. After evidence of a loss, such a partition stays until its file returns or the operator deletes it.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.

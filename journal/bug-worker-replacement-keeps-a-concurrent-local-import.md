@@ -19,3 +19,5 @@ that a worker has read under one of its relative paths, which is in the window u
 and `test_repeated_replacement_keeps_a_concurrent_import_whose_disk_is_lost`.
 
 **Cost.** Each repetition hashes all files and parses the new ones again.
+
+**Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.
