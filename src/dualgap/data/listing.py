@@ -7,7 +7,7 @@ import re
 import zipfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import NamedTuple
 
 from dualgap.data.locations import (
@@ -134,14 +134,6 @@ def _create_move_error(path: Location) -> InvalidInputError:
     return InvalidInputError(
         f"{path} was moved, replaced or truncated while its directory was read, so its rows could "
         "be omitted; repeat the command"
-    )
-
-
-def is_listed_under(name: str, directory: str) -> bool:
-    """Whether name is directory, or is below it without a hidden component in between."""
-    path = PurePosixPath(name)
-    return path.is_relative_to(directory) and not any(
-        map(HIDDEN_NAME.fullmatch, path.relative_to(directory).parts)
     )
 
 
