@@ -20,3 +20,5 @@ A model of semicolon files can have the same bytes, and a refusal would stop its
 **Test.** `tests/data/test_stored_delimiters.py`.
 
 **Cost.** One optional field, which is not part of a partition's identity. A tie splits 50 rows twice more.
+
+The limit is closed by [scoring-without-weights.md](scoring-without-weights.md): a tie is refused.

@@ -4,12 +4,8 @@ import shutil
 import signal
 import subprocess
 
-from msgspec import UNSET, structs
-
 from tests.client.problems import create_problem
 from tests.client.test_forked_processes import run_program
-from tests.data.comparison import create_model
-from tests.data.test_row_accounting import create_table_model, predict_content
 from tests.ingest.support import write_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
 
@@ -36,18 +32,6 @@ def test_forked_child_may_close_its_descriptors(shared_cluster, shared_client, u
     except subprocess.CalledProcessError as error:
         assert error.returncode == signal.SIGABRT
         raise KnownIssueError("the child aborted") from error
-
-
-@mark_known_issue("scoring-forgets-the-delimiter")
-def test_model_without_a_stored_delimiter_does_not_split_cells_at_semicolons(tmp_path):
-    path, content = tmp_path / "rows.csv", "a,x; y\n"
-    model = create_table_model(path, "1,a,x\n0,b,y\n")
-    expected = predict_content(path, content, model, is_label_absent=True)
-    specification = structs.replace(model.metadata.specification, delimiter=UNSET)
-    model = create_model(model.weights, specification=specification)
-    assert predict_content(path, content, model, is_label_absent=True, delimiter=",") == expected
-    if predict_content(path, content, model, is_label_absent=True) != expected:
-        raise KnownIssueError("the row was split at its semicolon")
 
 
 @mark_known_issue("damage-resembles-a-removal")

@@ -108,45 +108,26 @@ def test_title_of_a_headerless_file_is_not_scored(path):
 
 
 @pytest.mark.parametrize("row", ["us,2", "us,web"])
-def test_first_row_of_unique_words_is_scored_if_the_model_has_them(path, row):
-    model = create_trained_model(path, f"1,{row}\n", ["1=de", "2=unknown"])
-    content = "de,unknown\n" + f"{row}\n" * 30
-    assert len(predict_content(path, content, model, is_label_absent=True)) == 31
-
-
-def predict_with_collisions(path, first_line, keys, density, row="us,web"):
-    """Score first_line above 20 rows. keys and a fraction density of all indices have weights."""
-    model = create_trained_model(path, "1,us,web\n", keys)
-    weights = model.weights + (np.random.default_rng(0).random(len(model.weights)) < density)
-    model = create_model(weights, "squared", model.metadata.specification)
-    return predict_content(path, f"{first_line}\n" + f"{row}\n" * 20, model, is_label_absent=True)
-
-
-@pytest.mark.parametrize("density", [0.18, 0.45])
-def test_trained_first_row_is_scored_despite_collisions(path, density):
-    assert len(predict_with_collisions(path, "de,app", ["1=de", "2=app"], density)) == 21
-
-
-def test_trained_first_row_may_have_a_weight_of_zero(path):
-    predictions = predict_with_collisions(
-        path, "abcdefab,bcdefabc", ["2=bcdefabc"], 0.18, row="cdefabcd,defabcde"
-    )
-    assert len(predictions) == 21
-
-
-@pytest.mark.parametrize(
-    ("header", "keys", "density"),
-    [("geo,site", ["1=geo", "2=site"], 0.18), ("id,url", ["1=id"], 0.18), ("id,url", [], 1)],
-)
-def test_header_is_refused_despite_collisions(path, header, keys, density):
+@pytest.mark.parametrize("keys", [[], ["1=de", "2=unknown"]])
+def test_first_row_of_unique_words_needs_no_header_whatever_the_weights(path, row, keys):
+    model = create_trained_model(path, f"1,{row}\n", keys)
+    content, options = "de,unknown\n" + f"{row}\n" * 30, {"is_label_absent": True}
     with pytest.raises(InvalidInputError, match="remove line 1, or use --no-header"):
-        predict_with_collisions(path, header, keys, density)
+        predict_content(path, content, model, **options)
+    assert len(predict_content(path, content, model, header=False, **options)) == 31
+
+
+def test_single_row_with_a_number_in_a_numeric_column_is_scored(path):
+    model = create_table_model(path, "1,us,web,0.5\n")
+    assert len(predict_content(path, "de,app,7\n", model, is_label_absent=True)) == 1
 
 
 @pytest.mark.parametrize(
     ("header", "row", "row_count"),
     [
+        ("geo,site", "us,web", 1),
         ("geo,site", "us,web", 10),
+        ("id,url", "us,web", 20),
         ("geo", "us", 100),
         ("C1,C2", "a1,b2", 10),
         (",Report", "a,b", 10),
@@ -164,13 +145,11 @@ def test_header_above_text_columns_is_not_scored(path, header, row, row_count):
 @pytest.mark.parametrize(
     "content",
     [
-        "fr,tv\nus,web\n",
         "fr,web\n" + "us,web\n" * 200,
-        "fr,tv\nit,car\n" + "us,web\n" * 200,
         "".join(f"u{index},s{index}\n" for index in range(200)),
         "u9,s9\n" + "u1,s1\n" * 200,
     ],
-    ids=range(5),
+    ids=range(3),
 )
 def test_first_row_with_new_categories_is_scored(path, content):
     model = create_trained_model(path, "1,us,web\n", ["1=us", "2=web"])
@@ -180,10 +159,10 @@ def test_first_row_with_new_categories_is_scored(path, content):
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="journal/bug-ambiguous-first-row.md"
 )
-def test_header_above_one_row_of_text_is_not_scored(path):
+def test_header_that_names_a_column_like_one_of_its_values_is_not_scored(path):
     model = create_table_model(path, "1,us,web\n")
     with pytest.raises(InvalidInputError):
-        predict_content(path, "geo,site\nus,web\n", model, is_label_absent=True)
+        predict_content(path, "geo,site\nus,site\n", model, is_label_absent=True)
 
 
 def test_table_model_scores_tab_separated_times(path):

@@ -161,9 +161,10 @@ def test_first_row_without_a_label_is_scored(path, content):
 
 def test_absent_label_does_not_shift_the_check_of_dates(path):
     model = create_table_model(path, "1,2024-01-02,1/2/2024\n", ignore_columns=("2",))
-    assert len(predict_content(path, "2024-01-02,1/2/2024\n", model, is_label_absent=True)) == 1
+    options = {"is_label_absent": True, "header": False}
+    assert len(predict_content(path, "2024-01-02,1/2/2024\n", model, **options)) == 1
     with pytest.raises(InvalidInputError, match=r"local format.*'1'"):
-        predict_content(path, "1/2/2024,x\n", model, is_label_absent=True)
+        predict_content(path, "1/2/2024,x\n", model, **options)
 
 
 @pytest.mark.parametrize("content", ["1,7,x\n0,8,y\n", "1,1,x\n0,1,y\n"])

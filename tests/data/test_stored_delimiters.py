@@ -1,13 +1,12 @@
 """Headerless rows that several delimiters fit are split like the rows of the model or dataset."""
 
-import numpy as np
 import pytest
 from msgspec import UNSET, structs
 
 from dualgap.data.readers import describe_source
 from dualgap.data.specification import ReadOptions, merge_specifications
 from dualgap.errors import InvalidInputError
-from tests.data.comparison import create_model, hash_key, write_file
+from tests.data.comparison import create_model, write_file
 from tests.data.test_row_accounting import create_table_model, predict_content
 
 
@@ -21,6 +20,7 @@ def path(tmp_path):
 @pytest.mark.parametrize("is_label_absent", [False, True])
 def test_semicolons_in_cells_are_not_delimiters(path, options, content, is_label_absent):
     model = create_table_model(path, "1,a,x\n0,b,y\n", **options)
+    content *= 2  # A single line of words could be a header.
     expected = predict_content(path, content, model, is_label_absent=True, delimiter=",")
     if not is_label_absent:
         content = "".join(f"1,{line}\n" for line in content.splitlines())
@@ -43,20 +43,21 @@ def test_undetectable_delimiter_need_not_be_repeated(path, header):
 )
 def test_another_delimiter_is_still_detected(path, content, delimiter, is_label_absent):
     model = create_table_model(path, "1,a,x\n0,b,y\n")
-    options = {"is_label_absent": is_label_absent}
+    options = {"is_label_absent": is_label_absent, "header": False}
     expected = predict_content(path, content, model, delimiter=delimiter, **options)
     assert predict_content(path, content, model, **options) == expected
 
 
-@pytest.mark.parametrize(("stored", "delimiter", "cell"), [(UNSET, ",", "x;y"), (",", ";", "x,y")])
-def test_trained_categories_identify_the_delimiter(path, stored, delimiter, cell):
-    specification = create_table_model(path, "1,a,x\n0,b,y\n").metadata.specification
-    weights = np.zeros(97)
-    weights[[hash_key(key, 97) for key in ("1=a", f"2={cell}")]] = 1
-    model = create_model(weights, specification=structs.replace(specification, delimiter=stored))
-    content = f"a{delimiter}{cell}\n"
-    expected = predict_content(path, content, model, is_label_absent=True, delimiter=delimiter)
-    assert predict_content(path, content, model, is_label_absent=True) == expected
+def test_model_without_a_stored_delimiter_refuses_rows_that_two_delimiters_fit(path):
+    model = create_table_model(path, "1,a,x\n0,b,y\n")
+    content, options = "a,x; y\n" * 2, {"is_label_absent": True}
+    expected = predict_content(path, content, model, **options)
+    specification = structs.replace(model.metadata.specification, delimiter=UNSET)
+    model = create_model(model.weights, specification=specification)
+    with pytest.raises(InvalidInputError, match=r"';' and ','.* --delimiter"):
+        predict_content(path, content, model, **options)
+    assert predict_content(path, content, model, delimiter=",", **options) == expected
+    assert len(predict_content(path, "1,a,x; y; z\n", model)) == 1
 
 
 def test_files_with_different_delimiters_form_one_dataset(path):
@@ -77,8 +78,8 @@ def test_single_column_has_the_stored_delimiter(path, delimiter, cell):
 
 def test_error_of_an_ambiguous_single_column_names_both_remedies(path):
     model = create_table_model(path, "1\tWashington, DC\n0\tRome\n", delimiter="\t")
-    content = "Washington, DC\nAustin, TX\n"
+    content, options = "Washington, DC\nAustin, TX\n", {"is_label_absent": True, "header": False}
     with pytest.raises(InvalidInputError, match=r"--delimiter.*omit --no-label"):
-        predict_content(path, content, model, is_label_absent=True)
+        predict_content(path, content, model, **options)
     expected = predict_content(path, "1\tWashington, DC\n0\tAustin, TX\n", model)
-    assert predict_content(path, content, model, is_label_absent=True, delimiter="\t") == expected
+    assert predict_content(path, content, model, delimiter="\t", **options) == expected

@@ -6,6 +6,7 @@ spelling. Its weights are the only evidence.
 
 import functools
 import itertools
+import math
 import re
 from collections.abc import Callable, Iterable, Mapping
 from datetime import UTC, datetime, timedelta, timezone
@@ -16,9 +17,9 @@ import pyarrow.compute as pc
 
 from dualgap.data.legacy_hashing.categories import WHOLE_NUMBER, format_category
 from dualgap.data.legacy_hashing.cells import encode_texts
+from dualgap.data.legacy_hashing.tables import hash_keys
 from dualgap.data.model_file import Model
 from dualgap.data.specification import ReadOptions
-from dualgap.data.trained_keys import compute_collision_probability, count_weights
 from dualgap.errors import InvalidInputError
 
 BOOLEAN_SPELLINGS = ("true", "false"), ("True", "False"), ("TRUE", "FALSE")
@@ -114,9 +115,26 @@ def validate_spellings(texts: list[str], name: str, model: Model, is_typed: bool
         )
 
 
+def _count_weights(texts: Iterable[str], name: str, model: Model) -> int:
+    """Return how many of these categories of the column have a nonzero weight."""
+    hashing = model.metadata.specification.hashing
+    assert hashing
+    indices = hash_keys([f"{name}={text}".encode() for text in texts], hashing).tolist()
+    return sum(index < len(model.weights) and bool(model.weights[index]) for index in indices)
+
+
+def _compute_collision_probability(weight_count: int, key_count: int, model: Model) -> float:
+    """Return the probability that at least weight_count of key_count unseen keys have weights."""
+    density = model.weight_density
+    return sum(
+        math.comb(key_count, count) * density**count * (1 - density) ** (key_count - count)
+        for count in range(weight_count, key_count + 1)
+    )
+
+
 def _is_spelling_unknown(text: str, name: str, model: Model) -> bool:
     if text in BOOLEAN_SPELLINGS[0]:
-        count, *other_counts = (count_weights(texts, name, model) for texts in BOOLEAN_SPELLINGS)
+        count, *other_counts = (_count_weights(texts, name, model) for texts in BOOLEAN_SPELLINGS)
         return max(other_counts) >= max(count, 1)
     is_timestamp = ":" in text and _parse_timestamp(text) is not None
     return is_timestamp and model.weight_density > MAX_INFORMATIVE_DENSITY
@@ -125,17 +143,17 @@ def _is_spelling_unknown(text: str, name: str, model: Model) -> bool:
 def _find_version_2_mismatch(texts: list[str], name: str, model: Model) -> tuple[str, str] | None:
     texts = [format_category(text, 2) for text in texts]
     texts = [text for text in texts if re.search(CHECKED_TEXT_PATTERNS[2], text)]
-    unknown = [text for text in texts if not count_weights([text], name, model)]
+    unknown = [text for text in texts if not _count_weights([text], name, model)]
     if 2 * len(unknown) <= len(texts):
         return None
     for convert_text in VERSION_2_SPELLINGS:
         pairs = _convert_spellings(unknown, convert_text).items()
-        mismatch = next((pair for pair in pairs if count_weights(pair[1:], name, model)), None)
+        mismatch = next((pair for pair in pairs if _count_weights(pair[1:], name, model)), None)
         if mismatch is None:
             continue
         probes = _convert_spellings([*texts, *_vary_digits(mismatch[0])], convert_text)
         own_probability, other_probability = (
-            compute_collision_probability(count_weights(keys, name, model), len(keys), model)
+            _compute_collision_probability(_count_weights(keys, name, model), len(keys), model)
             for keys in (set(probes), set(probes.values()))
         )
         # Training may have had both spellings.
@@ -168,7 +186,7 @@ def _vary_digits(text: str) -> list[str]:
 
 
 def _find_boolean_mismatch(texts: list[str], name: str, model: Model) -> tuple[str, str] | None:
-    count_keys = functools.partial(count_weights, name=name, model=model)
+    count_keys = functools.partial(_count_weights, name=name, model=model)
     for text, spelling in itertools.product(texts, BOOLEAN_SPELLINGS):
         if text in spelling and not count_keys([text]):
             trained = max(BOOLEAN_SPELLINGS, key=count_keys)
@@ -188,16 +206,16 @@ def _find_timestamp_mismatch(texts: list[str], name: str, model: Model) -> tuple
         spellings += itertools.product(TIMESTAMP_LENGTHS, " T", zones, [offset])
     trial_count = len(instants) * len(spellings)
     for text, instant in instants.items():
-        if count_weights([text], name, model):
+        if _count_weights([text], name, model):
             continue
         for spelling in spellings:
             trained = _format_timestamps([instant], *spelling)
-            if not count_weights(trained, name, model):
+            if not _count_weights(trained, name, model):
                 continue
             probes = {*instants.values(), *(instant + offset for offset in NEIGHBOR_OFFSETS)}
             others = _format_timestamps(probes - {instant}, *spelling)
-            count = count_weights(others, name, model)
-            probability = compute_collision_probability(count, len(others), model)
+            count = _count_weights(others, name, model)
+            probability = _compute_collision_probability(count, len(others), model)
             if trial_count * model.weight_density * probability < MAX_COLLISION_PROBABILITY:
                 return text, trained[0]
             spellings = [other for other in spellings if other != spelling]

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import logging
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -88,18 +88,11 @@ def open_source(
     needs_labels: bool = True,
     class_labels: tuple[float, float] | None = None,
     group_column: str | None = None,
-    has_trained_cells: Callable[[Mapping[str, str], float], bool] = lambda *_: False,
 ) -> Source:
     """Inspect a file. With model_specification, refuse a file or options that contradict it."""
     path = parse_location(location)
     request = ReadRequest(
-        path,
-        options,
-        model_specification,
-        needs_labels,
-        class_labels,
-        group_column,
-        has_trained_cells,
+        path, options, model_specification, needs_labels, class_labels, group_column
     )
     # An import compares revisions itself, because it opens several sources for one object.
     revision = "" if model_specification is None else read_revision(path)

@@ -14,7 +14,6 @@ from dualgap.data.model_file import Model
 from dualgap.data.parallel import count_cores
 from dualgap.data.readers import list_partition_files, open_source, read_source
 from dualgap.data.specification import ReadOptions
-from dualgap.data.trained_keys import has_trained_cells
 from dualgap.fork_locks import delay_forks_during_first_call
 
 
@@ -27,13 +26,7 @@ def predict_files(
     specification = model.metadata.specification
     # Opening every file first refuses a mismatch before there is any output.
     sources = [
-        open_source(
-            path,
-            options,
-            specification,
-            needs_labels=False,
-            has_trained_cells=partial(has_trained_cells, model=model),
-        )
+        open_source(path, options, specification, needs_labels=False)
         for path in list_partition_files(list_locations(paths), keep_duplicates=True)
     ]
     for source in sources:

@@ -2,9 +2,7 @@
 
 import csv
 import itertools
-import math
 import re
-import unicodedata
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -31,11 +29,6 @@ KIND_SAMPLE_ROW_COUNT = 1000
 # A first row 0,1,... of up to this many cells may be data, so later rows decide.
 MAX_AMBIGUOUS_POSITION_COUNT = 3
 MIN_POSITION_SAMPLE_ROW_COUNT = 10
-# A first row of unique words is taken for a header if such a row is less probable than this.
-MAX_OUTLIER_PROBABILITY = 0.01
-# A pattern of n characters is assumed to match 1 / max(n, TYPICAL_NAME_LENGTH) of column names.
-TYPICAL_NAME_LENGTH = 5
-MIN_PATTERN_PROBABILITY = 0.02  # The patterns of names such as c1,c2,c3 are not independent.
 # A quoted cell between any of DELIMITERS.
 QUOTED_CELL = re.compile(rb'"(?<![^\t;,|\r\n]")(?:[^"\t\r\n]|"")*"(?![^\t;,|\r\n])')
 DIGITS = re.compile(r"\d+")
@@ -190,7 +183,7 @@ def _detect_delimiter(lines: Sequence[bytes], request: ReadRequest) -> str:
             return stored
         hashing = request.known_specification.hashing
         if len(candidates) > 1 and hashing and hashing.positional_column_count:
-            return max(candidates, key=lambda item: _rank_delimiter(lines, item, request))
+            return _select_delimiter(lines, candidates, request)
         return candidates[0]
     # In a single column, the delimiter decides only whether a quoted cell can span lines.
     has_open_quote = any(line.startswith(b'"') and line.count(b'"') % 2 for line in lines)
@@ -204,6 +197,17 @@ def _is_within_cells(lines: Sequence[bytes], delimiter: str) -> bool:
     split_rows = [record.cells for record in records if len(record.cells) > 1]
     labeled_count = sum(any(map(is_number, cells)) for cells in split_rows)
     return len(split_rows) < len(records) and 2 * labeled_count <= len(records)
+
+
+def _select_delimiter(lines: Sequence[bytes], candidates: list[str], request: ReadRequest) -> str:
+    ranks = {item: _rank_delimiter(lines, item, request) for item in candidates}
+    best, *others = (item for item in candidates if ranks[item] == max(ranks.values()))
+    if others and request.model_hashing:
+        raise InvalidInputError(
+            f"the delimiters {best!r} and {others[0]!r} fit the rows equally well; state "
+            "--delimiter"
+        )
+    return best
 
 
 def _rank_delimiter(
@@ -221,7 +225,6 @@ def _rank_delimiter(
         len(names) == hashing.positional_column_count,
         sum(any(is_number(row.get(name, "")) for row in rows) for name in number_columns),
         delimiter == "\t",
-        2 * sum(request.has_trained_cells(row, 1.0) for row in rows) > len(rows),
         delimiter == request.known_specification.delimiter,
     )
 
@@ -300,7 +303,7 @@ def _is_header(record: Record, later_records: Sequence[Record], request: ReadReq
             record, later_records, None if has_label else label_column
         ):
             raise InvalidInputError(
-                "the file has a header, and the training files had none; remove line "
+                "the file may have a header, and the training files had none; remove line "
                 f"{record.start_line + 1}, or use --no-header if it is a row"
             )
         return False
@@ -325,49 +328,17 @@ def _resembles_header(
         return is_name(cell) and cell not in columns[label_index]
     pairs = [pair for pair in zip(record.cells, columns, strict=True) if pair[0]]
     named = [(cell, column) for cell, column in pairs if is_name(cell)]
-    different_columns = [
-        column for cell, column in zip(record.cells, columns, strict=True) if cell not in column
-    ]
-    stored_names = _list_positional_names(len(record.cells), request)[1]
+    assert request.model_hashing
+    row = dict(zip(_list_positional_names(len(columns), request)[1], record.cells, strict=True))
     return (
         2 * len(named) > len(pairs)
+        and not any(is_number(row.get(name, "")) for name in request.model_hashing.numeric_columns)
         and not any(cell in column for cell, column in pairs)
         and all(
             DIGITS.sub("0", cell) not in {DIGITS.sub("0", text) for text in column}
             for cell, column in named
         )
-        and (
-            any(infer_text_kind(column) == "integer" for _, column in named)
-            or _is_unique_row_improbable(different_columns)
-        )
-        and not request.has_trained_cells(
-            dict(zip(stored_names, record.cells, strict=True)), _estimate_pattern_probability(named)
-        )
     )
-
-
-def _estimate_pattern_probability(pairs: Iterable[tuple[str, Sequence[str]]]) -> float:
-    """Return the probability that column names have the patterns of their columns' cells.
-
-    A pattern is the sequence of character classes. Return 1 if a cell of pairs has a new pattern.
-    """
-    probability = 1.0
-    for cell, column in pairs:
-        patterns = {tuple(map(unicodedata.category, text)) for text in set(column)}
-        if tuple(map(unicodedata.category, cell)) not in patterns:
-            return 1.0
-        probability *= min(1.0, sum(1 / max(len(item), TYPICAL_NAME_LENGTH) for item in patterns))
-    return max(probability, MIN_PATTERN_PROBABILITY)
-
-
-def _is_unique_row_improbable(columns: Sequence[Sequence[str]]) -> bool:
-    """Return whether no row has only unique cells, and a further row hardly would."""
-    masks = [
-        [counts[cell] == 1 for cell in column]
-        for column, counts in zip(columns, map(Counter, columns), strict=True)
-    ]
-    probability = math.prod((sum(mask) + 1) / (len(mask) + 2) for mask in masks)
-    return probability < MAX_OUTLIER_PROBABILITY and not any(map(all, zip(*masks, strict=True)))
 
 
 def _resembles_positions(

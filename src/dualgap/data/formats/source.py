@@ -41,7 +41,6 @@ class ReadRequest:
 
     Without needs_labels, labels may be absent and row weights are not read, so no row is dropped.
     With class_labels, a row of another class is an error. group_column is returned as text.
-    has_trained_cells is the function of that name in trained_keys, bound to the model.
     """
 
     path: Location
@@ -50,7 +49,6 @@ class ReadRequest:
     needs_labels: bool
     class_labels: tuple[float, float] | None
     group_column: str | None = None
-    has_trained_cells: Callable[[Mapping[str, str], float], bool] = lambda *_: False
 
     @property
     def known_specification(self) -> FeatureSpecification:
