@@ -13,8 +13,11 @@
 "Failed to flush response stream", without the status and without a retry.
 
 The first idea was a minimum length for reads. It cannot work: Arrow cuts a range at the end of the object, so a tiny object has only short reads, and the
-Parquet reader chooses its own ranges. `RemoteFile` therefore retries that error three times, and Parquet files on S3 are read through it.
-GCS keeps its native file, because a seek there starts a download of the whole remainder.
+Parquet reader chooses its own ranges. That error is therefore retried three times.
+
+78596b6 retried in `RemoteFile` alone and read Parquet through it, on the wrong guess that pyarrow requests one range at a time anyway. It requests the columns
+of a large row group concurrently, but locks a Python file for each read. A 92 MB file of 21 columns, from a mock with 30 ms per request, took 8.5 to 9.4 s
+instead of 4.9 to 5.4 s (four alternating runs, two threads). So Parquet keeps the native file, and `RetryingParquetFile` repeats the whole call.
 
 ## An empty first page
 

@@ -8,17 +8,21 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 
 from dualgap import load_model, predict_files
+from dualgap.data.formats import parquet
 from dualgap.data.listing import list_partition_files
 from dualgap.data.locations import parse_location
+from dualgap.data.remote_file import HIDDEN_S3_STATUS_MESSAGE, iterate_with_retries
 from dualgap.data.specification import ReadOptions
 from dualgap.errors import InvalidInputError, UnavailableError
 from dualgap.ingest.source_files import describe_file
 from dualgap.protocol.worker_operations import ListWorkerFiles
 from dualgap.worker.file_listing import create_listing
 from tests.cli.test_remote_input import Bucket
+from tests.data.comparison import assert_rows_equal, read_file
 from tests.data.test_named_objects import CONTENT, FILES, count_rows
 from tests.data.test_named_objects import server_manager as server_manager
 
@@ -199,6 +203,33 @@ def test_throttled_s3_read_of_any_length_is_retried(server, name):
     for number in range(1, server.download_count + 1):
         server.download_count, server.throttled_downloads = 0, [number]
         assert count_rows(uri) == [2], number
+
+
+@pytest.mark.parametrize("max_whole_group_value_count", [0, 10**6])
+def test_throttled_s3_read_of_a_column_chunk_is_retried(
+    server, monkeypatch, max_whole_group_value_count
+):
+    """The file exceeds the 64 KiB that pyarrow reads with its footer."""
+    monkeypatch.setattr(parquet, "MAX_WHOLE_GROUP_VALUE_COUNT", max_whole_group_value_count)
+    frame = pd.DataFrame({"label": 1, "ignored": np.random.default_rng(0).random(20000), "x": 0.5})
+    server.objects = {"part": frame.to_parquet(row_group_size=10000)}
+    uri = format_uri(server, "s3", "part")
+    expected = read_file(uri, ignore_columns=("ignored",))
+    for number in range(1, server.download_count + 1):
+        server.download_count, server.throttled_downloads = 0, [number]
+        assert_rows_equal(read_file(uri, ignore_columns=("ignored",)), expected)
+
+
+def test_retry_yields_each_item_once():
+    errors = [OSError(HIDDEN_S3_STATUS_MESSAGE)]
+
+    def read_items():
+        yield 1
+        if errors:
+            raise errors.pop()
+        yield 2
+
+    assert list(iterate_with_retries(read_items)) == [1, 2]
 
 
 def test_persistent_throttling_of_a_short_s3_read_is_an_outage(server):

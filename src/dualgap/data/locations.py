@@ -127,8 +127,7 @@ class RemotePath:
         if self._is_transcoded(file := self.open_native()):
             file.close()
             raise InvalidInputError(TRANSCODING_MESSAGE)
-        # S3 needs the retries of RemoteFile. On GCS, its seeks would start unbounded downloads.
-        return RemoteFile(file, False) if self._locate()[0].type_name == "s3" else file
+        return file
 
     def open_native(self) -> Any:
         file_system, path = self._locate()

@@ -1,12 +1,16 @@
-"""A raw stream over a file of pyarrow.fs."""
+"""A raw stream over a file of pyarrow.fs, and the retries that its S3 client omits."""
 
 import errno
 import io
 import os
 import time
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
+from typing import Any, TypeVar
 
 from dualgap.errors import InvalidInputError
+
+Item = TypeVar("Item")
 
 TRANSCODING_MESSAGE = (
     "GCS provides neither the size nor ranges of an object with Content-Encoding: gzip; upload it "
@@ -16,6 +20,26 @@ TRANSCODING_MESSAGE = (
 # the SDK reports this instead of the status, and does not retry.
 HIDDEN_S3_STATUS_MESSAGE = "Failed to flush response stream"
 RETRY_DELAYS_SECONDS = 0.1, 0.4, 1.6
+
+
+def iterate_with_retries(read_items: Callable[[], Iterable[Item]]) -> Iterator[Item]:
+    """After a hidden S3 status, call read_items again and skip the items that were yielded."""
+    delays, item_count = list(RETRY_DELAYS_SECONDS), 0
+    while True:
+        try:
+            for item in islice(read_items(), item_count, None):
+                item_count += 1
+                yield item
+            return
+        except OSError as error:
+            if not (delays and HIDDEN_S3_STATUS_MESSAGE in str(error)):
+                raise
+        time.sleep(delays.pop(0))
+
+
+def call_with_retries(read: Callable[[], Item]) -> Item:
+    (result,) = iterate_with_retries(lambda: [read()])
+    return result
 
 
 class RemoteFile(io.RawIOBase):
@@ -52,19 +76,9 @@ class RemoteFile(io.RawIOBase):
                 return 0
             self._native_file.seek(self._position)
             self._native_position = self._position
-        byte_count = self._read_with_retries(buffer)
+        byte_count: int = call_with_retries(lambda: self._native_file.readinto(buffer))
         self._position = self._native_position = self._position + byte_count
         return byte_count
-
-    def _read_with_retries(self, buffer: Any) -> int:
-        for delay_seconds in RETRY_DELAYS_SECONDS:
-            try:
-                return int(self._native_file.readinto(buffer))
-            except OSError as error:
-                if HIDDEN_S3_STATUS_MESSAGE not in str(error):
-                    raise
-            time.sleep(delay_seconds)
-        return int(self._native_file.readinto(buffer))
 
     def readall(self) -> bytes:
         """The inherited method alone would send a request for every few kilobytes."""

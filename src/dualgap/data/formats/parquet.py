@@ -35,6 +35,7 @@ from dualgap.data.formats.columns import (
     validate_column_count,
 )
 from dualgap.data.formats.kinds import ColumnKind
+from dualgap.data.formats.parquet_file import RetryingParquetFile
 from dualgap.data.formats.source import (
     HASHING_OPTIONS,
     TEXT_TABLE_OPTIONS,
@@ -105,7 +106,7 @@ def _open_file(request: ReadRequest, metadata: Any = None, buffer_size: int = 0)
     is_remote = isinstance(path, RemotePath)
     stream = path.open_seekable() if isinstance(path, RemotePath) else pa.OSFile(os.fsencode(path))
     with stream:
-        yield pq.ParquetFile(
+        yield RetryingParquetFile(
             stream,
             metadata=metadata,
             buffer_size=buffer_size,
