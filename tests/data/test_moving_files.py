@@ -10,6 +10,7 @@ from dualgap.client.local_sources import LocalFiles
 from dualgap.data.listing import MAX_WALK_COUNT, list_partition_files
 from dualgap.errors import InvalidInputError
 from dualgap.ingest.parser_pool import ListFiles, ParserPool
+from dualgap.worker import file_listing
 from tests.ingest.support import write_lines, write_rows
 
 
@@ -91,6 +92,28 @@ def test_listing_is_refused_if_a_file_moves_during_every_walk(tmp_path, monkeypa
     with pytest.raises(InvalidInputError, match="web was moved, replaced or truncated"):
         list_names(tmp_path)
     assert len(list(tmp_path.glob("web.*"))) == MAX_WALK_COUNT
+
+
+def test_worker_lists_a_file_that_moves_during_the_first_walk(tmp_path, monkeypatch):
+    path, directory = write_rows(tmp_path / "logs/web", 9), tmp_path / "archive"
+    directory.mkdir()
+    call_after_reads(monkeypatch, directory, lambda index: index or path.rename(directory / "web"))
+    files = file_listing.create_listing(tmp_path, ("archive", "logs")).files
+    assert [item.file.name for item in files] == ["archive/web"]
+
+
+@pytest.mark.parametrize("rotate", [rotate_by_renaming, rotate_by_copying])
+def test_worker_refuses_a_log_that_is_rotated_after_its_listing(tmp_path, monkeypatch, rotate):
+    inspect_file = file_listing.inspect_file
+
+    def rotate_and_inspect(path, name):
+        rotate(path, tmp_path / "web.1")
+        return inspect_file(path, name)
+
+    write_rows(tmp_path / "web", 9)
+    monkeypatch.setattr(file_listing, "inspect_file", rotate_and_inspect)
+    with pytest.raises(InvalidInputError, match="web was moved, replaced or truncated"):
+        file_listing.create_listing(tmp_path, (".",))
 
 
 @pytest.mark.parametrize("rotate", [rotate_by_renaming, rotate_by_copying])

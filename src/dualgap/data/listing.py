@@ -86,7 +86,7 @@ def list_files(
         with translate_errors(path):
             if allow_missing and not path.exists():
                 return {}
-            files = find_files(path, check_child, check_directory)
+            files = _find_files(path, check_child, check_directory)
             return {file: _read_state(file) for file in files}
 
     previous: dict[Location, FileState] | None = None
@@ -137,13 +137,10 @@ def _create_move_error(path: Location) -> InvalidInputError:
     )
 
 
-def find_files(
-    path: Location,
-    check_child: PathCheck = lambda _: None,
-    check_directory: PathCheck | None = None,
+def _find_files(
+    path: Location, check_child: PathCheck, check_directory: PathCheck
 ) -> list[Location]:
     """Return the data files at or under path. check_child may refuse a path before it is read."""
-    check_directory = check_directory or _require_plain_directory
     files = list(walk_files(path, check_directory, check_child))
     for parent in path.resolve().parents:
         try:
