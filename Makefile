@@ -34,10 +34,12 @@ lint: .venv/installed-dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# The tests run etcd, and open the dashboard in Chromium.
+# The tests run etcd and the Java example, and open the dashboard in Chromium.
 system-packages:
-	@command -v etcd >/dev/null && command -v chromium >/dev/null || \
-		($(SUDO) apt-get update -qq && $(SUDO) apt-get install -y -qq etcd-server chromium)
+	@command -v etcd >/dev/null && command -v chromium >/dev/null && command -v javac >/dev/null && \
+		test -e /usr/share/java/lz4-java.jar && test -e /usr/share/java/gson.jar || \
+		($(SUDO) apt-get update -qq && $(SUDO) apt-get install -y -qq etcd-server chromium \
+			default-jdk-headless liblz4-java libgoogle-gson-java)
 
 $(ETCD_35_DIRECTORY)/etcd: | system-packages
 	.ci/unpack-package .venv/etcd etcd-server

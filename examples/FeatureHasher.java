@@ -1,0 +1,87 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.nio.*;
+import java.time.*;
+import java.util.*;
+import java.util.stream.*;
+import net.jpountz.xxhash.XXHashFactory;
+
+/**
+ * Hashing version 4 of docs/hashing.md, with the fields of a model's specification. It needs Java 17 and lz4-java.
+ * A row maps the names in columnTypes to null, String, byte[], Boolean, Number, UUID, Instant, LocalDate, LocalTime,
+ * List or Map. The caller flattens structs, parses JSON, and passes only cells that the column's type accepts.
+ */
+public record FeatureHasher(Map<String, String> columnTypes, List<String> featureColumns, List<List<String>> crosses,
+                            boolean isLogarithmic, long seed, long modulus) {
+    record Feature(long key, double value) {}
+    static final String INTEGER = "-?(0|[1-9]\\d*)(\\.0+|,00?)?|-?[1-9](\\.\\d+[eE]\\+?|[eE]\\+)\\d\\d?";
+    static final String FLOAT = "[-+]?((\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?|inf|Infinity)";
+    static final String DATE = "(?!0000)\\d{4}-\\d\\d-\\d\\d", TIME = "\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?";
+    static final String ZONE = " ?(Z|UTC|[-+](0\\d|1[0-7])(:?[0-5]\\d)?)";
+
+    /** Returns the value at each index. featureColumns are the numeric and the categorical columns. */
+    public Map<Long, Double> hashRow(Map<String, ?> row) {
+        List<Feature> features = new ArrayList<>();
+        for (String name : featureColumns) features.addAll(hashColumn(row, name));
+        for (List<String> cross : crosses)
+            features.addAll(cross.stream().map(name -> hashColumn(row, name)).reduce(FeatureHasher::crossFeatures).get());
+        return features.stream().collect(Collectors.toMap(item -> Long.remainderUnsigned(item.key, modulus), Feature::value, Double::sum));
+    }
+
+    List<Feature> hashColumn(Map<String, ?> row, String name) {
+        return columnTypes.containsKey(name) ? hashCell(row.get(name), columnTypes.get(name), hashText(name, seed)).toList() : List.of();
+    }
+
+    static List<Feature> crossFeatures(List<Feature> left, List<Feature> right) {
+        return left.stream().flatMap(first -> right.stream().map(second -> new Feature(
+            hashBytes(ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).putLong(second.key).array(), first.key), 1))).toList();
+    }
+
+    Stream<Feature> hashCell(Object cell, String type, long key) {
+        String innerType = type.replaceFirst("^\\w+<(.*)>$", "$1");
+        if (cell instanceof List<?> list) return IntStream.range(0, list.size()).boxed().flatMap(position ->
+            hashCell(list.get(position), innerType, type.contains("number") ? hashText(position, key) : key));
+        if (cell instanceof Map<?, ?> map) return map.entrySet().stream().flatMap(entry -> hashCell(entry.getValue(), innerType,
+            hashCell(entry.getKey(), "string", key).mapToLong(Feature::key).findFirst().orElse(hashText("", key))));
+        if (cell instanceof Double || cell instanceof Float) {
+            double number = ((Number) cell).doubleValue();
+            cell = Double.isNaN(number) ? null : Double.isInfinite(number) ? cell : new BigDecimal(number);
+        }
+        String text = cell instanceof byte[] bytes ? new String(bytes, UTF_8)
+            : cell instanceof BigDecimal decimal ? decimal.stripTrailingZeros().toPlainString() : Objects.toString(cell, "");
+        String trimmed = text.replaceAll("^ +| +\\z", "");
+        if (type.equals("string") ? text.matches("|\\\\N") : trimmed.matches("(?i)|NA|#?N/A|NaN|null|none|\\\\N")) return Stream.of();
+        if (type.matches("number|integer|boolean")) trimmed = trimmed.replaceAll("(?i)^true\\z", "1").replaceAll("(?i)^false\\z", "0");
+        Number integer = parseText(trimmed, type);
+        if (integer != null) return Stream.of(new Feature(hashText(integer, key), 1));
+        if (!type.equals("number"))
+            return Stream.of(new Feature(cell instanceof byte[] bytes ? hashBytes(bytes, key) : hashText(text, key), 1));
+        double value = new BigDecimal(trimmed).doubleValue();
+        return Stream.of(new Feature(key, isLogarithmic ? Math.copySign(Math.log1p(Math.abs(value)), value) : value));
+    }
+
+    /** Returns the integer that represents text in a column of this type, or null if it is hashed as a string. */
+    static Number parseText(String text, String type) {
+        if (type.startsWith("float") && text.matches(FLOAT)) {
+            double value = Double.parseDouble(text.replaceFirst("inf$", "Infinity"));
+            double step = Math.scalb(1.0, Math.max(Math.getExponent(value), -14) - 10);
+            if (type.equals("float16")) value = Math.abs(value) < 65520 ? Math.rint(value / step) * step : value / 0;
+            return Double.doubleToLongBits((type.equals("float32") ? (float) value : value) + 0.0);
+        }
+        try {
+            if (type.matches("integer|boolean") && text.matches(INTEGER)) return new BigDecimal(text.replace(',', '.')).toBigIntegerExact();
+            text = text.matches(DATE) ? text + "T00:00" : text.matches(TIME) ? "1970-01-01T" + text : text;
+            if (!(type.equals("timestamp") && text.matches(DATE + "[T ]" + TIME + "(" + ZONE + ")?"))) return null;
+            String local = text.substring(0, 16) + text.substring(16).replaceFirst(ZONE, ""), zone = text.substring(local.length()).trim();
+            Instant instant = LocalDateTime.parse(local.replace(' ', 'T')).atZone(ZoneId.of(zone.isEmpty() ? "Z" : zone)).toInstant();
+            return BigDecimal.valueOf(instant.getEpochSecond(), -9).add(BigDecimal.valueOf(instant.getNano())).toBigInteger();
+        } catch (ArithmeticException | DateTimeException error) {
+            return null;
+        }
+    }
+
+    static long hashText(Object text, long seed) { return hashBytes(text.toString().getBytes(UTF_8), seed); }
+
+    static long hashBytes(byte[] bytes, long seed) { return XXHashFactory.fastestJavaInstance().hash64().hash(bytes, 0, bytes.length, seed); }
+}
