@@ -154,3 +154,13 @@ def test_unusable_paths_are_refused(tmp_path):
     os.mkfifo(tmp_path / "pipe")
     with pytest.raises(InvalidInputError, match="pipe is not a regular file"):
         list_partition_files([tmp_path])
+
+
+def test_row_groups_count_if_the_footer_has_no_row_count(tmp_path):
+    pq.write_table(pa.table({"label": [1] * 21, "a": ["x"] * 21}), path := tmp_path / "rows")
+    content, count_field = path.read_bytes(), b"\x16\x2a\x19"  # Thrift: the i64 21, then a list.
+    footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    position = content.index(count_field, footer_start) + 1
+    path.write_bytes(content[:position] + b"\0" + content[position + 1 :])
+    assert pq.read_metadata(path).num_rows == 0
+    assert read_file(path).row_count == 21

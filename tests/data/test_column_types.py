@@ -124,7 +124,7 @@ def test_files_of_one_import_share_a_type():
 @pytest.mark.parametrize(
     ("name", "cells", "texts"),
     [
-        ("later.csv", ["7.0", "007", "unknown", "-0"], ["7", "007", "unknown", "0"]),
+        ("later.csv", ["7.0", "007", "unknown", "-0"], ["7", "7", "unknown", "0"]),
         ("later.parquet", [7.0, np.nan], ["7", ""]),
         ("later.parquet", pa.nulls(1, pa.timestamp("s")), [""]),
     ],
@@ -176,6 +176,21 @@ def test_value_of_a_conflicting_type_is_refused_everywhere(trained_cell, cell):
     ):
         with pytest.raises(InvalidInputError, match=r"column 'a' has .*, but its type is"):
             predict(argument, model)
+
+
+def test_text_of_a_float_that_lost_digits_is_refused():
+    path = write_column("rows.csv", [5, "", float(2**60 + 1)])
+    with pytest.raises(InvalidInputError, match=r"line 4: column 'a' .* may have lost digits"):
+        import_files(path)
+
+
+@pytest.mark.parametrize(("string_columns", "text"), [((), "3"), (("a",), "03")])
+def test_hive_directory_has_the_key_of_its_text(string_columns, text):
+    Path("a=03").mkdir()
+    path = Path("a=03/rows.csv")
+    model = create_table_model(path, "label,b\n1,\n", string_columns=string_columns)
+    expected = hash_key(f"a={text}", MODULUS) + model.intercept
+    assert predict_file(path, model) == [expected] == [predict_row({"a": "03", "b": ""}, model)]
 
 
 def test_spark_dialect_of_training_applies_to_a_file_that_fits_both():

@@ -127,6 +127,15 @@ def test_integer_list_can_be_numeric_and_transformed(path):
     assert predict_row({"a": np.array([0, -3])}, model) == pytest.approx(expected)
 
 
+def test_tensor_is_a_list(path):
+    tensors = np.array([[[0.0, 0.0], [0.5, 0.0]]])
+    model = create_table_model(
+        path, {"label": [1], "a": pa.FixedShapeTensorArray.from_numpy_ndarray(tensors)}
+    )
+    expected = 0.5 * (compute_key("a", "2") % MODULUS) + model.intercept
+    assert predict_file(path, model) == [expected] == [predict_row({"a": tensors[0]}, model)]
+
+
 def test_label_and_offset_may_be_struct_fields(path):
     row = {"event": {"clicked": 1, "bias": 0.5, "site": "x"}}
     options = {"label_column": "event.clicked", "offset_column": "event.bias"}

@@ -19,13 +19,17 @@ BOOLEAN_NUMBERS = {"false": "0", "true": "1"}
 FLOAT_TYPES = ("float16", "float32", "float64")
 # Each of these types accepts the cells of the later ones.
 PREVAILING_TYPES = ("number", "string", *FLOAT_TYPES, "integer", "boolean")
+# From these magnitudes on, several whole numbers round to one float.
+WHOLE_FLOAT_LIMITS = {"float16": 2.0**11, "float32": 2.0**24, "float64": 2.0**53}
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 # Arrow matches these patterns too.
 TIME_PATTERN = r"\d\d:\d\d(?::\d\d(?:\.\d{1,9})?)?"
 ZONE_PATTERN = r"Z|UTC|[-+](?:0\d|1[0-7])(?::?[0-5]\d)?"
+ZERO_FRACTION_PATTERN = r"(?:\.0+|,00?)?"
+EXPONENT_PATTERN = r"-?[1-9](?:\.\d+[eE]\+?|[eE]\+)\d\d?"  # Not 12e4, which is hexadecimal.
 INFERRED_PATTERNS = {
-    "integer": r"-?(?:0|[1-9]\d*)(?:\.0+|,00?)?|-?[1-9](?:\.\d+[eE]\+?|[eE]\+)\d\d?",
+    "integer": rf"-?(?:0|[1-9]\d*){ZERO_FRACTION_PATTERN}|{EXPONENT_PATTERN}",
     "boolean": r"(?i:true|false)",
     "timestamp": (
         rf"(\d{{4}}-\d\d-\d\d)(?:[T ]({TIME_PATTERN})(?: ?({ZONE_PATTERN}))?)?|({TIME_PATTERN})"
@@ -36,7 +40,7 @@ CELL_PATTERNS = {
     name: rf"^ *(?:{pattern}|(?i:{'|'.join(map(re.escape, MISSING_NUMBERS))})) *$"
     for name, pattern in INFERRED_PATTERNS.items()
 }
-WHOLE_NUMBER = re.compile(INFERRED_PATTERNS["integer"], re.ASCII)
+WHOLE_NUMBER = re.compile(rf"[-+]?\d+{ZERO_FRACTION_PATTERN}|({EXPONENT_PATTERN})", re.ASCII)
 TIMESTAMP = re.compile(INFERRED_PATTERNS["timestamp"], re.ASCII)
 FLOAT = re.compile(r"[-+]?(?:(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?|inf|Infinity)", re.ASCII)
 
@@ -97,8 +101,10 @@ def parse_text(text: str, scalar_type: str) -> str | None:
         return _parse_timestamp(text)
     if scalar_type in FLOAT_TYPES:
         return str(compute_float_bits(float(text), scalar_type)) if FLOAT.fullmatch(text) else None
-    if not WHOLE_NUMBER.fullmatch(text):
+    if not (match := WHOLE_NUMBER.fullmatch(text)):
         return BOOLEAN_NUMBERS.get(text.lower()) if text.isascii() else None
+    if match[1] and abs(float(text)) >= WHOLE_FLOAT_LIMITS["float64"]:
+        raise InvalidInputError(f"{text!r} was written from a float, which may have lost digits")
     return format_whole_decimal(Decimal(text.replace(",", ".")))
 
 

@@ -234,8 +234,6 @@ def find_partition_values(file: Location) -> dict[str, str]:
         key, separator, value = map(unquote, parent.name.partition("="))
         if not (key and separator):
             break
-        if value.isascii() and value.isdigit():  # Spark and pandas read hour=03 as 3.
-            value = str(int(value))
         values = {key: "" if value == NULL_PARTITION_VALUE else value} | values
     return values
 

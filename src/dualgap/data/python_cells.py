@@ -18,6 +18,7 @@ from dualgap.data.column_types import (
     FLOAT_TYPES,
     MISSING_NUMBERS,
     NULL_TEXT,
+    WHOLE_FLOAT_LIMITS,
     compute_float_bits,
     count_nanoseconds,
     encode_text,
@@ -33,8 +34,6 @@ from dualgap.errors import InvalidInputError
 
 PANDAS_NULL_TYPE_NAMES = ("NAType", "NaTType")
 INTEGER_TYPES = ("string", "integer", "boolean")  # They hash a whole number as its digits.
-# From these magnitudes on, several whole numbers round to one float.
-WHOLE_FLOAT_LIMITS = {"float16": 2.0**11, "float32": 2.0**24, "float64": 2.0**53}
 
 
 def convert_number(cell: Any, name: str) -> float:
@@ -74,7 +73,7 @@ def list_features(
         container = containers[depth] if depth < len(containers) else None
         if isinstance(cell, pa.Scalar):
             cell = cell.as_py()
-        if (container or path) and isinstance(cell, str | bytes):
+        if container and not path and isinstance(cell, str | bytes):
             cell = _parse_json(cell, name, column_type)
         if _is_missing(cell):
             return
@@ -156,15 +155,16 @@ def encode_cell(cell: Any, name: str, scalar_type: str) -> bytes:
         cell = cell.value
     if isinstance(cell, UUID):
         cell = str(cell)
-    if isinstance(cell, str):
+    if isinstance(cell, str | bytes | bytearray | memoryview):
         try:
-            return encode_text(cell, scalar_type)
+            return encode_text(cell if isinstance(cell, str) else str(cell, "utf-8"), scalar_type)
+        except InvalidInputError as error:
+            raise InvalidInputError(
+                f"column {name!r} has the type {scalar_type}, but {error}; write it as an integer"
+            ) from None
         except UnicodeError:
-            raise InvalidInputError(f"column {name!r} has {cell!a}, which is not UTF-8") from None
-    if isinstance(cell, bytes | bytearray | memoryview):
-        try:
-            return encode_text(str(cell, "utf-8"), scalar_type)
-        except UnicodeError:
+            if isinstance(cell, str):
+                raise InvalidInputError(f"column {name!r} has {cell!a}, not UTF-8") from None
             return bytes(cell)
     if _is_missing(cell):
         return b""

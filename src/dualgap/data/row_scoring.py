@@ -76,7 +76,7 @@ def predict_row(row: Mapping[Any, Any], model: Model) -> float:
         keys = [key for name in hashing.categorical_columns for key in column_keys.get(name, ())]
         for cross in hashing.crosses:
             keys += _cross_keys(column_keys, cross)
-    margin += sum(map(get_weight, [key % modulus for key in keys]))
+    margin += sum([get_weight(key % modulus) for key in keys])
     if model.metadata.objective.loss != "logistic":
         return margin
     odds = math.exp(-abs(margin))

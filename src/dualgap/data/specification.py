@@ -57,7 +57,7 @@ class TargetColumns(msgspec.Struct, frozen=True):
     weight_column: str | None
 
 
-class FeatureSpecification(msgspec.Struct, frozen=True):
+class FeatureSpecification(msgspec.Struct, frozen=True, cache_hash=True):
     """Decides the meaning of a feature index, and the column that holds base margins.
 
     Without hashing, index j of a file is feature j - index_base. vector_column and target_columns

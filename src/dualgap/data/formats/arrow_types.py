@@ -100,7 +100,7 @@ def list_scalars(cells: Any, name: str) -> tuple[list[str], Any]:
 
 
 def create_empty_array(cell_type: Any) -> Any:
-    return pa.chunked_array([], cell_type).combine_chunks()
+    return pa.nulls(0, cell_type)
 
 
 def flatten_structs(

@@ -6,10 +6,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from dualgap.data.column_types import FLOAT_TYPES, compute_float_bits
+from dualgap.data.column_types import FLOAT_TYPES, WHOLE_FLOAT_LIMITS, compute_float_bits
 from dualgap.data.formats.arrow_types import decode_cells
 from dualgap.data.formats.text import quote_text
-from dualgap.data.python_cells import INTEGER_TYPES, WHOLE_FLOAT_LIMITS, encode_cell, refuse_cell
+from dualgap.data.python_cells import INTEGER_TYPES, encode_cell, refuse_cell
 from dualgap.errors import InvalidInputError, InvalidRowError
 
 # The decimal digits that convert a count of each unit to nanoseconds.
@@ -64,17 +64,14 @@ def _parse_texts(cells: Any, name: str, scalar_type: str) -> Any:
         return cells
     if scalar_type not in INTEGER_TYPES:
         return _encode_distinct_cells(cells, name, scalar_type)
-    # Digits with an optional minus sign are their own bytes, except for -0.
-    texts = cells.view(pa.large_string())
-    is_unchanged = pc.ascii_is_decimal(texts)
-    if is_unchanged.false_count:
-        is_digits = pc.ascii_is_decimal(pc.ascii_ltrim(texts, "-"))
-        is_unchanged = pc.and_(is_digits, pc.not_equal(texts, "-0"))
+    # Digits without a leading zero are their own bytes, also after a minus sign.
+    digits = pc.ascii_ltrim(cells.view(pa.large_string()), "-")
+    is_unchanged = pc.and_not(pc.ascii_is_decimal(digits), pc.starts_with(digits, "0"))
     if not is_unchanged.false_count:
         return cells
     is_parsed = pc.invert(is_unchanged).fill_null(False)
-    parsed = _encode_distinct_cells(cells.filter(is_parsed), name, scalar_type)
-    return pc.replace_with_mask(cells, is_parsed, parsed)
+    parsed = _encode_distinct_cells(pc.if_else(is_parsed, cells, None), name, scalar_type)
+    return pc.coalesce(parsed, cells)
 
 
 def _encode_distinct_cells(cells: Any, name: str, scalar_type: str) -> Any:

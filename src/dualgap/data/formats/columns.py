@@ -15,7 +15,7 @@ from dualgap.data.formats.kinds import ColumnKind, infer_text_kind
 from dualgap.data.formats.source import ReadRequest
 from dualgap.data.formats.text import quote_text
 from dualgap.data.limits import MAX_COLUMN_COUNT
-from dualgap.data.locations import Location, find_partition_values
+from dualgap.data.locations import find_partition_values
 from dualgap.data.specification import (
     DEFAULT_HASH_MODULUS,
     DEFAULT_LABEL_COLUMN,
@@ -52,8 +52,12 @@ class TableSchema:
     def positional_column_count(self) -> int | None:
         return None if self.has_header else len(self.names) - len(self.constants)
 
-    def add_partition_columns(self, path: Location) -> "TableSchema":
-        values = {normalize_name(key): text for key, text in find_partition_values(path).items()}
+    def add_partition_columns(self, request: ReadRequest) -> "TableSchema":
+        has_types = request.hashing_version >= FIRST_TYPED_VERSION
+        values = {
+            normalize_name(key): text if has_types else strip_leading_zeros(text)
+            for key, text in find_partition_values(request.path).items()
+        }
         constants = {name: text for name, text in values.items() if name not in self.names}
         kinds = [*self.kinds, *(infer_text_kind([text]) for text in constants.values())]
         return TableSchema([*self.names, *constants], kinds, self.has_header, constants)
@@ -96,6 +100,11 @@ def get_hashing(specification: FeatureSpecification) -> ColumnHashing:
     if specification.hashing is None:
         raise InvalidInputError("the model was trained on feature indices, not on a table")
     return specification.hashing
+
+
+def strip_leading_zeros(text: str) -> str:
+    """Spark and pandas read the directory hour=03 as the integer 3."""
+    return str(int(text)) if text.isascii() and text.isdigit() else text
 
 
 def validate_column_count(column_count: int) -> None:

@@ -129,13 +129,15 @@ class ParquetSource(Source):
         self._fields = dict(zip(self._names, arrow_schema, strict=True))
 
     def estimate_row_count(self) -> int:
-        return int(self._metadata.num_rows)
+        """Some writers leave the count of the file 0."""
+        groups = map(self._metadata.row_group, range(self._metadata.num_row_groups))
+        return int(self._metadata.num_rows or sum(group.num_rows for group in groups))
 
     def read_chunks(self) -> Chunks:
         metadata = self._metadata
         names = [self._fields[name].name for name in self._used_names]
         groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
-        _require_row_count(sum(group.num_rows for group in groups), metadata.num_rows)
+        _require_row_count(sum(group.num_rows for group in groups), self.estimate_row_count())
         self._refuse_concatenation(groups)
         for indices, value_count in _merge_row_groups(groups):
             if value_count <= MAX_WHOLE_GROUP_VALUE_COUNT:

@@ -28,6 +28,7 @@ from dualgap.data.formats.columns import (
     list_crossed_columns,
     list_used_columns,
     resolve_specification,
+    strip_leading_zeros,
 )
 from dualgap.data.formats.hashing import hash_columns
 from dualgap.data.formats.source import Batch, Source
@@ -40,7 +41,7 @@ from dualgap.errors import InvalidInputError
 class TableSource(Source):
     def resolve_columns(self, stored_schema: TableSchema) -> None:
         request = self.request
-        self._schema = schema = stored_schema.add_partition_columns(request.path)
+        self._schema = schema = stored_schema.add_partition_columns(request)
         self.specification = resolve_specification(schema, request)
         assert self.specification.hashing
         self.hashing = self.specification.hashing
@@ -70,7 +71,7 @@ class TableSource(Source):
             unknown = sorted(names - types.keys())
             types |= self.infer_types([name for name in unknown if name not in constants], stated)
             types |= {
-                name: choose_text_type(list_text_types([constants[name]]))
+                name: choose_text_type(list_text_types([strip_leading_zeros(constants[name])]))
                 for name in unknown
                 if constants.get(name, "") not in ("", NULL_TEXT)
             }

@@ -1,0 +1,63 @@
+"""Datasets, jobs and evaluations keep hashing versions and column types apart."""
+
+import pytest
+
+from dualgap import ReadOptions, predict_row
+from dualgap.errors import ConflictError
+
+
+@pytest.fixture
+def import_cells(shared_client, shared_import_directory, unique_name):
+    """Import one file for each pair of a positive and a negative row's cell."""
+
+    def import_files(name, *pairs, on_workers=False, **options):
+        dataset, paths = f"{unique_name}-{name}", []
+        for positive, negative in pairs:
+            paths.append(shared_import_directory / f"{dataset}-{positive}.csv")
+            paths[-1].write_text("label,site,id\n" + f"1,a,{positive}\n0,a,{negative}\n" * 20)
+        shared_client.import_files(dataset, paths, ReadOptions(**options), on_workers=on_workers)
+        return dataset
+
+    return import_files
+
+
+@pytest.mark.parametrize("on_workers", [False, True])
+def test_last_file_decides_the_type_of_all(shared_client, import_cells, tmp_path, on_workers):
+    dataset = import_cells("ids", ("7.0", "7"), ("x", "007"), on_workers=on_workers)
+    shared_client.train_model(dataset, dataset)
+    model = shared_client.download_model(dataset)
+    assert model.metadata.specification.get_column_types()["id"] == "string"
+    predictions = [predict_row({"site": "a", "id": cell}, model) for cell in ("7.0", "7", "007")]
+    assert predictions[0] > 0.8 > 0.2 > max(predictions[1:])
+
+
+def test_conflicting_types_are_refused(shared_client, import_cells):
+    integers, strings = import_cells("integers", (7, 8)), import_cells("strings", ("x", "007"))
+    message = "column 'id' has the type string, expected integer"
+    with pytest.raises(ConflictError, match=message):
+        shared_client.train_model(integers, [integers, strings])
+    shared_client.train_model(integers, integers)
+    with pytest.raises(ConflictError, match=message):
+        shared_client.evaluate_version(integers, strings)
+    with pytest.raises(ConflictError, match=message):
+        shared_client.train_model(integers, strings, warm_start=True)
+    stated = import_cells("stated", (7, 8), string_columns="id")
+    assert shared_client.train_model(strings, [stated, strings]).certified
+
+
+def test_column_without_values_is_trained_once_it_has_some(shared_client, import_cells):
+    dataset = import_cells("ids", ("", ""))
+    shared_client.train_model(dataset, dataset)
+    import_cells("ids", ("7.0", "8.0"))
+    assert shared_client.train_model(dataset, dataset, warm_start=True).certified
+    assert predict_row({"site": "a", "id": 7}, shared_client.download_model(dataset)) > 0.8
+
+
+def test_only_a_new_dataset_gets_the_newest_hashing_version(shared_client, import_cells):
+    old = import_cells("old", ("x", "y"), hashing_version=3)
+    import_cells("old", ("z", "y"))
+    assert shared_client.get_dataset(old).specification.hashing.version == 3
+    with pytest.raises(ConflictError, match="--hashing-version is 4, expected 3"):
+        shared_client.train_model(old, [old, import_cells("new", ("u", "y"))])
+    stated = import_cells("stated", ("u", "y"), hashing_version=3)
+    assert shared_client.train_model(old, [old, stated]).certified
