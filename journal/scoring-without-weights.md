@@ -21,7 +21,7 @@ That deletes `trained_keys.py` and three fitted constants. Measured on 100 unlab
 | | 2 | 1, 0 | 1, 2 |
 | | 10, 100 | 0, 0 | 0, 0 |
 
-The model had a weight at each of its 97 indices, so the weights gave no evidence.
+The model had a weight at 96 of its 97 indices, so the weights gave no evidence.
 
 **Costs.** A file of one unlabeled row of words always needs `--no-header`. A file with another delimiter than the stored one is split at the
 stored one if both give the right column count and no number decides; the weights could sometimes tell. A header whose name is also a value

@@ -67,3 +67,26 @@ def test_reader_keeps_its_model_if_a_version_has_a_later_format(
         assert (reader.version, reader.predict_table(TABLE).tolist()) == (version, predictions)
         assert reader.refresh_model()
         assert reader.last_error is None
+
+
+def test_old_reader_keeps_its_model_if_a_version_has_hashing_version_4(
+    shared_cluster, shared_client, call_method, unique_name, tmp_path
+):
+    for hashing_version in (3, 4):
+        name, options = (
+            f"{unique_name}-{hashing_version}",
+            ReadOptions(hashing_version=hashing_version),
+        )
+        shared_client.import_files(name, write_table(tmp_path, hashing_version), options)
+        shared_client.train_model(name, name)
+    shared_client.promote_version(unique_name, f"{unique_name}-3")
+    call_method("start_reader", shared_cluster.urls, unique_name)
+    predictions = call_method("predict_table", TABLE)
+
+    shared_client.promote_version(unique_name, f"{unique_name}-4")
+    version, error = call_method("refresh_reader")
+    assert (version, call_method("predict_table", TABLE)) == (1, predictions)
+    assert "this release" in error
+
+    shared_client.promote_version(unique_name, f"{unique_name}-3")
+    assert call_method("refresh_reader") == [3, None]
