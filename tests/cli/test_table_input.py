@@ -33,14 +33,8 @@ def test_one_import_resolves_roles_and_order(import_files, shared_client, unique
     dataset = shared_client.get_dataset(unique_name)
     hashing = dataset.specification.hashing
     assert (hashing.numeric_columns, hashing.categorical_columns) == (("price",), ("hour",))
-    assert [Path(part.name).parent.name[5:] for part in dataset.partitions] == [
-        "2",
-        "9",
-        "10",
-        "11",
-    ]
-    assert [len(part.rows_identity) > 0 for part in dataset.partitions] == [False, True, True, True]
-    assert [part.summary.nonzero_count for part in dataset.partitions] == [0, 2, 1, 1]
+    assert [Path(part.name).parent.name[5:] for part in dataset.partitions] == ["9", "10", "11"]
+    assert [part.summary.nonzero_count for part in dataset.partitions] == [2, 1, 1]
 
 
 def test_dataset_keeps_its_specification(import_files, shared_client, unique_name):

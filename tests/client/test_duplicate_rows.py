@@ -12,6 +12,7 @@ from dualgap.errors import ConflictError
 from dualgap.ingest import parser_service
 from dualgap.ingest.parser_pool import ParserPool
 from tests.client.problems import write_partitions
+from tests.ingest.support import write_content
 
 
 def list_identities(partitions):
@@ -91,3 +92,14 @@ def test_copy_is_skipped_on_a_cpu_with_other_logarithms(
         unique_name, [tmp_path / "copy.csv.gz", tmp_path / "other.csv"]
     )
     assert (list_identities(result.skipped), len(result.added)) == (list_identities(stored), 1)
+
+
+@pytest.mark.parametrize("name", ["log", "log.gz"])
+@pytest.mark.parametrize("content", [b"1 1:1\n0 2:1", b"label,site\n1,a\n0,b"])
+@pytest.mark.parametrize("ending", [b"", b"\n", b"\r", b"\r\n"])
+def test_partition_records_whether_its_last_line_ends(
+    shared_client, tmp_path, unique_name, name, content, ending
+):
+    path = write_content(tmp_path / name, content + ending)
+    (partition,) = shared_client.import_files(unique_name, path).added
+    assert partition.unterminated_length == (0 if ending else len(content.splitlines()[-1]))

@@ -107,7 +107,7 @@ def test_later_import_needs_no_options(shared_client, tmp_path, unique_name, opt
     shared_client.import_files(unique_name, first, options)
     (actual,) = shared_client.import_files(unique_name, second).added
     (expected,) = shared_client.import_files(f"{unique_name}-stated", second, options).added
-    assert actual.rows_identity == expected.rows_identity
+    assert actual.row_identity.digest == expected.row_identity.digest
 
 
 def test_fraction_in_an_inferred_categorical_column_is_refused(

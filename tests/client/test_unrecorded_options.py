@@ -26,7 +26,7 @@ WEIGHTED = ReadOptions(weight_column="weight")
 def import_like_second_release(shared_client, unique_name, monkeypatch):
     class ReleasedRequest:
         def __new__(cls, dataset, specification, partitions, stamp, identities):
-            fields = {"unterminated_byte_count": None, "stated_feature_count": 0}
+            fields = {"unterminated_length": None, "row_identity": None, "stated_feature_count": 0}
             partitions = tuple(structs.replace(part, **fields) for part in partitions)
             if specification.vector_column:  # The content digest did not cover it.
                 (part,) = partitions
@@ -151,7 +151,7 @@ def test_omitted_feature_count_does_not_keep_a_partial_file(
 def test_file_with_many_numeric_columns_does_not_count_twice(
     shared_client, tmp_path, unique_name, import_like_second_release
 ):
-    columns = {f"c{index}": [1.0, 2.0, index + 3.0] for index in range(12)}
+    columns = {f"c{index}": [1.0, index + 2.0, 3.0] for index in range(12)}
     pq.write_table(pa.table({"indices": [[1]] * 3, **columns}), path := tmp_path / "rows.parquet")
     import_like_second_release(path, ReadOptions(label_column="c11", weight_column="c10"))
     other_options = ReadOptions(label_column="c0", weight_column="c1")

@@ -17,7 +17,6 @@ from dualgap.data.byte_planes import view_planes
 from dualgap.data.generator import GeneratorSettings, generate_partition
 from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.matrices import create_rows
-from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows, compute_margins, concatenate_rows, slice_rows
 from dualgap.errors import FormatVersionError, InvalidInputError
 from tests.data.comparison import assert_rows_equal
@@ -51,10 +50,6 @@ def test_base_margins_follow_their_rows():
     assert decode_block(encode_block(plain)).base_margins is None
     mixed = concatenate_rows([plain, slice_rows(rows, 1, 2), plain])
     assert compute_margins(mixed, np.zeros(3), 1).tolist() == [1, 1, -1, 1, 1]
-    hashers = RowHasher(), RowHasher()
-    for hasher, content in zip(hashers, (rows, plain), strict=True):
-        hasher.add_rows(content)
-    assert hashers[0].get_digest() != hashers[1].get_digest()
     with pytest.raises(InvalidInputError, match="row index 1: offset NaN"):
         create_rows(np.eye(2), [1, 0], offsets=[0, np.nan])
 

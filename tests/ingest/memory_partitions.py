@@ -3,7 +3,6 @@
 import asyncio
 
 import numpy as np
-from msgspec.structs import replace
 
 from dualgap.data.rows import Rows
 from dualgap.data.specification import FeatureSpecification
@@ -31,7 +30,7 @@ class MemoryPartitions:
         self.blobs, self.read_block_count = {}, 0
 
     def write_partition(
-        self, name, keys, labels=0, is_terminated=True, specification=SPECIFICATION, **fields
+        self, name, keys, labels=0, unterminated_length=0, specification=SPECIFICATION, **fields
     ):
         source = SourceDescription(name, "", specification, len(keys), 0)
         plan = PartitionPlan(source, "", 1.0, 100, 0)
@@ -44,8 +43,10 @@ class MemoryPartitions:
         self.blobs[digest] = block_list
         self.blobs |= {compute_digest(item.content): item.content for item in segments}
         summary = merge_summaries(segment.summary for segment in segments)
-        identity = replace(segments[-1].row_identity, is_terminated=is_terminated)
-        fields = {"row_identity": identity, "stated_feature_count": 0} | fields
+        fields |= {
+            "row_identity": segments[-1].row_identity,
+            "unterminated_length": unterminated_length,
+        }
         return Partition(f"{digest}-0-", name, digest, summary, summary.feature_count, **fields)
 
     def find_copies(self, stored, new):

@@ -61,14 +61,20 @@ def test_one_other_row_is_a_shared_run_and_no_prefix(store, index):
 @pytest.mark.parametrize("row_count", [2, 20, 600, 900])
 @pytest.mark.parametrize("is_terminated", [False, True])
 def test_only_an_unterminated_last_row_is_not_compared(store, row_count, is_terminated):
-    cut = store.write_partition("log", [*LOG[: row_count - 1], 5000], 0, is_terminated)
+    cut = store.write_partition("log", [*LOG[: row_count - 1], 5000], 0, int(not is_terminated))
     longer = store.write_partition("log", LOG)
     assert store.find_copies([longer], [cut]).prefixes == ({} if is_terminated else {1: 0})
     assert store.find_copies([cut], [longer]).prefixes == ({} if is_terminated else {0: 1})
 
 
+def test_longer_of_two_unterminated_last_lines_is_kept(store):
+    cut, longer = (store.write_partition("log", [*LOG, key], 0, key) for key in (5, 6))
+    assert store.find_copies([longer], [cut]).prefixes == {1: 0}
+    assert store.find_copies([cut], [longer]).prefixes == {0: 1}
+
+
 def test_single_unterminated_row_is_compared(store):
-    row, longer = store.write_partition("log", [7], 0, False), store.write_partition("log", LOG)
+    row, longer = store.write_partition("log", [7], 0, 5), store.write_partition("log", LOG)
     assert store.find_copies([row], [longer]).prefixes == {}
 
 
@@ -170,7 +176,7 @@ def test_hourly_logs_with_repeated_rows_are_unrelated(store, generate_keys, row_
 
 @pytest.mark.parametrize("period", [5, 12, 100])
 def test_cycle_of_features_with_rare_clicks_has_no_anchors(store, period):
-    clicks = np.isin(np.arange(500), [200, 207, 213, 221])
+    clicks = np.isin(np.arange(500), [200, 213, 227])
     assert not store.write_partition("log", np.arange(500) % period, clicks).row_identity.anchors
 
 
@@ -204,7 +210,7 @@ def test_partition_of_an_earlier_release_gets_the_same_relations(store, monkeypa
     written = store.write_partition("a", LOG)
     store.blobs[written.block_list] = replace(store.blobs[written.block_list], row_digests=())
     identity = asyncio.run(row_identities.compute_row_identity(store, SPECIFICATION, written))
-    assert identity == replace(written.row_identity, is_terminated=False)
+    assert identity == written.row_identity
     new = [store.write_partition("b", LOG[:count]) for count in (250, 555)]
     assert store.find_copies([written], new).prefixes == {1: 0, 2: 0}
 

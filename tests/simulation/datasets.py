@@ -9,6 +9,8 @@ import scipy.special
 
 from dualgap.data.blocks import encode_block, split_into_blocks
 from dualgap.data.matrices import create_rows
+from dualgap.data.row_identity import sketch_rows
+from dualgap.data.specification import FeatureSpecification
 from dualgap.data.summary import summarize_rows
 from dualgap.protocol.records import BlockList, BlockReference, Partition
 from dualgap.storage.blob_client import BlobRange
@@ -55,7 +57,11 @@ def encode_partition(identity):
         offset += len(content)
     block_list = BlockList(tuple(references))
     digest, feature_count = compute_digest(encode_record(block_list)), PARTITION_SHAPES[identity][1]
-    partition = Partition(identity, identity, digest, summarize_rows(rows), feature_count)
+    specification, summary = FeatureSpecification(), summarize_rows(rows)
+    row_identity = sketch_rows(rows, specification)[0].create_identity(specification)
+    partition = Partition(
+        identity, identity, digest, summary, feature_count, row_identity=row_identity
+    )
     return EncodedPartition(partition, segment, block_list)
 
 

@@ -20,6 +20,7 @@ from dualgap.client.imports import ImportOptions, import_sources
 from dualgap.client.jobs import create_job_options, get_certified_version
 from dualgap.client.local_sources import LocalFiles
 from dualgap.client.loop_thread import LoopThread
+from dualgap.client.row_identities import wait_for_row_identities
 from dualgap.client.sources import Listing
 from dualgap.client.submissions import submit_with_sources
 from dualgap.data.locations import AnyLocation, list_locations
@@ -224,6 +225,7 @@ class Client:
         With attach, that may also be an active job that has the same rows and another id.
         """
         if not files:
+            self._run_coroutine(wait_for_row_identities(self._connection, options.datasets))
             return self._send_write(api.SubmitJob(options, attach))
         read_options = self._add_job_specification(read_options, options)
         files = list_locations(files)

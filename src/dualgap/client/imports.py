@@ -13,10 +13,9 @@ from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
 from dualgap.client.import_lease import RenewedLease, run_with_lease
-from dualgap.client.overlapping_files import wait_for_row_identities
 from dualgap.client.partition_repair import PartitionRepair
+from dualgap.client.row_identities import wait_for_row_identities
 from dualgap.client.sources import Listing, Source, SourceLister, merge_equal_files
-from dualgap.client.unrecorded_columns import confirm_columns
 from dualgap.concurrency import gather_results, run_blocking
 from dualgap.data.sampling import validate_sampling_rate
 from dualgap.data.specification import (
@@ -26,6 +25,7 @@ from dualgap.data.specification import (
 )
 from dualgap.errors import InvalidInputError, NotFoundError
 from dualgap.ingest.copies import find_copies
+from dualgap.legacy.unrecorded_columns import confirm_columns
 from dualgap.protocol.api import AddPartitions, CountResponses, GetDataset
 from dualgap.protocol.import_decision import ImportResult, ImportRules, decide_import, is_inside
 from dualgap.protocol.import_planning import (

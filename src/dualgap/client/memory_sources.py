@@ -4,11 +4,12 @@ import asyncio
 from collections.abc import Mapping
 from functools import partial
 
+import numpy as np
+import xxhash
 from msgspec.structs import replace
 
 from dualgap.client.sources import Source
 from dualgap.data.parallel import count_cores
-from dualgap.data.row_digest import RowHasher
 from dualgap.data.rows import Rows
 from dualgap.data.specification import FeatureSpecification
 from dualgap.ingest.importer import write_segments
@@ -31,7 +32,7 @@ def open_rows(
         async with semaphore:
             segments = encode_segments([rows], plan, count_cores())
             partition = await write_segments(blobs, segments, plan)
-            return replace(partition, unterminated_byte_count=0, is_appended=True)
+            return replace(partition, unterminated_length=0, is_appended=True)
 
     return [
         Source(_describe_rows(rows, name, feature_count), partial(write_rows, rows))
@@ -40,7 +41,9 @@ def open_rows(
 
 
 def _describe_rows(rows: Rows, name: str, feature_count: int) -> SourceDescription:
-    hasher = RowHasher()
-    hasher.add_rows(rows)
-    digest = compute_digest(f"{hasher.get_digest()}x{feature_count}".encode())
+    arrays = np.diff(rows.binary_offsets), np.diff(rows.valued_offsets), rows.binary_indices
+    numbers = rows.valued_indices, rows.values, rows.labels, rows.weights, rows.base_margins
+    digests = (xxhash.xxh3_128_digest(item.data) for item in arrays + numbers if item is not None)
+    content = f"{xxhash.xxh3_128_hexdigest(b''.join(digests))}x{feature_count}"
+    digest = compute_digest(content.encode())
     return SourceDescription(name, digest, FeatureSpecification(), rows.row_count, feature_count)

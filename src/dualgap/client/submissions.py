@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from dualgap.client.connection import Connection
 from dualgap.client.imports import ImportOptions, find_dataset, import_sources
-from dualgap.client.overlapping_files import wait_for_row_identities
+from dualgap.client.row_identities import wait_for_row_identities
 from dualgap.client.sources import Source
 from dualgap.errors import InvalidInputError, LostRecordError, NotFoundError
 from dualgap.protocol.api import (

@@ -139,6 +139,8 @@ class Leader:
         operations = self._operations
         handler = functools.partial(_CHANGE_HANDLERS[type(request)], operations)
         if isinstance(request, api.SubmitJob):
+            if not await self._identities.hash_partitions(request.options.datasets):
+                raise UnavailableError("the leader is still reading the rows of an earlier release")
             overlap_check = await operations.prepare_submission(request)
             handler = functools.partial(handler, overlap_check=overlap_check)
         async with self._dataset_queue.admit_request(request):

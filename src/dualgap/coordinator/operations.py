@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import logging
-import time
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, TypeVar
 
@@ -24,7 +23,7 @@ from dualgap.errors import (
     NotFoundError,
     UnavailableError,
 )
-from dualgap.ingest.overlaps import OverlapFinder
+from dualgap.ingest.job_overlaps import describe_overlap
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.dataset_evaluation import validate_dataset
 from dualgap.protocol import api, transitions
@@ -54,8 +53,6 @@ MAX_ARCHIVED_JOBS = 500
 MAX_UNARCHIVED_JOBS = 16
 # A dataset also keeps each older selector with which a retry would select another partition.
 RETAINED_SELECTOR_COUNT = 256
-# A search for overlaps repeats under the lock if a dataset has changed. Clients retry for 15 s.
-OVERLAP_SEARCH_SECONDS, LOCKED_OVERLAP_SEARCH_SECONDS = 4.0, 2.0
 
 
 class OverlapCheck(NamedTuple):
@@ -92,7 +89,6 @@ class Operations:
         self._reader = term.reader
         self._writer = term.writer
         self._lock = asyncio.Lock()
-        self._overlaps = OverlapFinder(term.blobs)
 
     async def run_exclusively(self, operation: Callable[[], Awaitable[Result]]) -> Result:
         """Run operation to its end, even if the caller is cancelled."""
@@ -183,10 +179,9 @@ class Operations:
     async def prepare_submission(self, request: api.SubmitJob) -> OverlapCheck | None:
         """Compare the rows for submit_job. Call this outside run_exclusively."""
         options, root = request.options, self._writer.root
-        self._overlaps.evict_full_cache()
         with contextlib.suppress(InvalidInputError):  # submit_job commits the refusal.
             if options.datasets and not await self._reader.find_job(root, options.job_id):
-                message = await self._describe_overlap(root, options, OVERLAP_SEARCH_SECONDS)
+                message = await self._describe_overlap(root, options)
                 return OverlapCheck([root.datasets[name] for name in options.datasets], message)
         return None
 
@@ -338,35 +333,13 @@ class Operations:
         ]:
             message = overlap_check.error_message
         else:
-            message = await self._describe_overlap(root, options, LOCKED_OVERLAP_SEARCH_SECONDS)
+            message = await self._describe_overlap(root, options)
         if message:
             raise InvalidInputError(message)
 
-    async def _describe_overlap(self, root: Root, options: JobOptions, timeout: float) -> str:
-        """Return the message of a refusal, or "". timeout applies only among many partitions."""
+    async def _describe_overlap(self, root: Root, options: JobOptions) -> str:
         datasets = {name: await self._reader.read_dataset(root, name) for name in options.datasets}
-        _refuse_partial_duplicates(datasets)
-        partitions = {name: dataset.partitions for name, dataset in datasets.items()}
-        specification = datasets[options.datasets[0]].specification
-        arguments = partitions, specification, time.monotonic() + timeout
-        if overlap := await self._overlaps.find_overlap(*arguments):
-            return (
-                f"dataset {overlap.file_dataset!r}, {overlap.format_message()}; delete the shorter "
-                "partition"
-            )
-        if overlap := await self._overlaps.find_internal_overlap(*arguments):
-            return (
-                f"{overlap.format_message()}; omit the shorter file, also from later imports, and "
-                f"delete it from a stored dataset with --partition {overlap.partition.identity}"
-            )
-        if overlap := await self._overlaps.find_filtered_overlap(*arguments):
-            part = overlap.partition
-            return (
-                f"{overlap.format_message()}; that partition lacks the rows beyond --features "
-                f"{part.feature_count}, so import the longer file with a larger --features after "
-                f"deleting that partition with --partition {part.identity}"
-            )
-        return ""
+        return await describe_overlap(self._term.blobs, datasets)
 
     async def _compute_partition_digests(self, options: JobOptions) -> dict[str, str]:
         """Omit a temporary dataset that an earlier submission has deleted. Others must exist."""
@@ -435,17 +408,3 @@ class Operations:
 
     async def _put_record(self, record: msgspec.Struct, stamp: int) -> Digest:
         return await self._term.blobs.put_record(record, stamp, RECORD_TIMEOUT)
-
-
-def _refuse_partial_duplicates(datasets: dict[str, Dataset]) -> None:
-    """A job uses the first partition with each identity, which --features may have shortened."""
-    first_partitions: dict[str, tuple[str, int]] = {}
-    for name, dataset in datasets.items():
-        for part in dataset.partitions:
-            row_count = part.summary.row_count
-            first_name, first_count = first_partitions.setdefault(part.identity, (name, row_count))
-            if first_count < row_count:
-                raise InvalidInputError(
-                    f"{part.name}: dataset {first_name!r} has only {first_count} of its "
-                    f"{row_count} rows, because of a smaller --features; delete that partition"
-                )

@@ -39,7 +39,7 @@ class RowIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     column_digest hashes the names of the label and weight columns. head_digests hash the first
     MIN_DISTINCT_COUNT distinct rows and the first window, as far as they exist. anchors has
-    little-endian 64-bit integers. Unless is_terminated, the last row may be incomplete.
+    little-endian 64-bit integers.
     """
 
     digest: int
@@ -49,7 +49,6 @@ class RowIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
     first_row_hash: int
     head_digests: tuple[int, ...]
     anchors: bytes
-    is_terminated: bool = True
 
 
 @dataclass(frozen=True, eq=False)

@@ -37,7 +37,7 @@ class _Candidate(NamedTuple):
 
     row_count: int
     is_terminated: bool
-    nonzero_count: int
+    unterminated_length: int
     last_index: int
     first_index: int
     is_new: bool
@@ -57,6 +57,9 @@ class _Candidate(NamedTuple):
         """
         heads, name = self.identity.head_digests, self.partition.name
         yield from heads[-1:] if is_prefix else heads
+        # Only the first of two head digests can depend on an unterminated row.
+        if is_prefix and len(heads) > (not self.is_terminated):
+            return
         first_row_hash = self.identity.first_row_hash
         yield first_row_hash, name
         yield first_row_hash, name, is_prefix
@@ -111,10 +114,9 @@ def _list_candidates(
         equal.update(dict.fromkeys(others, first))
         partition, is_new = partitions[first], first >= len(stored)
         if (identity := partition.row_identity) and not (is_new and partition.is_appended):
-            summary = partition.summary
-            copies = (partitions[index].row_identity for index in (first, *others))
-            is_terminated = any(copy and copy.is_terminated for copy in copies)
-            order = summary.row_count, is_terminated, summary.nonzero_count, max([first, *others])
+            lengths = [partitions[index].unterminated_length for index in (first, *others)]
+            ending = 0 in lengths, 0 if 0 in lengths else max(length or 1 for length in lengths)
+            order = partition.summary.row_count, *ending, max([first, *others])
             candidates.append(_Candidate(*order, first, is_new, partition, identity))
     return equal, sorted(candidates)
 

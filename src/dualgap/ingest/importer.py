@@ -40,7 +40,6 @@ class Segment(msgspec.Struct, frozen=True):
     summary: RowSummary
     row_digests: list[int]
     row_identity: RowIdentity
-    rows_digest: str
 
 
 Segments = Generator[Segment, None, None]
@@ -79,7 +78,7 @@ async def write_partition(
     blocks: list[BlockReference] = []
     summaries = []
     row_digests: list[int] = []
-    row_identity, rows_digest = None, ""
+    row_identity = None
 
     async def announce_blocks(put: Awaitable[object], announcement: AnnounceBlocks) -> None:
         await put
@@ -102,7 +101,7 @@ async def write_partition(
             )
             blocks.extend(segment.blocks)
             row_digests += segment.row_digests
-            row_identity, rows_digest = segment.row_identity, segment.rows_digest
+            row_identity = segment.row_identity
             put_segment = partial(put_blob, segment.content, plan.stamp)
             release = await blobs.import_window.acquire_bytes(copy_count * len(segment.content))
             put = tasks.start_task(_retry_put(blobs, put_segment))
@@ -123,7 +122,6 @@ async def write_partition(
         summary,
         feature_count,
         plan.negative_sampling_rate,
-        rows_digest,
         row_identity=row_identity,
     )
 

@@ -30,14 +30,11 @@ HEADER = struct.Struct("<BQ")
 
 
 class ListFiles(Request[dict[bytes, FileState]], frozen=True, tag=True):
-    """With allow_missing, a path that is absent or has no data files is no error."""
-
     paths: list[bytes]
-    allow_missing: bool = False
 
 
 class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, tag=True):
-    """There is no reply for a file among skipped_files, or with skip_invalid an invalid one.
+    """There is no reply for a file among skipped_files.
 
     A file is refused unless it is still that of its entry in listed_states.
     """
@@ -46,27 +43,15 @@ class DescribeFiles(Request[tuple[SourceFile, SourceDescription]], frozen=True, 
     options: ReadOptions
     thread_count: int
     skipped_files: frozenset[SourceFile] = frozenset()
-    skip_invalid: bool = False
     listed_states: dict[bytes, FileState] = msgspec.field(default_factory=dict)
-
-
-class HashFirstRow(Request[str], frozen=True, tag=True):
-    """There is no reply for an empty or invalid file."""
-
-    file: SourceFile
-    options: ReadOptions
 
 
 class ParseResult(NamedTuple):
     """The fields of a partition that only the parser knows."""
 
     invalid_row_count: int
-    unterminated_byte_count: int
-    predecessors: tuple[str, ...]
-    portable_identity: str
     stated_feature_count: int
-    first_row_digest: str
-    is_compressed_text: bool
+    unterminated_length: int
 
     def complete_partition(self, partition: Partition) -> Partition:
         return replace(partition, **self._asdict())

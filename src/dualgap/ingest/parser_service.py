@@ -4,7 +4,6 @@ import os
 import socket
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import msgspec
 import numpy as np
@@ -17,20 +16,17 @@ from dualgap.data.normalization import normalize_rows
 from dualgap.data.row_identity import sketch_rows
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import DualgapError, InvalidInputError
-from dualgap.ingest.parser_pool import HEADER, DescribeFiles, HashFirstRow, ListFiles, ParseFile
+from dualgap.ingest.parser_pool import HEADER, DescribeFiles, ListFiles, ParseFile
 from dualgap.ingest.source_files import (
     describe_file,
     encode_file,
     inspect_file,
-    read_first_row_digest,
 )
 from dualgap.transport.frames import ERROR, REPLY
 from dualgap.transport.messages import encode_error
 
 # The caller's working directory, and its request.
-_DECODER = msgspec.msgpack.Decoder(
-    tuple[bytes, ListFiles | DescribeFiles | HashFirstRow | ParseFile]
-)
+_DECODER = msgspec.msgpack.Decoder(tuple[bytes, ListFiles | DescribeFiles | ParseFile])
 
 
 def serve_requests(connection: socket.socket) -> None:
@@ -61,31 +57,25 @@ def _encode_replies(body: bytes) -> Iterator[tuple[int, bytes]]:
 
 
 def _compute_replies(
-    request: ListFiles | DescribeFiles | HashFirstRow | ParseFile,
+    request: ListFiles | DescribeFiles | ParseFile,
 ) -> Iterator[object]:
     match request:
-        case ListFiles(paths, allow_missing):
+        case ListFiles(paths):
             locations = [parse_location(os.fsdecode(name)) for name in paths]
-            listing = list_files(locations, allow_missing)
+            listing = list_files(locations)
             states = {file: state for found in listing for file, state in found.items()}
             files = select_distinct_files(states)
             yield {os.fsencode(format_location(file)): states[file] for file in files}
-        case DescribeFiles(paths, options, thread_count, skipped_files, skip_invalid, expected):
+        case DescribeFiles(paths, options, thread_count, skipped_files, expected):
             for name in paths:
                 path = parse_location(os.fsdecode(name))
-                try:
-                    file = inspect_file(path, format_location(path))
-                    if file not in skipped_files:
-                        yield file, describe_file(path, str(path), options, thread_count)
-                    if name in expected:
-                        require_unmoved(path, expected[name])
-                except InvalidInputError:
-                    if not skip_invalid:
-                        raise
-        case HashFirstRow(file, options):
-            with suppress(InvalidInputError):
-                if digest := read_first_row_digest(parse_location(file.name), options):
-                    yield digest
+                file = inspect_file(path, format_location(path))
+                if file not in skipped_files:
+                    yield file, describe_file(path, str(path), options, thread_count)
+                if name in expected:
+                    require_unmoved(path, expected[name])
+                elif inspect_file(path, file.name) != file:
+                    raise InvalidInputError(f"{path} was modified during the import")
         case ParseFile(file, options, plan, thread_count):
             yield from encode_file(parse_location(file.name), file, options, plan, thread_count)
 

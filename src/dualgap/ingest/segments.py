@@ -8,7 +8,6 @@ from itertools import accumulate
 from dualgap.data.blocks import encode_block, split_into_blocks
 from dualgap.data.parallel import run_in_order
 from dualgap.data.readers import MAX_THREAD_COUNT
-from dualgap.data.row_digest import RowHasher
 from dualgap.data.row_identity import (
     RowIdentity,
     RowSketch,
@@ -47,36 +46,30 @@ def encode_segments(batches: Iterable[Rows], plan: PartitionPlan, thread_count: 
     members: list[_EncodedRun] = []
     digests: list[int] = []
     byte_count, sketch = 0, None
-    hasher = RowHasher()
-    for rows, run in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
+    for run in run_in_order(tasks, min(thread_count, MAX_THREAD_COUNT)):
         run_byte_count = sum(len(content) for content, _, _ in run.blocks)
         if sketch and byte_count + run_byte_count > MAX_SEGMENT_BYTES:
-            identity = sketch.create_identity(specification)
-            yield _pack_segment(members, digests, identity, hasher.get_digest())
+            yield _pack_segment(members, digests, sketch.create_identity(specification))
             members, digests, byte_count = [], [], 0
         members.append(run)
-        hasher.add_rows(rows)
         byte_count += run_byte_count
         stops = accumulate(row_count for _, row_count, _ in run.blocks)
         digests += map(partial(merge_digests, sketch.digest if sketch else 0), run.digests, stops)
         sketch = merge_sketches(sketch, run.sketch) if sketch else run.sketch
     if sketch:
-        identity = sketch.create_identity(specification)
-        yield _pack_segment(members, digests, identity, hasher.get_digest())
+        yield _pack_segment(members, digests, sketch.create_identity(specification))
 
 
-def _encode_run(rows: Rows, plan: PartitionPlan) -> tuple[Rows, _EncodedRun]:
+def _encode_run(rows: Rows, plan: PartitionPlan) -> _EncodedRun:
     starts = range(0, rows.row_count, plan.rows_per_block)
     parts = (slice_rows(rows, start, start + plan.rows_per_block) for start in starts)
     blocks = [(encode_block(part), part.row_count, part.nonzero_count) for part in parts]
     sketch, digests = sketch_rows(rows, plan.source.specification)
     block_digests = digests[[*starts[1:], rows.row_count]].tolist()
-    return rows, _EncodedRun(blocks, summarize_rows(rows), sketch, block_digests)
+    return _EncodedRun(blocks, summarize_rows(rows), sketch, block_digests)
 
 
-def _pack_segment(
-    runs: list[_EncodedRun], digests: list[int], identity: RowIdentity, rows_digest: str
-) -> Segment:
+def _pack_segment(runs: list[_EncodedRun], digests: list[int], identity: RowIdentity) -> Segment:
     blocks = [block for run in runs for block in run.blocks]
     segment = b"".join(content for content, _, _ in blocks)
     digest = compute_digest(segment)
@@ -87,4 +80,4 @@ def _pack_segment(
         references.append(BlockReference(location, row_count, nonzero_count))
         offset += len(content)
     summary = merge_summaries(run.summary for run in runs)
-    return Segment(memoryview(segment), tuple(references), summary, digests, identity, rows_digest)
+    return Segment(memoryview(segment), tuple(references), summary, digests, identity)

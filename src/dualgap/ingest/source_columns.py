@@ -33,7 +33,6 @@ def unify_descriptions(
                 "numeric in a file with another column order; list the columns by name, not by "
                 "range or position"
             )
-        _require_current_parser(file, options)
 
     file_types = defaultdict(set)
     for specification in specifications:
@@ -61,18 +60,6 @@ def unify_descriptions(
         )
         for file in descriptions
     ]
-    if hashings:  # A file's parser may run another release, which has another default.
-        options = replace(options, hashing_version=hashings[0].version)
     return unified, replace(
         options, fractional_columns=tuple(sorted(numeric)), inferred_types=types or ()
     )
-
-
-def _require_current_parser(file: SourceDescription, options: ReadOptions) -> None:
-    """A worker of release 0.2.0, which reports no revision, ignores the stored sparse columns."""
-    stored = options.dataset_specification
-    if file.revision is None and stored and stored.target_columns:
-        raise InvalidInputError(
-            f"{file.name}: its worker runs a release that cannot apply the dataset's label, weight "
-            "and vector columns; upgrade the worker"
-        )

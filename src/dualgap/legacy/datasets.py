@@ -23,6 +23,21 @@ class _Partition(msgspec.Struct, frozen=True):
     workers: tuple[str, ...] | None = None
     fingerprint: str = ""
     volume_id: str | None = ""
+    unterminated_byte_count: int | None = None
+    first_row_digest: str = ""
+    is_compressed_text: bool = False
+
+    def is_matrix(self) -> bool:
+        """Up to release 0.2.0, only the default name shows it."""
+        if self.unterminated_byte_count is None:
+            return self.name == "matrix"
+        return not self.first_row_digest
+
+    def get_unterminated_length(self) -> int | None:
+        """Return 1 for an unknown length. The end of compressed text was not inspected."""
+        if self.unterminated_byte_count is None:
+            return None
+        return int(self.unterminated_byte_count > 0 or self.is_compressed_text)
 
 
 class _Dataset(msgspec.Struct, frozen=True):
@@ -38,6 +53,10 @@ def decode_dataset(content: Buffer) -> Dataset:
     old = decode_record(content, _Dataset)
     partitions, later_paths = [], set[tuple[str, tuple[str, ...] | None]]()
     for part, old_part in reversed(list(zip(dataset.partitions, old.partitions, strict=True))):
+        part = replace(part, unterminated_length=old_part.get_unterminated_length())
+        if old_part.is_matrix() and part.summary.row_count:
+            partitions.append(replace(part, is_appended=True))
+            continue
         # A name that was reused for other rows belongs to its last partition.
         paths = tuple(
             replace(path, is_reused=(path.resolved, path.workers) in later_paths)

@@ -3,8 +3,6 @@
 import functools
 import itertools
 
-from msgspec.structs import replace
-
 from dualgap.concurrency import run_blocking
 from dualgap.data.blocks import decode_blocks
 from dualgap.data.row_identity import RowIdentity, RowSketch, merge_sketches, sketch_rows
@@ -20,7 +18,7 @@ BATCH_BYTE_COUNT = 2**22
 async def compute_row_identity(
     blobs: BlobClient, specification: FeatureSpecification, partition: Partition
 ) -> RowIdentity:
-    """Read all blocks of a partition with rows. Its file may have ended within the last one."""
+    """Read all blocks of a partition that has rows."""
 
     def sketch_blocks(buffers: list[Buffer]) -> RowSketch:
         return sketch_rows(decode_blocks(buffers), specification)[0]
@@ -34,4 +32,4 @@ async def compute_row_identity(
         for _, batch in batches
     ]
     sketch = await run_blocking(functools.reduce, merge_sketches, sketches)
-    return replace(sketch.create_identity(specification), is_terminated=False)
+    return sketch.create_identity(specification)

@@ -50,8 +50,7 @@ class ColumnChoice(msgspec.Struct, frozen=True):
 class SourceDescription(msgspec.Struct, frozen=True):
     """What is known of a file or matrix before parsing. feature_count is 0 unless declared.
 
-    revision is the ETag or version that an object had before it was hashed. head_digest hashes
-    the first decompressed bytes of a file, and is empty if it has too few.
+    revision is the ETag or version that an object had before it was hashed.
     """
 
     name: str
@@ -59,30 +58,14 @@ class SourceDescription(msgspec.Struct, frozen=True):
     specification: FeatureSpecification
     estimated_row_count: int
     feature_count: int
-    revision: str | None = None
-    head_digest: str = ""
+    revision: str = ""
     column_choice: ColumnChoice | None = None
-
-
-class RowPrefix(msgspec.Struct, frozen=True, array_like=True):
-    """The hash of the first row_count rows of the stored partition with this identity.
-
-    byte_count is the size of its file if that ended within a line, otherwise 0, and None if
-    unknown. file_name is the name that the file had, without directories.
-    """
-
-    identity: str
-    row_count: int
-    digest: str
-    byte_count: int | None
-    file_name: str
 
 
 class PartitionPlan(msgspec.Struct, frozen=True):
     """How to store one source. Its blobs are put with stamp, and announced to leader_address.
 
     traffic_share is a lower bound on the share of the import's rows that its writer sends.
-    prefixes are those of the partitions that the source may have been before it grew.
     max_invalid_rows applies if it exceeds that of the import.
     """
 
@@ -93,7 +76,6 @@ class PartitionPlan(msgspec.Struct, frozen=True):
     stamp: int
     leader_address: str = ""
     traffic_share: float = 0.0
-    prefixes: tuple[RowPrefix, ...] = ()
     max_invalid_rows: int = 0
 
 

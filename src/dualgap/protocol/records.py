@@ -55,13 +55,9 @@ class FilePath(msgspec.Struct, frozen=True, omit_defaults=True):
 class Partition(msgspec.Struct, frozen=True):
     """An imported file. identity hashes its content and read options, so imports are idempotent.
 
-    feature_count is the declared column count, at least summary.feature_count. rows_identity hashes
-    the parsed rows, so it is equal for a recompressed copy. It is empty if there are no rows.
-    unterminated_byte_count is the size of a file that ended within a
-    line, otherwise 0, and None up to release 0.2.0. predecessors are the identities that the file
-    had before it grew, and those of its lagging copies. portable_identity supplements a
-    rows_identity that depends on the CPU. stated_feature_count is --features, or 0.
-    first_row_digest is empty for a matrix, and up to release 0.2.0.
+    feature_count is the declared column count, at least summary.feature_count.
+    stated_feature_count is --features, or 0. unterminated_length counts the bytes of a last line
+    without a line ending. It is 0 for any other file, and None up to release 0.2.0.
 
     row_identity is None without rows, in a job's plan, and until the leader has hashed the rows of
     an earlier release. is_appended states that the rows are new, even if others share runs of them.
@@ -77,14 +73,9 @@ class Partition(msgspec.Struct, frozen=True):
     summary: RowSummary
     feature_count: int
     negative_sampling_rate: float = 1.0
-    rows_identity: str = ""
     invalid_row_count: int = 0
-    unterminated_byte_count: int | None = None
-    predecessors: tuple[str, ...] = ()
-    portable_identity: str = ""
     stated_feature_count: int = 0
-    first_row_digest: str = ""
-    is_compressed_text: bool = False
+    unterminated_length: int | None = None
     row_identity: RowIdentity | None = None
     is_appended: bool = False
     paths: tuple[FilePath, ...] = ()
@@ -98,7 +89,7 @@ class Partition(msgspec.Struct, frozen=True):
 
     def lacks_read_options(self) -> bool:
         """Whether a release up to 0.2.0 wrote it, and stored no --features or sparse columns."""
-        return self.unterminated_byte_count is None
+        return self.unterminated_length is None
 
 
 class Dataset(msgspec.Struct, frozen=True):

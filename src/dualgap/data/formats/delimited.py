@@ -133,8 +133,8 @@ class DelimitedSource(TableSource):
 
     def _create_chunks(self, convert: Callable[[Mapping[str, Any]], Batch]) -> Chunks:
         parse = functools.partial(self._parse_chunk, convert)
-        path, start = self.request.path, self._layout.skipped_byte_count
-        for text in read_text_parts(path, CHUNK_BYTE_COUNT, start, self._quoting.find_end):
+        start = self._layout.skipped_byte_count
+        for text in read_text_parts(self, CHUNK_BYTE_COUNT, start, self._quoting.find_end):
             if QUOTE in np.frombuffer(text, np.uint8):
                 text = memoryview(self._quoting.convert_escapes(bytes(text)))
             yield create_text_chunk(text, parse, self._list_row_starts)

@@ -54,7 +54,7 @@ class LibsvmSource(IndexedSource):
         return estimate_line_count(self.request.path)
 
     def read_chunks(self) -> Chunks:
-        for text in read_text_parts(self.request.path, CHUNK_BYTE_COUNT):
+        for text in read_text_parts(self, CHUNK_BYTE_COUNT):
             yield create_text_chunk(text, self._parse_chunk)
 
     def _parse_chunk(self, chunk: memoryview) -> Batch:

@@ -132,6 +132,7 @@ class Source(ABC):
         # The row_parameters that an import of release 0.2.0 may have had for this file.
         self.alternative_parameters: list[dict[str, str]] = []
         self.invalid_row_count = 0
+        self.unterminated_length = 0  # Set by the read of a text file that ends within a line.
         self.revision = ""  # If set, the object must still have it after the last row.
         # A table passes it the Arrow arrays of each batch, keyed by normalized name.
         self.validate_columns: Callable[[Mapping[str, Any]], None] = lambda columns: None

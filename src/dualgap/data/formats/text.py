@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dualgap.data.formats.decompression import DECOMPRESSOR_FACTORIES, MultiStreamReader
-from dualgap.data.formats.source import WHOLE_CHUNK, Batch, Chunk
+from dualgap.data.formats.source import WHOLE_CHUNK, Batch, Chunk, Source
 from dualgap.data.limits import MAX_LINE_BYTE_COUNT
 from dualgap.data.locations import Location
 from dualgap.errors import InvalidRowError
@@ -96,13 +96,13 @@ def find_last_line_end(text: bytes) -> int:
 
 
 def read_text_parts(
-    path: Location,
+    source: Source,
     chunk_byte_count: int,
     skipped_byte_count: int = 0,
     find_end: Callable[[bytes], int] = find_last_line_end,
 ) -> Iterator[memoryview]:
     """Yield the content in chunks that end with LF or CR, which is added to the last if absent."""
-    with open_text(path) as (stream, _):
+    with open_text(source.request.path) as (stream, _):
         stream.read(skipped_byte_count)
         remainder = b""
         # Doubling the read size keeps the time linear in the length of a long line.
@@ -117,6 +117,7 @@ def read_text_parts(
             if len(remainder) > MAX_LINE_BYTE_COUNT:
                 raise InvalidRowError(f"the row exceeds the limit of {MAX_LINE_BYTE_COUNT} bytes")
         if remainder:
+            source.unterminated_length = 0 if remainder.endswith(b"\r") else len(remainder)
             text = remainder + b"\n"
             if find_end(text) < len(text):
                 raise InvalidRowError("a quoted cell has no closing quote")

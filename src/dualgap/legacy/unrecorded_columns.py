@@ -9,6 +9,7 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
+from dualgap.data.row_identity import merge_digests, sketch_rows
 from dualgap.data.specification import FeatureSpecification, ReadOptions
 from dualgap.errors import InvalidInputError
 from dualgap.fork_locks import delay_forks
@@ -109,7 +110,7 @@ def _reproduces_rows(
     targets = specification.target_columns
     assert targets
     weight_columns = [targets.weight_column] if targets.weight_column else unused_columns
-    local = (part for part in partitions[::-1] if part.rows_identity and os.path.isfile(part.name))
+    local = (part for part in partitions[::-1] if part.row_identity and os.path.isfile(part.name))
     return any(
         _has_same_rows(
             part, replace(specification, target_columns=replace(targets, weight_column=name))
@@ -122,18 +123,18 @@ def _reproduces_rows(
 def _has_same_rows(partition: Partition, specification: FeatureSpecification) -> bool:
     with delay_forks():
         from dualgap.data.readers import read_rows  # Other imports parse only in child processes.
-        from dualgap.data.row_digest import RowHasher
 
     options = ReadOptions(
         feature_count=partition.feature_count or None,
         max_invalid_rows=partition.invalid_row_count,
         dataset_specification=specification,
     )
-    hasher = RowHasher()
+    digest = 0
     with suppress(InvalidInputError):
         for rows in read_rows(partition.name, options):
-            hasher.add_rows(rows)
-    return partition.rows_identity.startswith(hasher.get_digest())
+            sketch, _ = sketch_rows(rows, specification)
+            digest = merge_digests(digest, sketch.digest, rows.row_count)
+    return partition.row_identity is not None and partition.row_identity.digest == digest
 
 
 def _has_weights(partition: Partition) -> bool:

@@ -1,0 +1,53 @@
+"""Checks that no rows would count twice in a job."""
+
+from collections.abc import Mapping, Sequence
+
+from dualgap.concurrency import run_blocking
+from dualgap.ingest.copies import find_copies
+from dualgap.protocol.api import TEMPORARY_DATASET_PREFIX
+from dualgap.protocol.duplicates import Overlap, find_overlap, remove_duplicates
+from dualgap.protocol.records import Dataset, Partition
+from dualgap.storage.blob_client import BlobClient
+
+
+async def describe_overlap(blobs: BlobClient, datasets: Mapping[str, Dataset]) -> str:
+    """Return the message of a refusal, or "". A job uses the first of equal partitions.
+
+    Partitions of one dataset are compared too, because earlier releases imported them unchecked.
+    """
+    partitions = [part for dataset in datasets.values() for part in dataset.partitions]
+    if overlap := _find_partial_copy(partitions):
+        return _format_refusal(overlap, datasets)
+    distinct = await run_blocking(remove_duplicates, partitions)
+    if overlap := await run_blocking(find_overlap, (), distinct):
+        return _format_refusal(overlap, datasets)
+    specification = next(iter(datasets.values())).specification
+    for shorter, longer in (await find_copies(blobs, specification, (), distinct)).prefixes.items():
+        reason = "its rows are the first ones of {}, and would count twice"
+        return _format_refusal(Overlap(distinct[shorter], distinct[longer], reason), datasets)
+    return ""
+
+
+def _find_partial_copy(partitions: Sequence[Partition]) -> Overlap | None:
+    """One file has the same identity for every --features, but not the same rows."""
+    first_partitions: dict[str, Partition] = {}
+    for part in partitions:
+        first = first_partitions.setdefault(part.identity, part)
+        if first.summary.row_count < part.summary.row_count:
+            return Overlap(part, first, "{} has only some of its rows, for a smaller --features")
+    return None
+
+
+def _format_refusal(overlap: Overlap, datasets: Mapping[str, Dataset]) -> str:
+    def format_remedy(part: Partition) -> str:
+        name = next(name for name, dataset in datasets.items() if part in dataset.partitions)
+        rows = f"({part.summary.row_count} rows)"
+        if name.startswith(f"{TEMPORARY_DATASET_PREFIX}."):
+            return f"omit the file {part.name} {rows}"
+        return f"run `dualgap dataset delete {name} --partition {part.identity}` {rows}"
+
+    return (
+        f"{overlap.format_message()}; {format_remedy(overlap.partition)}, or "
+        f"{format_remedy(overlap.other)}, or, if the rows of both are distinct, import one of "
+        "the files into its dataset with --append"
+    )
