@@ -161,17 +161,17 @@ def test_key_with_an_unreadable_segment_is_refused(bucket, run_on_cluster, uniqu
     assert f"{unique_name}/{segment}/' have an empty" in message
 
 
-def test_window_slides_unless_the_bucket_was_emptied(bucket, run_on_cluster):
-    def replace_objects(row_counts):
-        for row_count in range(1, 6):
-            if row_count not in row_counts:
-                bucket.client.delete_object(Bucket="logs", Key=f"ads/window/{row_count}")
-        bucket.put_objects({f"window/{row_counts[-1]}": format_rows(row_counts[-1])})
-        output = run_on_cluster("import window --on-workers --replace --dataset window")
-        return json.loads(output)["row_count"]
+def test_deleted_object_keeps_its_partition_until_a_deletion_is_stated(bucket, run_on_cluster):
+    def count_rows(options):
+        return json.loads(run_on_cluster(f"{command} {options}"))["row_count"]
 
-    windows = [1], [1, 2], [2, 3], [4], [4, 5]
-    assert list(map(replace_objects, windows)) == [1, 3, 5, 9, 14]
+    command = "import window --on-workers --replace --dataset window"
+    bucket.put_objects({f"window/{count}": format_rows(count) for count in (1, 2)})
+    assert count_rows("") == 3
+    bucket.client.delete_object(Bucket="logs", Key="ads/window/1")
+    bucket.put_objects({"window/3": format_rows(3)})
+    assert "window/1" in run_on_cluster(command, 2)
+    assert (count_rows("--missing keep"), count_rows("--missing delete")) == (6, 5)
 
 
 OVERWRITING_PROGRAM = """

@@ -1,9 +1,6 @@
 import asyncio
 import math
 import shutil
-import subprocess
-from contextlib import ExitStack
-from itertools import chain
 
 import numpy as np
 import pyarrow as pa
@@ -11,19 +8,15 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from dualgap import Client, LocalCluster, ReadOptions, create_job_options
-from dualgap.cli.main import main
-from dualgap.client import imports, local_sources
+from dualgap import ReadOptions, create_job_options
+from dualgap.client import import_lease, local_sources
 from dualgap.client.connection import Connection
-from dualgap.cluster.ports import PortReservations
-from dualgap.cluster.settings import format_sqlite_endpoint
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dualgap.ingest import importer, segments
 from dualgap.protocol import api
 from dualgap.protocol.import_planning import SourceDescription, plan_partitions
-from tests.client.problems import create_problem, write_libsvm, write_partitions
-from tests.helpers import DUALGAP_COMMAND, wait_until
+from tests.client.problems import create_problem, write_partitions
 
 
 def count_rows(client, dataset):
@@ -56,16 +49,16 @@ def test_block_count(row_counts, expected_partitions, expected_block_counts):
 def test_known_files_are_skipped_without_parsing(shared_client, tmp_path, unique_name, monkeypatch):
     first, second = write_partitions(tmp_path, 2)
     shutil.copy(first, tmp_path / "identical")
-    assert len(shared_client.import_files(unique_name, [tmp_path, first]).added) == 3
+    assert len(shared_client.import_files(unique_name, [tmp_path, first]).added) == 2
     second.rename(tmp_path / "renamed")
     monkeypatch.setattr(local_sources, "write_partition", None)
     result = shared_client.import_files(unique_name, tmp_path, ReadOptions(index_base=0))
-    assert (len(result.added), len(result.skipped)) == (0, 3)
+    assert (len(result.added), len(result.skipped)) == (0, 2)
     with pytest.raises(ConflictError, match="negative_sampling_rate"):
         shared_client.import_files(unique_name, first, negative_sampling_rate=0.5)
     with pytest.raises(InvalidInputError, match="index_base"):
         shared_client.import_files(unique_name, first, ReadOptions(index_base=1))
-    assert count_rows(shared_client, unique_name) == [200] * 3
+    assert count_rows(shared_client, unique_name) == [200] * 2
 
 
 @pytest.mark.parametrize("option", ["label_column", "weight_column"])
@@ -133,7 +126,7 @@ def test_expired_lease_repeats_writes(shared_client, tmp_path, unique_name, monk
             await asyncio.Event().wait()
         return await importer.write_partition(*arguments)
 
-    monkeypatch.setattr(imports, "RENEWAL_SECONDS", 0.01)
+    monkeypatch.setattr(import_lease, "RENEWAL_SECONDS", 0.01)
     monkeypatch.setattr(Connection, "send_read", expire_first_lease)
     monkeypatch.setattr(local_sources, "write_partition", stall_first_write)
     shared_client.import_files(unique_name, write_partitions(tmp_path, 1))
@@ -187,106 +180,6 @@ def test_workers_read_only_their_import_directory(
         with pytest.raises(PermissionDeniedError, match="import directory"):
             shared_client.import_files(unique_name, path, on_workers=True)
     assert unique_name not in shared_client.list_datasets()
-
-
-@pytest.fixture
-def worker_files(tmp_path):
-    """Yield a cluster, its client, and the processes of the workers disk-0 and disk-1.
-
-    Each of those has its own logs/local and a copy of logs/copied.
-    """
-    reservations, processes = PortReservations(), []
-    with LocalCluster.start(tmp_path / "cluster", 1) as cluster, ExitStack() as stack:
-        for index in range(2):
-            directory = tmp_path / f"disk-{index}"
-            write_libsvm(directory / "logs" / "local", *create_problem(100 + index, seed=index))
-            write_libsvm(directory / "logs" / "copied", *create_problem(50))
-            options = {
-                "--node-id": directory.name,
-                "--data-directory": tmp_path / f"worker-{index}",
-                "--import-directory": directory,
-                "--listen": f"127.0.0.1:{reservations.reserve_unused_port()}",
-                "--metadata-endpoints": format_sqlite_endpoint(cluster.directory),
-            }
-            command = [*DUALGAP_COMMAND, "worker", *chain(*options.items())]
-            processes.append(stack.enter_context(subprocess.Popen(command)))
-            stack.callback(processes[-1].kill)
-        client = stack.enter_context(Client(cluster.urls, retry_timeout=60))
-        wait_until(lambda: [node.role for node in client.get_status().nodes].count("worker") == 3)
-        client.import_files("logs", "logs", on_workers=True)
-        yield cluster, client, processes
-
-
-def test_equal_names_on_workers_are_distinct_partitions_unless_they_are_copies(worker_files):
-    cluster, client, _ = worker_files
-    assert sorted(count_rows(client, "logs")) == [50, 100, 101]
-    for name, expected_counts in ("disk-0:logs/local", [50, 101]), ("logs/local", [50]):
-        client.import_files("logs", "logs", on_workers=True)
-        assert main(f"dataset delete logs --partition {name} --cluster {cluster.url}".split()) == 0
-        assert count_rows(client, "logs") == expected_counts
-
-
-def test_replacement_keeps_the_partitions_of_an_absent_worker(worker_files, tmp_path):
-    _, client, processes = worker_files
-    processes[1].kill()
-    client.drain_node("disk-1")
-    wait_until(lambda: not all(node.is_live for node in client.get_status().nodes))
-    write_libsvm(tmp_path / "disk-0" / "logs" / "local", *create_problem(70))
-    result = client.import_files("logs", "logs", on_workers=True, replace=True)
-    assert [part.summary.row_count for part in result.deleted] == [100]
-    assert count_rows(client, "logs") == [50, 101, 70]
-
-
-def test_replacement_keeps_the_partitions_of_a_lost_disk(worker_files, tmp_path):
-    _, client, _ = worker_files
-    logs = tmp_path / "disk-1" / "logs"
-
-    def replace_logs():
-        result = client.import_files("logs", "logs", on_workers=True, replace=True)
-        return [part.summary.row_count for part in result.deleted]
-
-    shutil.rmtree(logs)
-    assert replace_logs() == []
-    write_libsvm(logs / "copied", *create_problem(50))
-    for hour in range(2):
-        write_libsvm(logs / f"hour-{hour}", *create_problem(60 + hour))
-        assert replace_logs() == []
-    (logs / "hour-0").unlink()
-    assert replace_logs() == [60]
-    assert sorted(count_rows(client, "logs")) == [50, 61, 100, 101]
-
-
-@pytest.mark.parametrize("row_counts", [[70], [0, 0], [70, 0], [70, 71]])
-def test_reused_names_in_a_new_directory_replace_nothing(worker_files, tmp_path, row_counts):
-    _, client, _ = worker_files
-    directories = [tmp_path / f"disk-{index}" / "hours" for index in range(2)]
-
-    def replace_files(directory, counts):
-        shutil.rmtree(directory, ignore_errors=True)
-        directory.mkdir()
-        for index, row_count in enumerate(counts):
-            (directory / f"part-{index}").touch()
-            if row_count:
-                write_libsvm(directory / f"part-{index}", *create_problem(row_count))
-        return client.import_files("hours", "hours", on_workers=True, replace=True).deleted
-
-    assert not replace_files(directories[0], [80, 81])
-    assert not replace_files(directories[1], [60, 61])
-    assert not replace_files(directories[1], row_counts)
-    assert not client.import_files("hours", "hours", on_workers=True, replace=True).deleted
-
-
-def test_replacement_keeps_what_a_partial_restore_omits(worker_files, tmp_path):
-    _, client, _ = worker_files
-    logs = tmp_path / "disk-1" / "hours"
-    logs.mkdir()
-    for hour in range(2):
-        write_libsvm(logs / f"hour-{hour}", *create_problem(60 + hour))
-    client.import_files("hours", "hours", on_workers=True)
-    backup = shutil.copy2(logs / "hour-0", tmp_path)
-    (logs / "hour-1").unlink()
-    shutil.copy2(backup, logs)  # As if the new file had received the old inode number.
-    assert not client.import_files("hours", "hours", on_workers=True, replace=True).deleted
 
 
 def test_replacement_moves_a_window_on_workers(

@@ -1,12 +1,10 @@
 """Open bugs of clients. Each test names its file in journal/."""
 
-import shutil
 import signal
 import subprocess
 
 from tests.client.problems import create_problem
 from tests.client.test_forked_processes import run_program
-from tests.ingest.support import write_rows
 from tests.known_issues import KnownIssueError, mark_known_issue
 
 DAEMON_PROGRAM = """
@@ -32,14 +30,3 @@ def test_forked_child_may_close_its_descriptors(shared_cluster, shared_client, u
     except subprocess.CalledProcessError as error:
         assert error.returncode == signal.SIGABRT
         raise KnownIssueError("the child aborted") from error
-
-
-@mark_known_issue("damage-resembles-a-removal")
-def test_file_that_is_moved_to_a_disk_that_reverts_keeps_its_partition(disks):
-    """Disk b reverts to a snapshot from between the import and the move."""
-    paths = [write_rows(disks / f"a/logs/hour-{hour}", hour) for hour in (1, 2)]
-    assert disks.import_files() == [1, 2]
-    shutil.move(paths[0], disks / "b/logs/hour-1").unlink()
-    if (row_counts := disks.import_files()) == [2]:
-        raise KnownIssueError("the partition of hour-1 was deleted")
-    assert row_counts == [1, 2]

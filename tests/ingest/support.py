@@ -70,9 +70,11 @@ def read_stored_rows(client, partition):
 
 
 @contextmanager
-def omit_workers(*node_ids):
-    """Clients see the status that the cluster has once these workers are drained and stopped."""
-    get_status = Connection.get_status
+def omit_workers(*node_ids, get_status=Connection.get_status):
+    """Clients see the status that the cluster has once these workers are drained and stopped.
+
+    A nested call replaces the outer one.
+    """
 
     async def get_status_without_workers(connection):
         status = await get_status(connection)

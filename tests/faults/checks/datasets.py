@@ -19,7 +19,7 @@ def apply_call(state: State, event: Event) -> State | None:
     next_state = {
         "read": state,
         "import": state + added,
-        "replace": tuple(name for name in state if name in files) + added,
+        "replace": tuple(files),
         "keep_last": state[-event.request.get("count", 0) :],
         "delete": (),
     }[operation]

@@ -30,6 +30,19 @@ def test_each_copy_names_its_partition(disks, node_id):
     assert disks.list_row_counts() == [2]
 
 
+@pytest.mark.parametrize(("name", "expected"), [("a:logs/local", [1, 3]), ("logs/local", [1])])
+def test_equal_names_on_workers_are_distinct_partitions_unless_they_are_copies(
+    disks, name, expected
+):
+    for node_id, row_count in (("a", 2), ("b", 3)):
+        write_rows(disks / node_id / "logs/local", row_count)
+        write_rows(disks / node_id / "logs/copied", 1)
+    assert disks.import_files(replace=False) == [1, 2, 3]
+    options = f"--partition {name} --cluster {disks.cluster.url}"
+    assert main(f"dataset delete {disks.dataset} {options}".split()) == 0
+    assert disks.list_row_counts() == expected
+
+
 @pytest.mark.parametrize("on_workers", [False, True])
 def test_link_does_not_name_a_partition(disks, on_workers):
     write_rows(disks / "b/logs/hour-1", 5)
