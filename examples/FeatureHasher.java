@@ -15,7 +15,7 @@ import net.jpountz.xxhash.XXHashFactory;
 public record FeatureHasher(Map<String, String> columnTypes, List<String> featureColumns, List<List<String>> crosses,
                             boolean isLogarithmic, long seed, long modulus) {
     record Feature(long key, double value) {}
-    static final String INTEGER = "-?(0|[1-9]\\d*)(\\.0+|,00?)?|-?[1-9](\\.\\d+[eE]\\+?|[eE]\\+)\\d\\d?";
+    static final String INTEGER = "[-+]?\\d+(\\.0+|,00?)?|-?[1-9](\\.\\d+[eE]\\+?|[eE]\\+)\\d\\d?";
     static final String FLOAT = "[-+]?((\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?|inf|Infinity)";
     static final String DATE = "(?!0000)\\d{4}-\\d\\d-\\d\\d", TIME = "\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?";
     static final String ZONE = " ?(Z|UTC|[-+](0\\d|1[0-7])(:?[0-5]\\d)?)";

@@ -13,6 +13,10 @@ suffices for a scorer in another language, and it missed U+FEFF in a file's firs
 **Found in the page.** The periods and intervals of pandas would have been hashed as the integers that store them. A typed infinity and the text `inf` had different keys. A crossed numeric
 column would have given a constant feature.
 
+**Found in the implementation,** by single probes. The directory `hour=03` was trained as 3, but the cell `03` was then scored as a string. The text `1.152921504606847e+18`, which pandas
+writes for a large id beside a null, was accepted with another key than the id. A tensor with a permutation could not be read. All three are fixed. `predict_row` still reads `1_000` as a
+number, which a table refuses, and both read a NumPy duration in nanoseconds as one.
+
 **Size.** The aim was 50 lines of Java. It has 64 without imports and comments, some of them long, and takes XXH64 from lz4-java; about 15 parse text into timestamps, floats and integers.
 It does not refuse cells of a conflicting type, flatten structs or parse JSON.
 

@@ -186,7 +186,9 @@ EXTENSION_CELLS = {
     pa.json_(): lambda generator: list(map(json.dumps, generate_text_lists(generator))),
     pa.bool8(): partial(generate_integers, low=0, high=1),
     pa.opaque(pa.binary(), "geometry", "postgis"): generate_bytes,
-    pa.fixed_shape_tensor(pa.float32(), [3]): partial(generate_float_lists, length=3),
+    pa.fixed_shape_tensor(pa.float32(), [3], permutation=[0]): partial(
+        generate_float_lists, length=3
+    ),
 }
 generate_nanoseconds = partial(generate_instants, "ns")
 ACCEPTED_COLUMNS = {
