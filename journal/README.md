@@ -1,0 +1,102 @@
+# Journal
+
+Each file records one design decision: the problem, the attempts and their measurements. Files are not rewritten afterwards, so their
+figures, paths and terms are those of their time. [docs/](../docs/) describes the current product. The files named `bug-*.md` describe one bug each.
+
+A **record** is a measurement or a review of one commit, and decides nothing. When you add a file, add its row, and update the rows that it replaces.
+
+## Solver
+
+| File | Subject | Status |
+|---|---|---|
+| [method.md](method.md) | One controller for real and generated data | Current |
+| [round-engine.md](round-engine.md) | Model payloads, incremental warm starts, the dense block | Current |
+| [row-kernels.md](row-kernels.md) | Row kernels at a full-size worker's load | Current |
+| [negative-sampling.md](negative-sampling.md) | Calibration with negative sampling | Current |
+| [unreachable-gaps.md](unreachable-gaps.md) | Gaps that cannot be certified | Current |
+| [solver-formats.md](solver-formats.md) | Fixed point, quantization and certificates | Current, except the model payload and the intercept: round-engine.md |
+| [worker-compute.md](worker-compute.md) | The local pass, second attempt | Replaced by row-kernels.md, which continues it |
+| [solver-kernel.md](solver-kernel.md) | The local pass, first attempt | Replaced by worker-compute.md |
+| [controller.md](controller.md) | The controller of 0.1.0 | Replaced by method.md |
+| [opening.md](opening.md) | Fewer passes on few workers | Replaced by method.md |
+| [hinge.md](hinge.md) | Slow hinge jobs | Replaced by method.md |
+| [stalls.md](stalls.md) | Slow and diverging jobs | Replaced by method.md |
+| [warm-starts.md](warm-starts.md) | Warm starts for every problem | Replaced by method.md and round-engine.md |
+| [hard-inputs.md](hard-inputs.md) | Large and uncentered columns | Replaced by method.md and the dense block of round-engine.md |
+| [regression.md](regression.md) | Collinear columns in regression tables | Replaced by the dense block of round-engine.md |
+| [sentinels.md](sentinels.md) | Overlapping sentinel values | Replaced by the dense block of round-engine.md |
+| [uncertified-fuzzed-jobs.md](uncertified-fuzzed-jobs.md) | Uncertified jobs of a warm-start fuzzer | Record |
+
+## Rounds and scheduling
+
+| File | Subject | Status |
+|---|---|---|
+| [scheduling.md](scheduling.md) | Time limits, throughput estimates and stripes | Current, in its second revision |
+| [job-queue.md](job-queue.md) | Priorities and penalty selection | Current |
+| [round-overhead.md](round-overhead.md) | The fixed cost of a round | Current |
+| [worker-loading.md](worker-loading.md) | Importing and loading with many threads | Current |
+| [stragglers.md](stragglers.md) | The first rules for slow workers | Replaced by scheduling.md |
+
+## Storage and consensus
+
+| File | Subject | Status |
+|---|---|---|
+| [blob-storage.md](blob-storage.md) | Pack files and hedged reads | Current |
+| [replica-limits.md](replica-limits.md) | Two limits of replication | Current |
+| [root-register.md](root-register.md) | The root pointer on etcd and SQLite | Current |
+| [five-voters.md](five-voters.md) | Five witnesses and etcd members | Current, but the ballots that it calls not built now exist |
+| [cluster-identity.md](cluster-identity.md) | Refusing nodes of another cluster | Current |
+| [stored-weights.md](stored-weights.md) | Stored weights, their migration and the audit | Current |
+| [transport.md](transport.md) | Framing and TLS | Current |
+| [protocol-version.md](protocol-version.md) | One protocol version, which refuses old programs | Current |
+| [bulk-transfer.md](bulk-transfer.md) | Congested connections | Current |
+| [security-limits.md](security-limits.md) | Security limits that remain | Current |
+
+## Input and imports
+
+| File | Subject | Status |
+|---|---|---|
+| [input.md](input.md) | Readers, blocks and the generator | Current |
+| [table-input.md](table-input.md) | Keys of values, and column roles | Current for roles. Its keys are those of hashing versions before 4 |
+| [hashing-conformance.md](hashing-conformance.md) | Checking hashing version 4 from its page alone | Current |
+| [scoring-without-weights.md](scoring-without-weights.md) | The layout of a scored file | Current |
+| [files-of-other-tools.md](files-of-other-tools.md) | Side files, and gaps of pyarrow's S3 client | Current |
+| [repeated-walks.md](repeated-walks.md) | Listing directories while files move | Current |
+| [import-decision.md](import-decision.md) | What an import adds, deletes and refuses | Current |
+| [import.md](import.md) | One commit per import, identity, parser processes | Current |
+| [stored-rows.md](stored-rows.md) | Replacing and deleting rows | Current for deleted rows on workers. Replacement: replaced by import-decision.md |
+| [data-movement.md](data-movement.md) | Bytes moved by imports, reads and audits | Current |
+| [pipeline.md](pipeline.md) | The time from files to a model, outside the solver | Current |
+
+## Interfaces
+
+| File | Subject | Status |
+|---|---|---|
+| [client.md](client.md) | Failover, start-up and the estimators | Current |
+| [local-cluster.md](local-cluster.md) | The launcher of a local cluster | Current |
+| [monitoring.md](monitoring.md) | The read path, metrics and the dashboard | Current |
+| [release-gates.md](release-gates.md) | Calibration bins and groups in `evaluate` | Current |
+
+## Structure and tests
+
+| File | Subject | Status |
+|---|---|---|
+| [simulator.md](simulator.md) | Simulating whole nodes | Current |
+| [fault-tests.md](fault-tests.md) | Black-box fault tests | Current |
+| [test-suite.md](test-suite.md) | The duration of `make test` | Current |
+
+## Measurements and reviews
+
+| File | Subject | Status |
+|---|---|---|
+| [baseline.md](baseline.md) | The first working version, 76ed1a2 | Record |
+| [peers.md](peers.md) | One machine, against other solvers | Record |
+| [scale.md](scale.md) | Hundreds of machines, with the solver of 0.1.0 | Record |
+| [performance-0.1.0.md](performance-0.1.0.md) | Performance of 0.1.0 | Record |
+| [interfaces.md](interfaces.md) | A first use, and the cost of each feature | Record |
+| [review.md](review.md) | Reviews of the code and its assumptions | Record |
+| [safety-review.md](safety-review.md) | Safety faults of the first version | Record |
+| [release.md](release.md) | Checks of 0.2.0 | Record |
+| [promise_check_0.2.0.md](promise_check_0.2.0.md) | Independent check of the promises before 0.2.0 | Record |
+| [recorded-limits.md](recorded-limits.md) | Which limits of 0.2.0 are bugs | Record |
+| [cost-of-0.3.0.md](cost-of-0.3.0.md) | What the corrections of 0.3.0 cost | Record |
