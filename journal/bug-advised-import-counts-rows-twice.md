@@ -30,3 +30,5 @@ The leader now reads 128 partitions at a time.
 
 **Cost.** Each leader reads the first rows of the partitions with related paths once, unless their recorded first rows differ. Release 0.2.0
 recorded none. With 3,001 such files that shared 200 rows, a leader's first submission took 4.0 s and its second 1.7 s.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

@@ -20,3 +20,5 @@ deleting the partition and importing again loses nothing. A value that `%.17g` p
 `test_replacement_imports_one_new_unterminated_row` and `test_file_that_is_cut_within_a_value_counts_once`.
 
 **Cost.** None.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

@@ -16,3 +16,5 @@ so the leader reads its first block if the other dataset has a related path. The
 
 **Cost.** The leader decodes the rows of files with related paths whose first rows match. It stops after 2^22 equal labels and nonzeros,
 so it also refuses two such files that differ only later. Their common rows would count twice as well.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Closed** in 0.4.0 by [the rules of an import](import-decision.md), which replace the mechanism above.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

@@ -20,3 +20,5 @@ no first rows, so a complete search must read every related partition, which can
 
 **Cost.** On a loaded machine, three jobs on the 23,040 rotations took 8.2, 6.1 and 4.0 s. One of release 0.2.0 took 3.6 s.
 With 60,480 rotations they took 22.5, 12.8 and 14.0 s, and release 0.2.0 took 10.1 s. These durations include the training.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

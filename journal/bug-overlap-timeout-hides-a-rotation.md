@@ -29,3 +29,5 @@ An independent model tester of imports measured the seconds until `job_submitted
 
 A repeated submission also takes linear time, so the tester estimates that repeating stops helping at roughly 30,000 partitions. With 60,000, 7 of 7
 submissions exited with 4, with the fix and with ad4e4e2. The remedy is a larger `--retry-timeout`; these measurements include no run with one.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

@@ -26,3 +26,5 @@ It also misses a version with more explicit zeros, or with one before its 16th r
 **Tests.** `test_rows_kept_under_a_small_feature_count_count_once` and `test_name_of_a_filtered_file_may_be_reused`.
 
 **Cost.** If a job has a partition with skipped rows, each leader reads the first rows of the wider partitions with related paths once.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

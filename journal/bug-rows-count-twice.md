@@ -23,3 +23,5 @@ that is reused for other rows adds a partition, as before.
 
 **Cost.** A file with a stored partition's name has its first rows hashed twice, and is not prefetched. Version 1 with the log transform
 parses each file twice. An object takes up to four more requests, and a local text file two short reads. Partitions have three new fields.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

@@ -14,3 +14,5 @@ is refused. The error names the remedy, an import, which supersedes the shorter 
 **Test.** `tests/client/test_overlapping_files.py`.
 
 **Cost.** One read of each dataset's record. Rows are downloaded if the first rows match, or the partition is of an earlier release.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

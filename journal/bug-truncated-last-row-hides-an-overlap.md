@@ -14,3 +14,5 @@ truncated row from an equal one there was not attempted.
 **Test.** `test_versions_that_differ_in_a_truncated_last_row_count_once`, whose case with one dataset is expected to fail.
 
 **Cost.** A second comparison if two partitions have equal row counts, related names, and equal first and last complete rows.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

@@ -11,3 +11,5 @@
 **Test.** `test_file_that_is_cut_within_a_value_counts_once` in `tests/client/test_changed_logs.py`.
 
 **Cost.** None.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

@@ -31,3 +31,5 @@ since skipping it could drop rows. `test_rotated_copy_of_a_few_rows_counts_once`
 **Cost.** A partition has two more fields. A comparison downloads the common rows twice and loads Numba in the client. A reused name
 costs two blocks while its last partition is from an earlier release. Each import parses a shorter copy again while it exists.
 Describing an object in a store takes one more read.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).

@@ -32,3 +32,5 @@ that are most similar to them.
 **Why the limit remains.** The stored digest hashes the column names before the content, so an exact test needs one hash of the whole file for each
 choice: 10,000 for 100 columns. The stored row and nonzero counts cannot replace it, because different files of a fixed size and row length share them,
 and would be refused. Hashing all choices only after such a match is possible for local files, and was not attempted.
+
+Release 0.4.0 replaces this detection: [row-identity.md](row-identity.md).
