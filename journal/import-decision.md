@@ -65,6 +65,10 @@ A sender that dies after a conflict delays its dataset for 3 s. A second attempt
 
 ## Withdrawn behaviour
 
+Reproductions of earlier bugs now end with the refusal: a moved file whose disk is lost, a lost disk behind a `latest` link, a new disk that reuses all names,
+a reverted disk, a rewritten file on nine workers, and lost files of partitions of release 0.2.0. With `--missing keep` they keep all rows. Two that slide
+a window with `rm` need `--missing delete`.
+
 The tests of markers, volume histories, restores and rebased plans asserted that an import keeps or deletes a partition by inference. Their scenarios are
 in `tests/ingest`, and expect a refusal. These tests were deleted with their mechanisms:
 

@@ -48,7 +48,15 @@ class WorkerFiles:
     async def list_sources(self, options: ReadOptions) -> Listing:
         """Order the files by name. Copies with one name on several workers are one source."""
         listings = await _list_all_files(self._connection, self._paths)
-        locations = _assign_workers(listings)
+        named_paths = {
+            path: frozenset(form for _, item in listings for form in item.named_paths.get(path, ()))
+            for path in self._paths
+        }
+        empty_paths = sorted(
+            set(self._paths).intersection(*(item.empty_paths for _, item in listings))
+        )
+        if not (locations := _assign_workers(listings)):
+            return Listing((), named_paths, empty_paths)
         if options != self._options:
             self._options, self._descriptions = options, {}
 
@@ -88,13 +96,8 @@ class WorkerFiles:
             )
             return Source(description, write_partition, tuple(paths))
 
-        named_paths = {
-            path: frozenset(form for _, item in listings for form in item.named_paths.get(path, ()))
-            for path in self._paths
-        }
-        empty_paths = set(self._paths).intersection(*(item.empty_paths for _, item in listings))
         sources = list(map(create_source, groups, descriptions))
-        return Listing(sources, named_paths, sorted(empty_paths))
+        return Listing(sources, named_paths, empty_paths)
 
     async def _run_operation(
         self, workers: list[NodeStatus], request: DescribeWorkerFile | ImportWorkerFile

@@ -258,7 +258,7 @@ def _describe_missing(partitions: Sequence[Partition], path_index: _PathIndex) -
     names = list(map(describe_partition, partitions[:MAX_PRINTED_NAME_COUNT]))
     names += ["..."] * (len(partitions) > len(names))
     return (
-        f"no listed file has all rows of {len(partitions)} partitions inside the named paths: "
+        f"no listed file has all rows of {len(partitions)} of the partitions in the named paths: "
         f"{', '.join(names)}. A partition may be the only copy of its rows. To slide a window, "
         "name only the paths that stay. Otherwise pass --overwrite for rewritten files, or "
         "--missing keep or --missing delete"
