@@ -54,17 +54,36 @@ def assert_refusal(process, expected_message):
     assert expected_message in output.splitlines()[-1]
 
 
-def test_server_refuses_an_empty_store_and_that_of_another_cluster(tmp_path, start_node):
+def test_server_refuses_the_store_of_another_cluster(tmp_path, start_node):
     with LocalCluster.start(tmp_path / "own", 1, server_count=1) as own:
         import_dataset(own.urls, "own")
     with LocalCluster.start(None, 1, server_count=1) as other:
-        for store_directory in other.directory, tmp_path / "empty":
-            server = start_node("server", own.directory / "server-0", store_directory)
-            assert_refusal(server, "--metadata-endpoints")
+        server = start_node("server", own.directory / "server-0", other.directory)
+        assert_refusal(server, "--metadata-endpoints")
         import_dataset(other.urls, "other")
         assert_datasets(other, ["other"])
     with LocalCluster.start(own.directory, None) as own:
         assert_datasets(own, ["own"])
+
+
+@pytest.mark.parametrize("server_count", [1, 2])
+def test_servers_restore_an_old_empty_or_removed_sqlite_file(tmp_path, server_count):
+    directory, names = tmp_path / "cluster", []
+    path = directory / "metadata.sqlite3"
+    for index, damage in enumerate(["none", "old", "empty", "removed", "none"]):
+        with LocalCluster.start(directory, 1, server_count=server_count) as cluster:
+            names.append(f"rows-{index}")
+            import_dataset(cluster.urls, names[-1])
+            with Client(cluster.urls, retry_timeout=60) as client:
+                assert list(client.list_datasets()) == names
+                assert client.train_model("check", names[0]).certified
+        if index == 0:
+            old_files = {item: item.read_bytes() for item in directory.glob(f"{path.name}*")}
+        if damage != "none":
+            for item in directory.glob(f"{path.name}*"):
+                item.unlink()
+            for item, content in {"old": old_files, "empty": {path: b""}}.get(damage, {}).items():
+                item.write_bytes(content)
 
 
 def read_blob_files(server_directory):

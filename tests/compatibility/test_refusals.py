@@ -135,7 +135,10 @@ def test_old_nodes_change_nothing(tmp_path, python_command, release, metadata_co
                 cluster.start_node(node, python_command, release)
             for node in old_nodes:
                 assert node.process.wait(STOP_TIMEOUT) == 2
-                assert "this program must be upgraded" in cluster.read_log(node)
+                # A server of 0.3.0 reads the root pointer of a SQLite store before its first call.
+                reads_store = (release, metadata_count, node) == ("0.3.0", 0, old_nodes[0])
+                cause = "this release reads up to" if reads_store else "program must be upgraded"
+                assert cause in cluster.read_log(node)
 
             # Without a leader, an old coordinator acquires the lease, and has an old server.
             cluster.stop_nodes([coordinator])
@@ -149,7 +152,7 @@ def test_old_nodes_change_nothing(tmp_path, python_command, release, metadata_co
             assert client.get_dataset("rows") == dataset
             assert client.import_files("rows", write_rows(tmp_path, 1)).added
             node_ids = [node.node_id for node in client.get_status().nodes]
-            assert node_ids == [node.node_id for node in status.nodes] or not metadata_count
+            assert node_ids == [node.node_id for node in status.nodes]
 
 
 def test_old_node_refuses_an_upgraded_data_directory(tmp_path, python_command, release):

@@ -7,7 +7,7 @@ import pytest
 
 from dualgap.consensus.mark_file import MarkFile, WitnessState
 from dualgap.consensus.root_record import INITIAL_RECORD, RaiseMark, RootPointer
-from dualgap.consensus.root_register import read_root_record
+from dualgap.consensus.stored_record import read_root_record
 from dualgap.errors import UnavailableError
 from dualgap.storage.record_files import write_record_file
 from tests.consensus.test_root_register import advance_pointer, run_maintenance
@@ -142,7 +142,7 @@ async def test_commit_survives_a_rollback_an_old_disk_and_a_witness_that_is_decl
     cluster.start_server("s0", old_disk)
     cluster.metadata.values = old_values
     register = cluster.create_register()
-    await register.declare_witness_lost("s1")
+    await register.declare_server_lost("s1")
     assert await register.recover_pointer() == acknowledged
 
 

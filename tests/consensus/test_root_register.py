@@ -12,7 +12,7 @@ from dualgap.consensus.root_record import (
     RootPointer,
     Witness,
 )
-from dualgap.consensus.root_register import ROOT_KEY, read_root_record
+from dualgap.consensus.stored_record import ROOT_KEY, read_root_record
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.storage.records import encode_record
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
@@ -188,8 +188,8 @@ async def test_cluster_recovers_from_a_power_loss_that_destroys_one_witness():
         await asyncio.sleep(300)
     for node_id, error_type in ("s1", ConflictError), ("s7", NotFoundError):
         with pytest.raises(error_type):
-            await register.declare_witness_lost(node_id)
-    await register.declare_witness_lost("s0")
+            await register.declare_server_lost(node_id)
+    await register.declare_server_lost("s0")
     assert await register.recover_pointer() == pointer
 
 
@@ -286,7 +286,7 @@ async def test_mark_survives_the_replacement_of_every_witness(replacement):
         with pytest.raises(UnavailableError, match="metadata nodes with empty directories"):
             await cluster.create_register().recover_pointer()
         with pytest.raises(UnavailableError, match="have commits that the metadata store"):
-            await register.declare_witness_lost("s0")
+            await register.declare_server_lost("s0")
         cluster.metadata.values = {}
     assert await cluster.create_register().recover_pointer() == pointer
 
@@ -344,7 +344,7 @@ async def test_recovery_continues_after_each_witness_stored_another_fork(
         cluster.stop_server("s0")
         with pytest.raises(UnavailableError):  # s0 may have completed the majority of either fork.
             await register.recover_pointer()
-        await register.declare_witness_lost("s0")
+        await register.declare_server_lost("s0")
     assert await register.recover_pointer() in [fork.pointer for fork in forks]
     assert await advance_pointer(register) == await cluster.create_register().read_pointer()
 

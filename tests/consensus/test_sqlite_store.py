@@ -3,7 +3,6 @@
 import asyncio
 import fcntl
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -109,23 +108,5 @@ def test_store_replaces_a_writer_process_that_was_killed(tmp_path):
         assert await store.swap_value("key", b"1", b"2") == b"2"
         await store.close()
         assert set(psutil.Process().children()) <= other_children
-
-    asyncio.run(run_test())
-
-
-def test_recovered_commit_is_synced_before_it_is_read(tmp_path, monkeypatch):
-    """The copied log is only in the page cache, like that of a writer that was killed."""
-    synced_inodes = []
-    monkeypatch.setattr(os, "fdatasync", lambda file: synced_inodes.append(os.stat(file).st_ino))
-
-    async def run_test():
-        original, recovered = SqliteStore(tmp_path / "store"), SqliteStore(tmp_path / "copy")
-        await original.put_value("key", b"1")
-        for suffix in "", "-wal":
-            shutil.copy(tmp_path / f"store{suffix}", tmp_path / f"copy{suffix}")
-        assert await recovered.read_value("key") == b"1"
-        assert (tmp_path / "copy-wal").stat().st_ino in synced_inodes
-        for store in original, recovered:
-            await store.close()
 
     asyncio.run(run_test())

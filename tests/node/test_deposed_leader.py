@@ -6,14 +6,15 @@ import contextlib
 import pytest
 
 from dualgap.concurrency import start_shared_task
-from dualgap.coordinator import disk_releases
-from dualgap.coordinator.operations import Operations
+from dualgap.consensus.root_record import RootRecord
+from dualgap.consensus.witness_client import WitnessClient
 from dualgap.errors import UnavailableError
-from dualgap.node.disk_registration import DRAINED
 from dualgap.protocol import api
 from dualgap.storage.blob_service import BlobService
 from dualgap.storage.maintenance import _MaintenancePass
 from dualgap.storage.placement import rank_servers
+from dualgap.storage.records import decode_record
+from tests.node.cluster_operator import Operator, erase_disks
 from tests.node.test_commit_durability import (
     SEGMENT,
     commit_partition,
@@ -22,7 +23,6 @@ from tests.node.test_commit_durability import (
     stage_partition,
 )
 from tests.node.test_replication_status import kill_server, wait_for_repair
-from tests.node.test_restored_history import Operator, erase_disks
 from tests.simulation.metadata import MetadataClient
 from tests.simulation.replicas import get_index_entries
 from tests.simulation.runner import wait_until
@@ -120,30 +120,28 @@ def test_late_scan_of_a_restarted_server_deletes_no_surplus(simulation, monkeypa
 
 
 def test_resumed_leader_does_not_release_the_disk_of_an_undrained_server(simulation, monkeypatch):
-    archive_jobs, release_disks = Operations.archive_jobs, disk_releases.release_drained_disks
-    drained_ids, paused_loops, late_ids = [], [], set()
+    copy_mark, paused_loops = WitnessClient.copy_mark, []
+    server, store = simulation.cluster.machines["server-0"], simulation.cluster.metadata
 
-    async def pause_before_release(operations):
-        if drained_ids and not paused_loops:
+    async def pause_before_release(client, record, servers):
+        marks = await copy_mark(client, record, servers)
+        if client._blobs.server_set.list_removable_servers() and not paused_loops:
             await pause_process(paused_loops)
-        await archive_jobs(operations)
-
-    async def record_release(metadata, node_ids, confirm_drained_ids):
-        if asyncio.get_running_loop() in paused_loops:
-            late_ids.update(node_ids)
-        await release_disks(metadata, node_ids, confirm_drained_ids)
+        return marks
 
     async def resume_after_undrain():
-        await drain_server(simulation, simulation.cluster.machines["server-0"])
-        drained_ids.append("server-0")
+        await simulation.client.send_change(api.DrainNode(server.node_id))
         await wait_until(lambda: paused_loops)
-        await simulation.client.send_change(api.DrainNode("server-0", False))
+        await simulation.client.send_change(api.DrainNode(server.node_id, False))
+        await asyncio.sleep(3.0)
+        records = []
+        store.root_observers.append(lambda value: records.append(decode_record(value, RootRecord)))
         paused_loops[0].resume_process()
         await asyncio.sleep(1.0)
-        assert not late_ids
+        await simulation.client.send_change(api.DrainNode("worker-0"))
+        assert {len(record.members) for record in records} == {2}
 
-    monkeypatch.setattr(Operations, "archive_jobs", pause_before_release)
-    monkeypatch.setattr(disk_releases, "release_drained_disks", record_release)
+    monkeypatch.setattr(WitnessClient, "copy_mark", pause_before_release)
     run_steps(simulation, resume_after_undrain)
 
 
@@ -153,13 +151,14 @@ def test_late_release_does_not_admit_an_empty_disk_after_an_undrain(monkeypatch,
     server, coordinators = operator.servers[1], operator.cluster.list_machines("coordinator")
 
     async def withhold_release(client, name, operation, *arguments):
-        if arguments[-1:] == (DRAINED,):
+        if name == "SwapRoot" and len(decode_record(arguments[-1], RootRecord).members) == 1:
             late_writes.append(lambda: operation(*arguments))
             raise UnavailableError("the write timed out")
         return await call_server(client, name, operation, *arguments)
 
     async def release_after_undrain():
         await operator.start_machines(operator.machines)
+        monkeypatch.setattr(MetadataClient, "_call_server", withhold_release)
         await operator.send_request(api.DrainNode(server.node_id))
         await wait_until(lambda: late_writes)
         await operator.stop_machines(coordinators * restarts_leader)
@@ -172,5 +171,4 @@ def test_late_release_does_not_admit_an_empty_disk_after_an_undrain(monkeypatch,
         await operator.start_machines([server])
         assert "mount that disk" in operator.refusals.get(server.node_id, "")
 
-    monkeypatch.setattr(MetadataClient, "_call_server", withhold_release)
     operator.run_steps(release_after_undrain)

@@ -11,8 +11,7 @@ from dualgap.consensus.sqlite_store import SqliteStore
 from dualgap.errors import UnavailableError
 from dualgap.node.cluster_binding import ClusterBinding
 from dualgap.protocol import api
-from tests.known_issues import KnownIssueError, mark_known_issue
-from tests.node.test_restored_history import Operator
+from tests.node.cluster_operator import Operator
 from tests.simulation.metadata import MetadataClient
 
 
@@ -37,7 +36,13 @@ def test_error_names_a_full_disk(tmp_path, monkeypatch, free_byte_count):
     asyncio.run(start_node())
 
 
-@mark_known_issue("nearly-full-store-at-a-start-names-no-cause")
+def test_error_names_the_remedy_for_a_corrupt_file(tmp_path):
+    path = tmp_path / "metadata.sqlite3"
+    path.write_bytes(b"corrupt" * 1000)
+    with pytest.raises(UnavailableError, match="stop all nodes and remove it"):
+        asyncio.run(SqliteStore(path).read_store_id())
+
+
 @pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 def test_error_names_a_full_disk_if_the_store_opens_but_takes_no_write(monkeypatch):
     operator = Operator(1, 1)
@@ -51,9 +56,7 @@ def test_error_names_a_full_disk_if_the_store_opens_but_takes_no_write(monkeypat
         for name in "put_value", "swap_value":
             monkeypatch.setattr(MetadataClient, name, refuse_write)
         await operator.start_machines(operator.machines)
-        with pytest.raises(UnavailableError) as error:
+        with pytest.raises(UnavailableError, match="disk is full"):
             await operator.send_request(api.DrainNode("worker-0"), 10.0)
-        if "full" not in str(error.value):
-            raise KnownIssueError(str(error.value))
 
     operator.run_steps(start_with_full_store)

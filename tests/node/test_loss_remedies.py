@@ -146,7 +146,7 @@ def test_drained_server_without_replicas_can_start_empty_after_it_has_expired(mo
     operator.run_steps(replace_disk)
 
 
-def test_server_that_restarts_while_its_store_refuses_writes_serves_only_reads():
+def test_server_that_restarts_while_its_store_refuses_writes_serves_its_blobs():
     operator = Operator(1, 1)
     rules, network = operator.cluster.bus.rules, operator._network
 
@@ -160,8 +160,7 @@ def test_server_that_restarts_while_its_store_refuses_writes_serves_only_reads()
         )
         await operator.start_machines(operator.servers)
         assert await network.call("server-0", ListBlobs(), 5.0)
-        with pytest.raises(UnavailableError, match="new disk id"):
-            await network.call("server-0", PUT_REQUEST, 5.0)
+        await network.call("server-0", PUT_REQUEST, 5.0)
         rules.clear()
         await operator.commit_drains(True)
 
@@ -220,42 +219,19 @@ def test_server_without_replicas_starts_with_an_old_mark_that_has_a_cause(cause)
         old_disks = copy_disks([server])
         await operator.stop_machines([server] * (cause == "absence"))
         await operator.commit_drains(True)
-        await operator.stop_machines([server])
+        others = operator.list_other_machines(server) * (cause in SLOT_NAMES)
+        await operator.stop_machines([server, *others])
         if cause == "declared_lost":
             await operator.send_request(api.DeclareServerLost(server.node_id))
             restore_disks(old_disks)
         elif cause in SLOT_NAMES:
-            server.disks[1].corrupt_byte(cause, 0)
+            server.disks[0].corrupt_byte(cause, 0)
         for _ in range(2):
             await operator.start_machines([server])
             assert not operator.refusals
             await operator.stop_machines([server])
 
     operator.run_steps(restart_server)
-
-
-def test_server_that_missed_the_last_commits_does_not_serve_a_store_that_lacks_them():
-    operator = Operator(1, 2)
-    store, absent = operator.cluster.metadata, operator.servers[1:]
-
-    async def lose_last_commit():
-        await operator.start_machines(operator.machines)
-        await operator.stop_machines(absent)
-        old_revisions = store.revisions[-1:]
-        await operator.commit_drains(True)
-        await operator.stop_machines(operator.machines)
-        current_revisions, store.revisions = store.revisions, old_revisions
-        await operator.start_machines(operator.machines)
-        assert operator.refusals.keys() == {"server-0"}
-        for request in api.ListDatasets(), api.DrainNode("worker-0", False):
-            with pytest.raises(UnavailableError, match="server-0 has not confirmed"):
-                await operator.send_request(request, 10.0)
-        await operator.stop_machines(operator.machines)
-        store.revisions = current_revisions
-        await operator.start_machines(operator.machines)
-        assert not operator.refusals and await operator.is_worker_drained()
-
-    operator.run_steps(lose_last_commit)
 
 
 @pytest.mark.parametrize("cause", ["drained", "declared_lost", "running_peer"])
@@ -272,6 +248,8 @@ def test_coordinator_without_replicas_starts_without_a_server_that_it_does_not_n
         if cause == "drained":
             await operator.send_request(api.DrainNode(absent.node_id))
             await asyncio.sleep(10.0)
+        if cause == "running_peer":  # The leader makes it lagging.
+            await operator.stop_machines([absent])
         await operator.stop_machines([absent, *restarted])
         await operator.start_machines(restarted)
         if cause == "declared_lost":

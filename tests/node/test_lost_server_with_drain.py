@@ -8,7 +8,7 @@ from dualgap.coordinator import garbage_collector
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from dualgap.storage.blob_service import RECORD_RESERVE_SIZE
-from tests.node.test_restored_history import Operator, copy_disks, erase_disks, restore_disks
+from tests.node.cluster_operator import Operator, copy_disks, erase_disks, restore_disks
 from tests.simulation.cluster import Machine
 from tests.simulation.network import LOST
 from tests.simulation.runner import wait_until
@@ -117,7 +117,7 @@ def test_old_store_waits_for_a_drained_survivor():
         operator.cluster.metadata.revisions = old_revisions
         machines = [item for item in operator.machines if item not in operator.servers]
         await operator.start_machines(machines)
-        with pytest.raises(UnavailableError, match="server-0 has not confirmed"):
+        with pytest.raises(UnavailableError, match="no server answers"):
             await operator.send_request(api.ListDatasets(), 20.0)
 
     operator.run_steps(start_with_old_store)
@@ -158,7 +158,7 @@ def test_nearly_full_drained_survivor_accepts_commits():
     operator.run_steps(commit_drain)
 
 
-def test_drained_survivor_that_misses_the_mark_of_its_root_requires_its_disk():
+def test_no_commit_relies_on_a_drained_survivor_that_misses_its_mark():
     operator = Operator(1, 3)
     root_server, mark_server, lost_server = operator.servers
 
@@ -174,6 +174,9 @@ def test_drained_survivor_that_misses_the_mark_of_its_root_requires_its_disk():
         await operator.stop_machines([lost_server])
         operator.cluster.bus.rules.append(drop_request)
         await operator.send_request(api.DeclareServerLost(lost_server.node_id))
+        with pytest.raises(UnavailableError, match=root_server.node_id):
+            await operator.send_request(api.DrainNode("worker-0"), 30.0)
+        operator.cluster.bus.rules.clear()
         await operator.send_request(api.DrainNode("worker-0"), 30.0)
         await operator.stop_machines([root_server])
         erase_disks(root_server)

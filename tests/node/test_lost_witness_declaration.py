@@ -4,8 +4,7 @@ import pytest
 
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
-from tests.known_issues import KnownIssueError, mark_known_issue
-from tests.node.test_restored_history import Operator
+from tests.node.cluster_operator import Operator
 from tests.simulation.cluster import Machine
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -30,7 +29,6 @@ def test_declaration_is_refused_until_a_restarting_witness_answers():
     operator.run_steps(declare_loss)
 
 
-@mark_known_issue("restarting-witness-misses-a-declaration")
 def test_declaration_outlasts_a_restart_before_the_catch_up():
     operator = Operator(3, 3)
     lost_server, restarting_server, _ = operator.servers
@@ -44,11 +42,7 @@ def test_declaration_outlasts_a_restart_before_the_catch_up():
         await operator.send_request(request, 10.0)
         await operator.stop_machines([restarting_server])
         await operator.start_machines([restarting_server])
-        try:
-            await operator.send_request(api.ListDatasets(), 30.0)
-        except UnavailableError as error:
-            await operator.send_request(request, 10.0)
-            assert await operator.is_worker_drained()
-            raise KnownIssueError("reads wait until the declaration is repeated") from error
+        await operator.send_request(api.ListDatasets(), 30.0)
+        assert await operator.is_worker_drained()
 
     operator.run_steps(declare_loss)

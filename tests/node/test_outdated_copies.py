@@ -1,17 +1,13 @@
 """Without replicas, old copies of a server's blobs or of the store undo no commit."""
 
 import asyncio
-import contextlib
-import errno
-import itertools
-from unittest import mock
 
 import pytest
 
 from dualgap.consensus.mark_file import SLOT_NAMES
 from dualgap.errors import UnavailableError
 from dualgap.protocol import api
-from tests.node.test_restored_history import Operator, copy_disks, restore_disks
+from tests.node.cluster_operator import Operator, copy_disks, make_disks_read_only, restore_disks
 from tests.simulation.cluster import Machine
 from tests.simulation.runner import wait_until
 
@@ -27,16 +23,17 @@ def test_server_without_replicas_refuses_outdated_packs(marks):
         await operator.start_machines(operator.machines)
         backup, (blob_disk, mark_disk) = copy_disks([server]), server.disks
         await operator.commit_drains(True)
+        await asyncio.sleep(1.5)  # A successor record proves that the server has that commit.
         await operator.stop_machines([server])
         current_blobs = blob_disk.create_snapshot()
         if marks == "current":
             del backup[mark_disk]
         restore_disks(backup)
-        for name in set(SLOT_NAMES).intersection(mark_disk.list_files()):
+        for name in set(SLOT_NAMES).intersection(blob_disk.list_files()):
             if marks == "deleted":
-                mark_disk.delete_file(name)
+                blob_disk.delete_file(name)
             elif marks == "corrupt":
-                mark_disk.corrupt_byte(name, 0)
+                blob_disk.corrupt_byte(name, 0)
         await operator.start_machines([server])
         assert "declare-lost server-0" in operator.refusals["server-0"]
         blob_disk.restore_snapshot(current_blobs)
@@ -94,31 +91,22 @@ def test_commit_requires_a_server_that_an_old_store_waits_for(change, stop_time,
             await operator.stop_machines([*operator.machines, second_server])
             cluster.metadata.revisions = old_revisions
             await operator.start_machines(operator.machines)
-            assert "use the current SQLite file" in operator.refusals["server-0"]
-            with pytest.raises(UnavailableError):
+            with pytest.raises(UnavailableError, match="server-1"):
                 await operator.is_worker_drained()
+            await operator.start_machines([second_server])
+            assert not operator.refusals and await operator.is_worker_drained()
 
     operator.run_steps(start_with_old_store)
 
 
-@contextlib.contextmanager
-def make_disks_read_only(machine):
-    error = OSError(errno.EROFS, "Read-only file system")
-    with contextlib.ExitStack() as stack:
-        for disk, name in itertools.product(machine.disks, ["write_file", "delete_file"]):
-            stack.enter_context(mock.patch.object(disk, name, side_effect=error))
-        yield
-
-
-def test_only_server_is_drained_after_its_disk_has_become_read_only():
-    operator = Operator(1, 1)
-    (server,) = operator.servers
+def test_server_is_drained_after_its_disk_has_become_read_only():
+    operator = Operator(1, 2)
+    server = operator.servers[0]
 
     async def replace_server():
         await operator.start_machines(operator.machines)
         await operator.commit_drains(True)
         with make_disks_read_only(server):
-            await operator.start_machines([Machine(operator.cluster, "server", 1)])
             await operator.send_request(api.DrainNode(server.node_id), 30.0)
             while (await operator.send_request(api.GetStatus())).under_replicated_blob_count != 0:
                 await asyncio.sleep(0.01)
@@ -150,33 +138,18 @@ def test_server_suffices_for_commits_as_soon_as_it_is_added_or_undrained(change)
     operator.run_steps(stop_first_server)
 
 
-@pytest.mark.parametrize("remedy", ["current_store", "deleted_marks"])
-def test_current_packs_refuse_an_old_store_with_old_marks(remedy):
+def test_current_packs_restore_an_old_store_beside_an_old_marks_directory():
     operator = Operator(1, 1)
     store, (server,) = operator.cluster.metadata, operator.servers
-    mark_disk = server.disks[1]
 
     async def start_with_old_store():
         await operator.start_machines(operator.machines)
-        old_revisions, old_marks = store.revisions[-1:], mark_disk.create_snapshot()
+        old_revisions, old_marks = store.revisions[-1:], server.disks[1].create_snapshot()
         await operator.commit_drains(True)
         await operator.stop_machines(operator.machines)
-        current_revisions, store.revisions = store.revisions, old_revisions
-        current_marks = mark_disk.create_snapshot()
-        mark_disk.restore_snapshot(old_marks)
+        store.revisions = old_revisions
+        server.disks[1].restore_snapshot(old_marks)
         await operator.start_machines(operator.machines)
-        assert "use the current SQLite file" in operator.refusals["server-0"]
-        await operator.stop_machines(operator.machines)
-        if remedy == "current_store":
-            store.revisions = current_revisions
-            mark_disk.restore_snapshot(current_marks)
-        else:
-            for disk, name in itertools.product(server.disks, SLOT_NAMES):
-                disk.delete_file(name)
-        for _ in range(2):
-            await operator.start_machines(operator.machines)
-            assert not operator.refusals
-            assert await operator.is_worker_drained() == (remedy == "current_store")
-            await operator.stop_machines(operator.machines)
+        assert not operator.refusals and await operator.is_worker_drained()
 
     operator.run_steps(start_with_old_store)

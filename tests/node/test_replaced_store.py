@@ -1,19 +1,16 @@
-"""Without replicas, the servers' marks refuse an old store, also without a clean start."""
+"""Without replicas, the witnesses restore an old or empty store, and refuse another branch."""
 
 import asyncio
 import contextlib
 
 import pytest
-from msgspec.structs import replace
 
-from dualgap.consensus.mark_file import SLOT_NAMES, MarkFile, WitnessState
-from dualgap.consensus.root_record import INITIAL_RECORD
-from dualgap.errors import ConflictError, UnavailableError
+from dualgap.consensus.mark_file import SLOT_NAMES
+from dualgap.errors import UnavailableError
 from dualgap.protocol import api
 from dualgap.server.node import Server
-from tests.known_issues import KnownIssueError, mark_known_issue
-from tests.node.test_restored_history import Operator, copy_disks, restore_disks
-from tests.simulation.disk import MemoryDisk
+from tests.node.cluster_operator import Operator, copy_disks, make_disks_read_only, restore_disks
+from tests.simulation.cluster import Machine
 from tests.storage.test_disk_faults import inject_errors
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -30,41 +27,93 @@ async def create_old_store(operator, age_seconds):
     return old_revisions
 
 
-@pytest.mark.parametrize(
-    ("is_root_collected", "is_coordinator_stopped"),
-    [
-        (False, True),
-        (True, True),
-        (True, False),
-        pytest.param(False, False, marks=mark_known_issue("store-replaced-under-a-coordinator")),
-    ],
-)
-def test_old_store_is_refused_beside_a_running_server(
-    is_root_collected, is_coordinator_stopped, monkeypatch
-):
+@pytest.mark.parametrize("server_count", [1, 2, 5])
+@pytest.mark.parametrize("stopped", ["none", "coordinator", "all"])
+@pytest.mark.parametrize("store_state", ["old", "collected", "empty"])
+def test_store_is_restored(store_state, stopped, server_count, monkeypatch):
     # A server that has the replaced file open does not notice the old store.
     monkeypatch.setattr(Server, "_monitor_history", lambda _: asyncio.Event().wait())
-    operator = Operator(1, 1)
-    store, coordinators = operator.cluster.metadata, operator.cluster.list_machines("coordinator")
+    operator = Operator(1, server_count)
+    machines = [item for item in operator.machines if stopped in ("all", item.role)]
 
     async def replace_store():
-        old_revisions = await create_old_store(operator, COLLECTION_SECONDS * is_root_collected)
-        await operator.stop_machines(coordinators * is_coordinator_stopped)
-        current_revisions, store.revisions = store.revisions, old_revisions
-        if is_coordinator_stopped:
-            await operator.start_machines(coordinators)
-        try:
-            await operator.send_request(api.ListDatasets(), 10.0)
-        except UnavailableError as error:
-            assert "use the current SQLite file" in str(error)
-        else:
-            raise KnownIssueError("the old store was read")
-        await operator.stop_machines(operator.machines)
-        store.revisions = current_revisions
-        await operator.start_machines(operator.machines)
+        revisions = await create_old_store(operator, COLLECTION_SECONDS * (store_state != "old"))
+        await operator.stop_machines(machines)
+        operator.cluster.metadata.revisions = [{}] if store_state == "empty" else revisions
+        if machines:
+            await operator.start_machines(machines)
         assert not operator.refusals and not await operator.is_worker_drained()
+        await operator.commit_drains(True)
+        assert await operator.is_worker_drained()
 
     operator.run_steps(replace_store)
+
+
+@pytest.mark.parametrize("server_count", [1, 2])
+def test_store_without_the_last_commit_is_restored(server_count):
+    operator = Operator(1, server_count)
+
+    async def lose_last_commit():
+        await operator.start_machines(operator.machines)
+        old_revisions = operator.cluster.metadata.revisions[-1:]
+        await operator.commit_drains(True)
+        await operator.stop_machines(operator.machines)
+        operator.cluster.metadata.revisions = old_revisions
+        await operator.start_machines(operator.machines)
+        assert not operator.refusals and await operator.is_worker_drained()
+
+    operator.run_steps(lose_last_commit)
+
+
+@pytest.mark.parametrize("is_store_empty", [False, True])
+@pytest.mark.parametrize("cause", ["stopped", "read_only", "running"])
+def test_server_that_missed_the_last_commits_serves_no_store_without_them(cause, is_store_empty):
+    """In the case "running", only its link to the coordinator has failed."""
+    operator = Operator(1, 2)
+    cluster, (current, absent) = operator.cluster, operator.servers
+
+    async def start_with_old_store():
+        await operator.start_machines(operator.machines)
+        old_revisions = [{}] if is_store_empty else cluster.metadata.revisions[-1:]
+        with make_disks_read_only(absent) if cause == "read_only" else contextlib.nullcontext():
+            await operator.stop_machines([absent] * (cause == "stopped"))
+            cluster.bus.rules.append(
+                lambda source, target, _: 1e6 * (cause == "running" and target == absent.address)
+            )
+            await operator.commit_drains(True)
+            stopped = operator.list_other_machines(*[absent] * (cause == "running"))
+            await operator.stop_machines(stopped)
+        cluster.bus.rules.clear()
+        cluster.metadata.revisions = old_revisions
+        await operator.start_machines([item for item in stopped if item is not current])
+        for request in api.ListDatasets(), api.DrainNode("worker-0", False):
+            with pytest.raises(UnavailableError, match="server-0"):
+                await operator.send_request(request, 10.0)
+        await operator.start_machines([current])
+        assert not operator.refusals and await operator.is_worker_drained()
+
+    operator.run_steps(start_with_old_store)
+
+
+def test_store_is_not_served_without_the_commits_that_a_read_only_server_has_missed():
+    """The only witness must store the change that adds a successor, so nothing is committed."""
+    operator = Operator(1, 1)
+    store, added = operator.cluster.metadata, [Machine(operator.cluster, "server", 1)]
+
+    async def start_with_old_store():
+        await operator.start_machines(operator.machines)
+        old_revisions = store.revisions[-1:]
+        with make_disks_read_only(operator.servers[0]):
+            await operator.start_machines(added)
+            with pytest.raises(UnavailableError, match="server-0 cannot store its mark"):
+                await operator.send_request(api.DrainNode("worker-0"), 30.0)
+            await operator.stop_machines(operator.machines + added)
+        store.revisions = old_revisions
+        await operator.start_machines(operator.machines + added)
+        await operator.commit_drains(True)
+        assert not operator.refusals and await operator.is_worker_drained()
+
+    operator.run_steps(start_with_old_store)
 
 
 @pytest.mark.parametrize("is_store_old", [False, True])
@@ -82,56 +131,43 @@ def test_io_errors_at_a_start_do_not_hide_the_marks(operation, is_store_old):
             for disk in server.disks:
                 stack.enter_context(inject_errors(disk, operation, suffix=""))
             await operator.start_machines(operator.machines)
-        await asyncio.sleep(15.0)
-        if is_store_old:
-            assert "use the current SQLite file" in operator.refusals.get(server.node_id, "")
-        else:
-            assert not operator.refusals and not await operator.is_worker_drained()
+        assert "unreadable" in operator.refusals[server.node_id]
+        await operator.start_machines([server])
+        assert not operator.refusals and not await operator.is_worker_drained()
 
     operator.run_steps(start_with_errors)
 
 
-@pytest.mark.parametrize("operation", ["sync_file", "read_file"])
-def test_mark_that_is_saved_after_a_failed_load_is_the_newest(operation):
-    disk = MemoryDisk()
-    file = MarkFile(disk, has_votes=False)
-    for revision in 1, 2, 3:
-        file.save_state(WitnessState(replace(INITIAL_RECORD, revision=revision)))
-    file = MarkFile(disk, has_votes=False)
-    with inject_errors(disk, operation, suffix=""):
-        file.load_state()
-    file.save_state(WitnessState(replace(INITIAL_RECORD, revision=3)))
-    assert MarkFile(disk, has_votes=False).load_state().mark.revision == 3
-
-
-@mark_known_issue("io-errors-at-a-start-hide-the-marks")
-def test_corrupt_marks_do_not_accept_an_old_store():
+@pytest.mark.parametrize("store_state", ["current", "old", "empty"])
+def test_corrupt_marks_accept_a_store_only_after_a_declaration(store_state):
     operator = Operator(1, 1)
-    (server,) = operator.servers
+    (server,), store = operator.servers, operator.cluster.metadata
 
     async def start_with_corrupt_marks():
         old_revisions = await create_old_store(operator, COLLECTION_SECONDS)
         await operator.stop_machines(operator.machines)
-        operator.cluster.metadata.revisions = old_revisions
-        for disk in server.disks:
-            for name in disk.list_files().keys() & set(SLOT_NAMES):
-                disk.write_file(name, 0, [bytes(disk.list_files()[name])])
+        store.revisions = {"old": old_revisions, "empty": [{}]}.get(store_state, store.revisions)
+        for name in SLOT_NAMES:
+            server.disks[0].corrupt_byte(name, 0)
         await operator.start_machines(operator.machines)
-        with contextlib.suppress(UnavailableError):
-            if await operator.is_worker_drained():
-                raise KnownIssueError("the old store was read")
+        with pytest.raises(UnavailableError):
+            await operator.is_worker_drained()
+        if store_state == "current":
+            assert "declare-lost server-0" in operator.refusals[server.node_id]
+            await operator.send_request(api.DeclareServerLost(server.node_id), 10.0)
+            await operator.start_machines([server])
+            assert not operator.refusals and not await operator.is_worker_drained()
 
     operator.run_steps(start_with_corrupt_marks)
 
 
-@pytest.mark.parametrize(
-    "is_server_stopped",
-    [True, pytest.param(False, marks=mark_known_issue("store-of-another-branch-is-served"))],
-)
-def test_store_of_another_branch_is_refused(is_server_stopped):
-    operator = Operator(1, 1)
+@pytest.mark.parametrize("server_count", [1, 3])
+@pytest.mark.parametrize("stopped", ["none", "coordinator", "all"])
+@pytest.mark.parametrize("remedy", ["current_store", "empty_store"])
+def test_store_of_another_branch_is_refused(remedy, stopped, server_count):
+    operator = Operator(1, server_count)
     store, machines = operator.cluster.metadata, operator.machines
-    restarted = machines if is_server_stopped else operator.cluster.list_machines("coordinator")
+    restarted = [item for item in machines if stopped in ("all", item.role)]
 
     async def replace_store():
         await operator.start_machines(machines)
@@ -149,20 +185,19 @@ def test_store_of_another_branch_is_refused(is_server_stopped):
         await operator.stop_machines(restarted)
         current_revisions, store.revisions = store.revisions, later_revisions
         await operator.start_machines(restarted)
-        with contextlib.suppress(UnavailableError):
-            assert await operator.is_worker_drained()
-            raise KnownIssueError("the store of the discarded branch was read")
+        with pytest.raises(UnavailableError):
+            await operator.send_request(api.ListDatasets(), 10.0)
+        assert all("another backup" in operator.refusals[item.node_id] for item in operator.servers)
         await operator.stop_machines(machines)
-        store.revisions = current_revisions
+        store.revisions = current_revisions if remedy == "current_store" else [{}]
         await operator.start_machines(machines)
         assert not operator.refusals and not await operator.is_worker_drained()
 
     operator.run_steps(replace_store)
 
 
-@mark_known_issue("waiting-server-is-reported-as-stopped")
-@pytest.mark.parametrize("is_declared_lost", [False, True])
-def test_server_with_unreadable_marks_is_not_reported_as_stopped(is_declared_lost):
+def test_server_with_unreadable_marks_exits_with_the_cause():
+    """A server that only waited was reported as stopped, and could be declared lost."""
     operator = Operator(1, 2)
     server = operator.servers[1]
 
@@ -174,16 +209,8 @@ def test_server_with_unreadable_marks_is_not_reported_as_stopped(is_declared_los
             for disk in server.disks:
                 stack.enter_context(inject_errors(disk, "read_file", suffix=""))
             await operator.start_machines(operator.machines)
-            assert server.node and not operator.refusals
-            if is_declared_lost:
-                with contextlib.suppress(ConflictError):
-                    await operator.send_request(api.DeclareServerLost(server.node_id), 10.0)
-                    raise KnownIssueError("a running server was declared lost")
-            else:
-                with pytest.raises(UnavailableError) as caught:
-                    await operator.send_request(api.ListDatasets(), 10.0)
-                if "start it" in str(caught.value):
-                    raise KnownIssueError(f"the server is running: {caught.value}")
-                assert server.node_id in str(caught.value)
+        assert server.node is None and "unreadable" in operator.refusals[server.node_id]
+        with pytest.raises(UnavailableError, match=server.node_id):
+            await operator.send_request(api.ListDatasets(), 10.0)
 
     operator.run_steps(start_with_read_errors)

@@ -2,85 +2,19 @@
 
 import asyncio
 import itertools
-import math
 
 import pytest
 
 from dualgap.consensus.mark_file import SLOT_NAMES
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.node.cluster_binding import CLUSTER_FILE
-from dualgap.node.disk_registration import DISK_KEY_PREFIX
-from dualgap.node.retries import retry_unavailable
 from dualgap.protocol import api
-from tests.simulation.cluster import Cluster, Machine
+from tests.node.cluster_operator import Operator, copy_disks, erase_disks, restore_disks
+from tests.simulation.cluster import Machine
 from tests.simulation.identity_faults import copy_machine
 from tests.simulation.metadata import MetadataServer
-from tests.simulation.network import MemoryNetwork
-from tests.simulation.scenario import Scenario
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
-
-
-class Operator:
-    """Starts and stops the machines of an idle cluster. A commit drains or undrains its worker."""
-
-    def __init__(self, replica_count, server_count):
-        counts = {"server_count": server_count, "coordinator_count": 1, "worker_count": 1}
-        self.cluster = cluster = Cluster(Scenario(0, replica_count, **counts))
-        self.machines = list(cluster.machines.values())
-        self.servers = cluster.list_machines("server")
-        self.refusals = {}
-        self._network = MemoryNetwork(cluster.bus, cluster.scheduler.control_loop, "client")
-
-    def run_steps(self, steps):
-        self.cluster.scheduler.run_coroutine(asyncio.wait_for(steps(), 600))
-
-    async def start_machines(self, machines):
-        for machine in machines:
-
-            def record_refusal(task, machine=machine):
-                if task.cancelled():  # The simulation has ended.
-                    return
-                assert isinstance(task.exception(), ConflictError)
-                self.refusals[machine.node_id] = str(task.exception())
-                machine.begin_outage(loses_power=False)
-
-            machine._report_exit = record_refusal
-            self.refusals.pop(machine.node_id, None)
-            machine.end_outage()
-        await asyncio.sleep(15.0)
-
-    async def stop_machines(self, machines):
-        for machine in machines:
-            if machine.node:
-                machine.begin_outage(loses_power=False)
-        await asyncio.sleep(1.0)
-
-    async def send_request(self, request, timeout=math.inf):
-        return await retry_unavailable(
-            lambda: self._network.call("coordinator-0", request, 5.0), timeout
-        )
-
-    async def commit_drains(self, *states):
-        for is_draining in states:
-            await self.send_request(api.DrainNode("worker-0", is_draining))
-
-    async def is_worker_drained(self):
-        status = await self.send_request(api.GetStatus(), 20.0)
-        return next(node.is_draining for node in status.nodes if node.node_id == "worker-0")
-
-
-def copy_disks(machines):
-    return {disk: disk.create_snapshot() for machine in machines for disk in machine.disks}
-
-
-def restore_disks(snapshots):
-    for disk, snapshot in snapshots.items():
-        disk.restore_snapshot(snapshot)
-
-
-def erase_disks(machine):
-    restore_disks({disk: {} for disk in machine.disks})
 
 
 @pytest.mark.parametrize(
@@ -145,7 +79,7 @@ def test_servers_added_after_a_backup_do_not_undo_its_restore(replica_count, add
     operator.run_steps(restore_backup)
 
 
-@pytest.mark.parametrize("disk", ["empty", "empty_with_new_id", "empty_at_upgrade", "old"])
+@pytest.mark.parametrize("disk", ["empty", "empty_with_new_id", "old"])
 def test_server_without_replicas_needs_the_disk_that_it_last_used(disk):
     operator = Operator(1, 2)
     server, machines = operator.servers[1], operator.machines
@@ -157,16 +91,12 @@ def test_server_without_replicas_needs_the_disk_that_it_last_used(disk):
         await operator.start_machines(machines)
         await operator.commit_drains(True)
         await operator.stop_machines(machines)
-        current_disks, store = copy_disks([server]), operator.cluster.metadata
-        disk_id = store.read_value(DISK_KEY_PREFIX + "server-1")
+        current_disks = copy_disks([server])
         restore_disks(old_disks) if disk == "old" else erase_disks(server)
         if disk == "empty_with_new_id":
             server.node_id = "new"
-        if disk == "empty_at_upgrade":
-            store.put_value(DISK_KEY_PREFIX + "server-1", None)
         await operator.start_machines(machines)
         assert "declare-lost server-1" in operator.refusals.pop(server.node_id)
-        store.put_value(DISK_KEY_PREFIX + "server-1", disk_id)
         server.node_id = "server-1"
         restore_disks(current_disks)
         await operator.start_machines([server])
@@ -202,30 +132,6 @@ def test_operator_lets_a_server_without_replicas_start_empty(decision):
     operator.run_steps(replace_disk)
 
 
-def test_servers_without_replicas_refuse_a_store_that_lacks_the_last_commit():
-    operator = Operator(1, 2)
-    store = operator.cluster.metadata
-
-    async def lose_last_commit():
-        await operator.start_machines(operator.machines)
-        old_revisions = store.revisions[-1:]
-        await operator.commit_drains(True)
-        await operator.stop_machines(operator.machines)
-        current_revisions, store.revisions = store.revisions, old_revisions
-        expected_disks = copy_disks(operator.servers)
-        await operator.start_machines(operator.machines)
-        with pytest.raises(UnavailableError):
-            await operator.send_request(api.ListDatasets(), 10.0)
-        assert all("-wal" in operator.refusals[server.node_id] for server in operator.servers)
-        assert copy_disks(operator.servers) == expected_disks
-        await operator.stop_machines(operator.machines)
-        store.revisions = current_revisions
-        await operator.start_machines(operator.machines)
-        assert await operator.is_worker_drained()
-
-    operator.run_steps(lose_last_commit)
-
-
 def test_server_without_replicas_refuses_the_store_of_a_copy_that_has_run():
     operator = Operator(1, 1)
     cluster, (server,) = operator.cluster, operator.servers
@@ -248,7 +154,7 @@ def test_server_without_replicas_refuses_the_store_of_a_copy_that_has_run():
 
 
 @pytest.mark.parametrize("has_copy_committed", [False, True])
-def test_only_one_copy_of_a_store_without_replicas_continues(has_copy_committed):
+def test_cluster_without_replicas_keeps_its_commits_between_copies_of_its_store(has_copy_committed):
     operator = Operator(1, 1)
     cluster = operator.cluster
 
@@ -259,12 +165,13 @@ def test_only_one_copy_of_a_store_without_replicas_continues(has_copy_committed)
         copy.revisions = cluster.metadata.revisions[-1:]
         visitors = operator.machines if has_copy_committed else operator.servers
         for store, machines in (copy, visitors), (cluster.metadata, operator.machines):
-            assert not operator.refusals
+            await operator.stop_machines(operator.machines)
             for machine in machines:
                 machine.metadata = store
             await operator.start_machines(machines)
-            await operator.stop_machines(machines)
-        assert bool(operator.refusals) == has_copy_committed
+            if store is copy and has_copy_committed:
+                await operator.commit_drains(True)
+        assert not operator.refusals and await operator.is_worker_drained() == has_copy_committed
 
     operator.run_steps(alternate_stores)
 

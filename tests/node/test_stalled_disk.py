@@ -14,7 +14,7 @@ from dualgap.storage import pack_store
 from dualgap.storage.blob_messages import CheckDisk
 from dualgap.storage.maintenance import maintain_blobs
 from tests.known_issues import KnownIssueError, mark_known_issue
-from tests.node.test_restored_history import Operator
+from tests.node.cluster_operator import Operator
 from tests.simulation.metadata import MetadataClient
 from tests.storage.fakes import MemoryCluster, MemoryDisk, measure_duration, use_virtual_time
 from tests.storage.test_maintenance import DIGESTS, put_contents
@@ -128,7 +128,6 @@ def test_unreplicated_commit_waits_for_a_slow_mark_write(monkeypatch, write_seco
     operator.run_steps(commit_drain)
 
 
-@mark_known_issue("drained-stalled-disk-delays-commits")
 def test_unreplicated_commit_does_not_wait_for_a_stalled_disk(stalled_loops):
     operator = Operator(1, 2)
 
@@ -136,10 +135,32 @@ def test_unreplicated_commit_does_not_wait_for_a_stalled_disk(stalled_loops):
         await operator.start_machines(operator.machines)
         stalled_loops.append(operator.servers[0].loop)
         await asyncio.sleep(90.0)
-        if await measure_duration(operator.commit_drains(True)) >= RAISE_TIMEOUT:
-            raise KnownIssueError("the commit waits for the mark of server-0")
+        assert await measure_duration(operator.commit_drains(True)) < RAISE_TIMEOUT
 
     operator.run_steps(commit_drain)
+
+
+@pytest.mark.parametrize("stop_time", ["before_commit", "during_commit"])
+def test_unreplicated_cluster_elects_a_leader_beside_a_stalled_disk(stalled_loops, stop_time):
+    operator = Operator(1, 2)
+    coordinators = operator.cluster.list_machines("coordinator")
+
+    async def restart_leader():
+        await operator.start_machines(operator.machines)
+        await asyncio.sleep(60.0)  # The last horizon is committed.
+        stalled_loops.append(operator.servers[0].loop)
+        if stop_time == "during_commit":
+            with pytest.raises(UnavailableError):
+                await operator._network.call("coordinator-0", api.DrainNode("worker-0"), 1.5)
+        assert len(operator.list_witness_ids()) == 2
+        await operator.stop_machines(coordinators)
+        await operator.start_machines(coordinators)
+        assert await measure_duration(operator.commit_drains(True)) < RAISE_TIMEOUT
+        stalled_loops.clear()
+        await asyncio.sleep(10.0)
+        assert len(operator.list_witness_ids()) == 2
+
+    operator.run_steps(restart_leader)
 
 
 @mark_known_issue("drained-stalled-disk-delays-commits")
@@ -162,7 +183,6 @@ async def test_drain_does_not_wait_for_a_source_with_a_stalled_disk(monkeypatch)
         raise KnownIssueError("a pass copies from s0, although two other servers have each blob")
 
 
-@mark_known_issue("slow-store-disk-fails-changes")
 def test_change_on_a_slow_store_disk_ends_within_the_default_retry_timeout(monkeypatch):
     operator, write_lock = Operator(1, 1), asyncio.Lock()
 
@@ -184,7 +204,6 @@ def test_change_on_a_slow_store_disk_ends_within_the_default_retry_timeout(monke
         monkeypatch.setattr(witness, "run_disk_operation", mark_write)
         await asyncio.sleep(1.0)
         change = operator._network.call("coordinator-0", api.DrainNode("worker-0"), 60.0)
-        if await measure_duration(change) > 15.0:
-            raise KnownIssueError("the commit takes over 15 s")
+        assert await measure_duration(change) <= 15.0
 
     operator.run_steps(commit_drain)

@@ -7,15 +7,20 @@ import logging
 from collections import Counter
 
 from dualgap.concurrency import gather_results
+from dualgap.consensus.root_record import RootRecord
+from dualgap.consensus.stored_record import ROOT_KEY
 from dualgap.errors import DualgapError
 from dualgap.protocol.api import DeclareServerLost, DrainNode
+from dualgap.storage.records import decode_record
 from tests.simulation import identity_faults
 from tests.simulation.client import CLIENT_ADDRESS
+from tests.simulation.cluster import Machine
 from tests.simulation.disk import DEFAULT_FREE_BYTE_COUNT
 from tests.simulation.loop import ProcessHalted, resolve_future
 from tests.simulation.metadata import METADATA_ADDRESS
 from tests.simulation.network import LOST
 from tests.simulation.scenario import REPLICATED_FAULT_KINDS
+from tests.simulation.violations import require_property
 
 logger = logging.getLogger("dualgap.simulation")
 # A fault whose trigger does not occur within this time starts anyway.
@@ -322,8 +327,36 @@ class FaultInjector:
     async def _inject_rollback(self, fault, machine):
         """Roll the metadata store back, at times together with the loss of one mark."""
         self._cluster.metadata.discard_revisions(self._random.choice([1, 2, 4, 10, 1000]))
-        if self._random.random() < 0.3:
+        if self._cluster.scenario.replica_count > 1 and self._random.random() < 0.3:
             await self._inject_empty_disk(fault, machine)
+
+    async def _inject_read_only_disk(self, fault, machine):
+        disks = self._select_role(machine, "server").disks
+        for disk in disks:
+            disk.rejects_writes = True
+        await asyncio.sleep(fault.seconds)
+        for disk in disks:
+            disk.rejects_writes = False
+
+    async def _inject_unmounted_disk(self, fault, machine):
+        """Run a server with an empty directory for a while, which is lost afterwards.
+
+        A drained server may do that. So may one that the store, after a rollback, does not know.
+        """
+        cluster, machine = self._cluster, self._select_role(machine, "server")
+        if any(map(cluster.scenario.has_fault, ("drain", "rollback"))):
+            return
+        record = decode_record(cluster.metadata.read_value(ROOT_KEY), RootRecord)
+        if record.revision < 2 or all(item.node_id != machine.node_id for item in record.members):
+            return
+        substitute = Machine(cluster, "server", 0, f"unmounted{self.fault_counts[fault.kind]}-")
+        substitute.address, substitute.node_id = machine.address, machine.node_id
+        substitute.may_be_refused = True
+        machine.begin_outage(loses_power=False)
+        await identity_faults.run_machines([substitute], fault.seconds)
+        machine.end_outage()
+        is_unused = not any(disk.list_files() for disk in substitute.disks)
+        require_property(is_unused, "durability", f"{machine.node_id} has used an empty disk")
 
     async def _inject_drain(self, fault, machine):
         node_id = machine.node_id

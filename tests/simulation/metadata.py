@@ -1,7 +1,7 @@
 """An in-memory MetadataStore behind the message bus, so that its swaps can land after a timeout."""
 
 from dualgap.consensus.metadata import OPERATION_TIMEOUT
-from dualgap.consensus.root_register import ROOT_KEY
+from dualgap.consensus.stored_record import ROOT_KEY
 from tests.simulation.network import LOST
 
 METADATA_ADDRESS = "metadata"

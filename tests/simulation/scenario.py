@@ -8,7 +8,7 @@ FAULT_KINDS = (
     *("pause", "slowdown", "kill", "power_loss", "torn_write", "cluster_power_loss"),
     *("full_disk", "cache_damage", "drain", "cluster_copy", "foreign_store"),
 )
-# With one replica, the design promises nothing about these.
+# With one replica, most of these lose data.
 REPLICATED_FAULT_KINDS = (
     "old_disk",
     "empty_disk",
@@ -19,6 +19,7 @@ REPLICATED_FAULT_KINDS = (
     "duplicate_node",
     "double_fault",
 )
+SINGLE_REPLICA_FAULT_KINDS = ("rollback", "rollback", "read_only_disk", "unmounted_disk")
 ROUND_REQUESTS = (
     *("LoadBlocks", "RunAttempt", "PullModel", "PushUpdate", "PutBlob", "SumUpdates"),
     *("ApplyStep", "SwapRoot", "RaiseMark"),
@@ -160,11 +161,31 @@ def add_coordinator_disk_faults(scenario):
     return replace(scenario, fault_sequences=(*scenario.fault_sequences, faults))
 
 
+def remove_replicas(scenario):
+    """Use one replica, as with SQLite, and add the faults that its witnesses must handle."""
+    generator = random.Random(f"single_replica/{scenario.seed}")
+    kinds = generator.sample(SINGLE_REPLICA_FAULT_KINDS, generator.randint(1, 2))
+    added = tuple(
+        _generate_fault(generator, kinds, FAULT_SECONDS) for _ in range(generator.randint(1, 4))
+    )
+    sequences = tuple(
+        tuple(fault for fault in faults if fault.kind in FAULT_KINDS)
+        for faults in scenario.fault_sequences
+    )
+    return replace(
+        scenario,
+        replica_count=1,
+        server_count=generator.choice([1, 2, 2, 3, 4]),
+        fault_sequences=(*sequences, added),
+    )
+
+
 # These are separate from generate_scenario, so that a seed alone keeps its workload and faults.
 EXTENSIONS = {
     "concurrent_changes": add_concurrent_changes,
     "delayed_submissions": add_delayed_submissions,
     "coordinator_disks": add_coordinator_disk_faults,
+    "single_replica": remove_replicas,
 }
 
 

@@ -6,7 +6,7 @@ import contextlib
 import pytest
 
 from dualgap.consensus.root_record import RootRecord
-from dualgap.consensus.root_register import ROOT_KEY
+from dualgap.consensus.stored_record import ROOT_KEY
 from dualgap.errors import UnavailableError
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api

@@ -1,6 +1,6 @@
 """The value that the metadata store and the witnesses keep, and the requests that carry it."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -34,6 +34,13 @@ class Witness(msgspec.Struct, frozen=True, array_like=True):
 
     node_id: str
     address: str
+
+
+class LaggingServer(msgspec.Struct, frozen=True, array_like=True):
+    """A server that may lack a record's parent, but has stored revision."""
+
+    witness: Witness
+    revision: int
 
 
 def count_majority(witnesses: tuple[Witness, ...]) -> int:
@@ -79,6 +86,10 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 
     Restoring a backup forks the chain. epochs, which is empty until the witnesses first change,
     identifies the branch. Every witness of the parent has stored unanimous_revision or a later one.
+
+    Without replicas, a record is_unanimous: the quorum is all of its witnesses, and none of the
+    outgoing ones (see unanimous_witnesses). Only then does it have lagging_servers, and
+    lost_node_ids, which an operator has declared lost.
     """
 
     revision: int
@@ -90,6 +101,13 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     ballot: Ballot = NO_BALLOT
     epochs: Epochs = ()
     unanimous_revision: int = 0
+    is_unanimous: bool = False
+    lagging_servers: tuple[LaggingServer, ...] = ()
+    lost_node_ids: tuple[str, ...] = ()
+
+    @property
+    def record_version(self) -> int:
+        return 3 if self.is_unanimous else 1
 
     @property
     def lineage(self) -> Epochs:
@@ -106,15 +124,40 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
         """The current and the outgoing witnesses, each once."""
         return tuple(dict.fromkeys(self.witnesses + self.outgoing_witnesses))
 
+    @property
+    def queried_witnesses(self) -> tuple[Witness, ...]:
+        """Those whose votes count."""
+        return self.witnesses if self.is_unanimous else self.all_witnesses
+
+    @property
+    def members(self) -> tuple[Witness, ...]:
+        """The witnesses and the lagging servers, each once."""
+        lagging = (item.witness for item in self.lagging_servers)
+        return tuple(dict.fromkeys((*self.witnesses, *lagging)))
+
+    def has_quorum(self, node_ids: Mapping[Witness, str]) -> bool:
+        """node_ids has the server that answered for each witness."""
+        if self.is_unanimous:
+            return bool(self.witnesses) and all(witness in node_ids for witness in self.witnesses)
+        return all(
+            len({node_ids[witness] for witness in witnesses if witness in node_ids})
+            >= count_majority(witnesses)
+            for witnesses in (self.witnesses, self.outgoing_witnesses or self.witnesses)
+        )
+
+    def is_mark_outdated(self, node_id: str, mark: "RootRecord") -> bool:
+        """Return whether this unanimous record proves that node_id has stored another mark."""
+        if not self.is_unanimous or mark.rank > self.rank:
+            return False
+        for server in self.lagging_servers:
+            if server.witness.node_id == node_id:
+                return mark.revision < server.revision
+        return self.contradicts(mark) and any(item.node_id == node_id for item in self.witnesses)
+
     def is_beyond(self, other: "RootRecord") -> bool:
         """Return whether this record proves a commit that is neither other nor its ancestor."""
         is_child = self.revision == other.revision + 1 and self.previous_pointer == other.pointer
         return self.revision > other.revision and not is_child
-
-    def is_missing_from(self, stored: "RootRecord") -> bool:
-        """Without witnesses, return whether stored, which was read after this mark, lacks it."""
-        # An earlier release omits the fields that it does not know.
-        return self.pointer != stored.pointer and self.revision >= stored.revision
 
     def contradicts(self, other: "RootRecord") -> bool:
         """Like is_beyond, and also true if both have one revision but different parents."""
@@ -153,6 +196,7 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
         epochs = self.epochs
         if outgoing_witnesses:
             epochs = (*self.lineage, _create_epoch(self, witnesses))[-MAX_EPOCH_COUNT:]
+        witness_ids = {witness.node_id for witness in self.witnesses}
         return RootRecord(
             self.revision + 1,
             pointer,
@@ -162,6 +206,11 @@ class RootRecord(msgspec.Struct, frozen=True, omit_defaults=True):
             self.cluster_id,
             self.ballot,
             epochs,
+            is_unanimous=self.is_unanimous,
+            lagging_servers=tuple(
+                item for item in self.lagging_servers if item.witness.node_id not in witness_ids
+            ),
+            lost_node_ids=self.lost_node_ids,
         )
 
 

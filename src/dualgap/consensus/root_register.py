@@ -3,33 +3,39 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Container
+from collections.abc import Awaitable, Callable, Collection
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.consensus.known_record import KnownRecordFile, KnownRecordReader
-from dualgap.consensus.mark_revisions import update_mark_revisions
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_record import (
     INITIAL_RECORD,
     RootPointer,
     RootRecord,
+    Witness,
     count_optional_peers,
     select_newest,
 )
-from dualgap.consensus.witness_client import SplitVoteError, WitnessClient
+from dualgap.consensus.stored_record import read_root_record, swap_root_record
+from dualgap.consensus.unanimous_witnesses import (
+    adapt_witnesses,
+    derive_witness_change,
+    list_candidates,
+    remove_lost_servers,
+)
+from dualgap.consensus.witness_client import MissingVoteError, SplitVoteError, WitnessClient
 from dualgap.consensus.witness_selection import WitnessSelector, select_initial_witnesses
-from dualgap.errors import ConflictError, UnavailableError
+from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.blob_messages import ListBlobs
-from dualgap.storage.records import decode_record, encode_record
+from dualgap.storage.placement import ServerInfo, ServerSet
 from dualgap.tasks import Batcher
 
 logger = logging.getLogger(__name__)
 
-ROOT_KEY = "root"
 RETRY_TIMEOUT = 5.0
 RETRY_INTERVAL = 0.05
 MARK_WRITE_TIMEOUT = 10.0  # A disk may take as long for a mark as for the root's blob.
@@ -37,14 +43,6 @@ MARK_WRITE_TIMEOUT = 10.0  # A disk may take as long for a mark as for the root'
 READ_OVERLAP_SECONDS = 0.01
 Prefetch = Callable[[RootPointer], object]
 Result = TypeVar("Result")
-
-
-def _decode_value(value: bytes | None) -> RootRecord:
-    return INITIAL_RECORD if value is None else decode_record(value, RootRecord)
-
-
-async def read_root_record(metadata: MetadataStore) -> RootRecord:
-    return _decode_value(await metadata.read_value(ROOT_KEY))
 
 
 async def _retry_operation(
@@ -57,7 +55,7 @@ async def _retry_operation(
         try:
             return await operation(), is_retry
         except UnavailableError as error:
-            if get_loop_time() >= deadline or isinstance(error, SplitVoteError):
+            if get_loop_time() >= deadline or isinstance(error, SplitVoteError | MissingVoteError):
                 raise
         is_retry = True
         await asyncio.sleep(RETRY_INTERVAL)
@@ -66,11 +64,8 @@ async def _retry_operation(
 class RootRegister:
     """No method returns or acknowledges a pointer before its record is marked (see RootRecord).
 
-    With replica_count = 1 there are no witnesses, and every stored record counts as marked. All
-    servers then keep the last commit, and refuse to start with a store that lacks it.
     The first commit of a cluster gives it new_cluster_id, which no other register may have,
-    because it also distinguishes this one's ballots. Without witnesses, verify_store must succeed
-    once before any record counts as marked.
+    because it also distinguishes this one's ballots.
     """
 
     def __init__(
@@ -80,16 +75,13 @@ class RootRegister:
         new_cluster_id: str,
         known_record_file: KnownRecordFile | None = None,
         read_known_records: KnownRecordReader | None = None,
-        verify_store: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
-        self.marked_server_ids: list[str] = []  # Without witnesses, those with the last commit.
-        self._verify_store = verify_store
         self._known_record_file = known_record_file
         self._read_known_records = read_known_records
         self._new_cluster_id = new_cluster_id
         self._metadata = metadata
         self._blobs = blobs
-        self._has_marks = metadata.replica_count > 1
+        self._lost_ids: set[str] = set()  # Declarations that wait for another one.
         self._marks = WitnessClient(blobs)
         self._selector = WitnessSelector()
         self._reads = Batcher(self._read_marked_pointer, READ_OVERLAP_SECONDS)
@@ -112,26 +104,30 @@ class RootRegister:
         """
         return await self._reads.submit_item(prefetch)
 
-    async def recover_pointer(self) -> RootPointer:
+    async def recover_pointer(
+        self, migrate_store: Callable[[], Awaitable[None]] | None = None
+    ) -> RootPointer:
         """Return the committed pointer, after restoring a rolled-back store from the mark.
 
-        In a new replicated cluster this chooses the witnesses, and raises UnavailableError until
-        three servers of the server set answer.
+        In a new cluster this chooses the witnesses, and raises UnavailableError until enough
+        servers of the server set answer.
         """
         async with self._write_lock:
             try:
+                if migrate_store:
+                    await migrate_store()
                 return (await self._recover_record()).pointer
             except UnavailableError as error:
                 self._recovery_error = str(error)
                 raise
 
     async def swap_pointer(
-        self, expected: RootPointer, new: RootPointer, skipped_ids: Container[str] = ()
+        self, expected: RootPointer, new: RootPointer, root: bytes = b""
     ) -> None:
         """Commit new if the pointer is expected.
 
         ConflictError means that new was not stored, UnavailableError that the outcome is unknown.
-        Without witnesses, the servers in skipped_ids receive no mark.
+        root is the content that new refers to.
         """
         async with self._write_lock:
             base = self._marked_record
@@ -140,7 +136,7 @@ class RootRegister:
             while base.pointer == expected:
                 record = base.derive_record(new, base.witnesses)
                 record = replace(record, cluster_id=base.cluster_id or self._new_cluster_id)
-                if await self._commit_record(base, record, skipped_ids):
+                if await self._commit_record(base, record, root):
                     return
                 # A rollback or a change of witnesses fails the swap although the pointer is equal.
                 base = await self._recover_record()
@@ -157,14 +153,46 @@ class RootRegister:
         """Raise UnavailableError unless every witness votes. A restarted one then catches up."""
         await self._marks.require_all_votes(await read_root_record(self._metadata))
 
-    async def declare_witness_lost(self, node_id: str) -> None:
-        """Apply an operator's decision that a witness will not return with its disk."""
-        await self._marks.declare_witness_lost(node_id, await read_root_record(self._metadata))
+    async def declare_server_lost(self, node_id: str) -> None:
+        """Apply an operator's decision that a server will not return with its disk."""
+        stored = await read_root_record(self._metadata)
+        if not stored.is_unanimous:
+            return await self._marks.declare_witness_lost(node_id, stored)
+        servers = {member.node_id: member.address for member in stored.members}
+        servers |= {server.node_id: server.address for server in self._blobs.server_set.servers}
+        if node_id not in servers and node_id not in stored.lost_node_ids:
+            raise NotFoundError(f"node {node_id!r} is not a server")
+        chain = await self._marks.read_chain(stored)
+        running_ids = {key for key, address in servers.items() if address in chain.marks}
+        if node_id in running_ids:
+            raise ConflictError(f"node {node_id!r} is not lost: it answers at {servers[node_id]}")
+        self._lost_ids = {node_id, *self._lost_ids} - running_ids
+        stored = await read_root_record(self._metadata)  # A leader may have committed meanwhile.
+        base = chain.follow_witnesses(stored)
+        chain.require_no_later_mark(base)
+        record = remove_lost_servers(base, self._lost_ids, running_ids)
+        if await swap_root_record(self._metadata, stored, record) != record:
+            raise UnavailableError(f"a commit preceded the declaration of {node_id!r}; retry")
+        self._lost_ids = set()
+
+    async def add_members(self, node_ids: Collection[str], server_set: ServerSet) -> list[str]:
+        """Without replicas, make later starts require the disks of the servers in node_ids.
+
+        Returns those for which that has failed, on whose blobs no commit may rely.
+        """
+
+        def list_missing_ids() -> list[str]:
+            record, servers = self._newest_marked, server_set.list_remaining_servers()
+            new_ids = {item.node_id for item in servers} - {item.node_id for item in record.members}
+            return sorted(new_ids.intersection(node_ids)) if record.is_unanimous else []
+
+        if list_missing_ids():
+            with contextlib.suppress(UnavailableError):
+                await self._adapt_unanimous_witnesses(self._newest_marked, server_set)
+        return list_missing_ids()
 
     async def maintain_witnesses(self) -> None:
         """Restore a rolled-back store, and adapt the witnesses to the live servers."""
-        if not self._has_marks:
-            return
         base = self._marked_record
         if base is None or (await read_root_record(self._metadata)) != base:
             async with self._write_lock:
@@ -179,6 +207,8 @@ class RootRegister:
                         base, base.derive_record(base.pointer, base.witnesses)
                     )
             return
+        if base.is_unanimous:
+            return await self._adapt_unanimous_witnesses(base, self._blobs.server_set)
         now = get_loop_time()
         witnesses = self._selector.select_witnesses(
             base.witnesses, self._blobs.server_set.servers, now
@@ -206,9 +236,23 @@ class RootRegister:
                 current = record
         logger.info("witnesses_changed node_ids=%s", [witness.node_id for witness in witnesses])
 
+    async def _adapt_unanimous_witnesses(self, base: RootRecord, server_set: ServerSet) -> None:
+        marks = await self._marks.copy_mark(base, list_candidates(base, server_set))
+        async with self._write_lock:
+            current = self._marked_record or await self._recover_record()
+            if current.witnesses != base.witnesses:
+                return
+            if record := adapt_witnesses(current, server_set, marks):
+                if await self._commit_record(current, record):
+                    node_ids = [witness.node_id for witness in record.witnesses]
+                    logger.info("witnesses_changed node_ids=%s", node_ids)
+            elif current == base and base.pointer != base.previous_pointer:
+                # Only a successor proves that the witnesses have stored the last commit.
+                await self._commit_record(base, base.derive_record(base.pointer, base.witnesses))
+
     async def _read_marked_pointer(self, prefetches: list[Prefetch]) -> RootPointer:
         record = await read_root_record(self._metadata)
-        if self._has_marks and not record.witnesses and self._recovery_error:
+        if not record.witnesses and self._recovery_error:
             raise UnavailableError(f"the cluster has no leader: {self._recovery_error}")
         prefetches[0](record.pointer)
         mark = await self._raise_marks(record)
@@ -232,36 +276,24 @@ class RootRegister:
                 return mark.previous_pointer
 
     async def _raise_marks(self, record: RootRecord) -> RootRecord:
-        if self._has_marks and not record.witnesses:
+        if not record.witnesses:
             raise UnavailableError("no leader has initialized or restored the root pointer yet")
-        if not self._has_marks and self._verify_store:
-            await self._verify_store()
-            self._verify_store = None
-        mark = await self._marks.raise_marks(record) if self._has_marks else record
+        mark = await self._marks.raise_marks(record)
         if mark == record:
             self._newest_marked = select_newest([self._newest_marked, record])
             self._recovery_error = ""
-            if self._has_marks and self._known_record_file:
+            if self._known_record_file:
                 await self._known_record_file.save_record(record)
         return mark
 
-    async def _swap_record(self, expected: RootRecord, record: RootRecord) -> RootRecord:
-        value = None if expected == INITIAL_RECORD else encode_record(expected)
-        return _decode_value(
-            await self._metadata.swap_value(ROOT_KEY, value, encode_record(record))
-        )
-
     async def _restore_record(self, stored: RootRecord, mark: RootRecord) -> RootRecord:
         await self._marks.verify_rollback(stored, mark)
-        return await self._swap_record(stored, mark)
+        return await swap_root_record(self._metadata, stored, mark)
 
     def _needs_ballot(self, base: RootRecord) -> bool:
-        is_promised = base == self._last_proposal and self._marks.highest_ballot == base.ballot
-        return self._has_marks and not is_promised
+        return base != self._last_proposal or self._marks.highest_ballot != base.ballot
 
-    async def _commit_record(
-        self, base: RootRecord, record: RootRecord, skipped_ids: Container[str] = ()
-    ) -> bool:
+    async def _commit_record(self, base: RootRecord, record: RootRecord, root: bytes = b"") -> bool:
         """Store and mark record. Return False if it certainly was not stored."""
         self._marked_record, ballot = None, base.ballot
         if self._needs_ballot(base):
@@ -273,18 +305,19 @@ class RootRegister:
                 return False
         revision = self._marks.get_unanimous_revision(base)
         record = self._last_proposal = replace(record, ballot=ballot, unanimous_revision=revision)
-        stored, is_retry = await _retry_operation(lambda: self._swap_record(base, record))
+        stored, is_retry = await _retry_operation(
+            lambda: swap_root_record(self._metadata, base, record, root)
+        )
         if stored != record and not is_retry:
             return False
-        if stored == record and not self._has_marks:
-            node_ids, _ = await _retry_operation(
-                lambda: self._marks.broadcast_mark(record, skipped_ids), MARK_WRITE_TIMEOUT
-            )
-            self.marked_server_ids = node_ids
-            revisions = dict.fromkeys(node_ids, record.revision)
-            await _retry_operation(lambda: update_mark_revisions(self._metadata, revisions))
         if stored == record:
-            stored, _ = await _retry_operation(lambda: self._raise_marks(record))
+            timeout = MARK_WRITE_TIMEOUT if record.is_unanimous else RETRY_TIMEOUT
+            try:
+                stored, _ = await _retry_operation(lambda: self._raise_marks(record), timeout)
+            except MissingVoteError as error:
+                if not self._needs_ballot(record) and await self._omit_witnesses(record, error):
+                    return True
+                raise
         if stored != record:
             raise UnavailableError(
                 f"the swap to sequence={record.pointer.sequence} has an unknown outcome: "
@@ -293,6 +326,12 @@ class RootRegister:
         self._marked_record = record
         return True
 
+    async def _omit_witnesses(self, record: RootRecord, error: MissingVoteError) -> bool:
+        """Commit a successor of record, a proposal of this register, with only its voters."""
+        logger.warning("witnesses_omitted error=%r", str(error))
+        marks = {voter.node_id: record for voter in error.voters}
+        return await self._commit_record(record, derive_witness_change(record, error.voters, marks))
+
     async def _recover_record(self) -> RootRecord:
         """Return a record that is both stored and marked."""
         record = await read_root_record(self._metadata)
@@ -300,12 +339,17 @@ class RootRegister:
             try:
                 successor = await self._raise_marks(record)
             except SplitVoteError:
-                ballot, successor = await self._marks.prepare_ballot(record, self._new_cluster_id)
-                if successor.revision == record.revision:
-                    successor = self._last_proposal = replace(successor, ballot=ballot)
+                successor = await self._repeat_proposal(record)
+            except MissingVoteError as error:
+                if self._needs_ballot(record):
+                    successor = await self._repeat_proposal(record)
+                else:
+                    await self._omit_witnesses(record, error)
+                    record = await read_root_record(self._metadata)
+                    continue
             except UnavailableError:
                 # The store may have been rolled back to before its current witnesses were chosen.
-                successor = await self._search_servers(record) if self._has_marks else record
+                successor = await self._search_servers(record)
                 if successor == record:
                     raise
             if successor == record:
@@ -318,6 +362,13 @@ class RootRegister:
             )
             record = await self._restore_record(record, successor)
 
+    async def _repeat_proposal(self, record: RootRecord) -> RootRecord:
+        """Return the newest vote for record's revision with a new ballot, or a later record."""
+        ballot, successor = await self._marks.prepare_ballot(record, self._new_cluster_id)
+        if successor.revision == record.revision:
+            successor = self._last_proposal = replace(successor, ballot=ballot)
+        return successor
+
     async def _search_servers(self, record: RootRecord) -> RootRecord:
         """Return the newest mark that continues record, or a new cluster's first record."""
         servers = {server.address: server for server in self._blobs.server_set.servers}
@@ -327,6 +378,12 @@ class RootRegister:
             if (newest := chain.follow_witnesses(record)) == record:
                 chain.require_no_later_mark(record)
             return newest
+        if record.is_unanimous:  # All witnesses were declared lost.
+            if any(mark.is_unanimous and mark.rank > record.rank for mark in marks.values()):
+                return chain.select_current_record()
+            return self._choose_witnesses(record, [servers[key] for key in sorted(marks)])
+        if record.revision:
+            raise UnavailableError("no leader has migrated the store of an earlier release yet")
         if self._read_known_records:
             chain.require_known_witnesses(await self._read_known_records(), record)
         if any(mark.witnesses for mark in marks.values()):
@@ -341,5 +398,12 @@ class RootRegister:
         )
         if any(listings):
             raise UnavailableError("servers store blobs, but no known server has a high-water mark")
-        witnesses = select_initial_witnesses([servers[address] for address in sorted(marks)])
-        return record.derive_record(record.pointer, witnesses)
+        return self._choose_witnesses(record, [servers[key] for key in sorted(marks)])
+
+    def _choose_witnesses(self, record: RootRecord, servers: list[ServerInfo]) -> RootRecord:
+        if self._metadata.replica_count > 1:
+            return record.derive_record(record.pointer, select_initial_witnesses(servers))
+        if not servers:
+            raise UnavailableError("no server answers: start one")
+        witnesses = (Witness(server.node_id, server.address) for server in servers)
+        return derive_witness_change(record, witnesses, {})

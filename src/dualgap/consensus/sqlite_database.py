@@ -22,9 +22,10 @@ MAX_SMALL_VALUE_SIZE = 512
 MIN_FREE_PAGE_COUNT = 16
 RESERVED_PAGE_COUNT = 32  # Free pages that the file keeps while its disk has space.
 MAX_SPLIT_PAGE_COUNT = 8  # Further pages that adding the reserve may take, as for B-tree splits.
-# In WAL mode readers do not block the writer, and synchronous=FULL syncs the log at each commit.
+# In WAL mode readers do not block the writer. With synchronous=NORMAL, a power loss can discard the
+# last transactions, but corrupts nothing. The witnesses then restore the root pointer.
 SETUP_SCRIPT = """
-    PRAGMA synchronous = FULL;
+    PRAGMA synchronous = NORMAL;
     PRAGMA journal_mode = WAL;
     CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
 """
@@ -49,29 +50,16 @@ class SqliteDatabase:
         return dict(self.open_connection().execute(query, (prefix, prefix + "\U0010ffff")))
 
     def swap_value(self, key: str, expected: bytes | None, value: bytes) -> bytes | None:
-        def write_value(connection: sqlite3.Connection) -> bytes | None:
+        def write_value(_: sqlite3.Connection) -> bytes | None:
             if (current := self.read_value(key)) != expected:
                 return current
-            connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
+            self._write_value(key, value)
             return value
 
         return self._run_transaction(write_value)
 
     def put_value(self, key: str, value: bytes) -> None:
-        """Raises OSError, and changes nothing, if the database file cannot grow to hold value."""
-
-        def write_value(connection: sqlite3.Connection) -> None:
-            previous_size, previous_value = self._read_database_size(), self.read_value(key)
-            used_page_count = self._count_used_pages()
-            connection.execute("INSERT OR REPLACE INTO entries VALUES (?, ?)", (key, value))
-            if len(value) > max(MAX_SMALL_VALUE_SIZE, len(previous_value or b"")):
-                self._add_free_pages(is_required=self._count_used_pages() > used_page_count)
-            elif connection.execute("PRAGMA page_count").fetchall()[0][0] < RESERVED_PAGE_COUNT:
-                self._add_free_pages(is_required=False)
-            if (size := self._read_database_size()) > previous_size:
-                self._reserve_space(size)
-
-        self._run_transaction(write_value)
+        self._run_transaction(lambda _: self._write_value(key, value))
 
     def delete_value(self, key: str) -> None:
         query = "DELETE FROM entries WHERE key = ?"
@@ -92,14 +80,25 @@ class SqliteDatabase:
             )
             try:
                 connection.executescript(SETUP_SCRIPT)
-                # SQLite recovers a commit whose writer was killed before it synced the log.
-                with open(f"{os.path.realpath(self._path)}-wal", "ab") as log_file:
-                    os.fdatasync(log_file.fileno())
-            except (sqlite3.DatabaseError, OSError):
+            except sqlite3.DatabaseError:
                 connection.close()
                 raise
             self._connection = connection
         return self._connection
+
+    def _write_value(self, key: str, value: bytes) -> None:
+        """Raises OSError, which rolls back, if the database file cannot grow to hold value."""
+        connection = self.open_connection()
+        previous_size, previous_value = self._read_database_size(), self.read_value(key)
+        used_page_count = self._count_used_pages()
+        connection.execute("DELETE FROM entries WHERE key = ?", (key,))  # This frees its pages.
+        connection.execute("INSERT INTO entries VALUES (?, ?)", (key, value))
+        if len(value) > max(MAX_SMALL_VALUE_SIZE, len(previous_value or b"")):
+            self._add_free_pages(is_required=self._count_used_pages() > used_page_count)
+        elif connection.execute("PRAGMA page_count").fetchall()[0][0] < RESERVED_PAGE_COUNT:
+            self._add_free_pages(is_required=False)
+        if (size := self._read_database_size()) > previous_size:
+            self._reserve_space(size)
 
     def _read_database_size(self) -> int:
         query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"

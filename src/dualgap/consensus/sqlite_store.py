@@ -22,6 +22,7 @@ Result = TypeVar("Result")
 
 RETRY_INTERVAL = 0.005
 RETRYABLE_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL)
+CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 MIN_FREE_BYTE_COUNT = 64 << 10  # Opening a closed database creates its -shm and -wal files.
 
 
@@ -68,7 +69,7 @@ class _WriterProcess:
 
 
 class SqliteStore:
-    """Reads have their own connection, so that they never wait for the fsync of a write."""
+    """Reads have their own connection, so that they never wait for a write or its checkpoint."""
 
     def __init__(self, path: Path) -> None:
         self.replica_count = 1
@@ -112,6 +113,8 @@ class SqliteStore:
     def _describe_error(self, error: Exception) -> str:
         """SQLite reports a -shm file that does not fit as a generic I/O error."""
         message = f"SQLite database {self._path}: {error}"
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in CORRUPTION_CODES:
+            message += "; stop all nodes and remove it, and the servers will restore its content"
         with contextlib.suppress(OSError):
             if shutil.disk_usage(self._path.resolve().parent).free < MIN_FREE_BYTE_COUNT:
                 message += "; its disk is full, so free some space"

@@ -5,7 +5,9 @@ import contextlib
 import logging
 from collections.abc import Iterable
 
-from dualgap.concurrency import gather_results, run_disk_operation
+from msgspec.structs import replace
+
+from dualgap.concurrency import run_disk_operation
 from dualgap.consensus.known_record import KnownRecordReader
 from dualgap.consensus.mark_conflicts import (
     MarkConflictError,
@@ -13,7 +15,6 @@ from dualgap.consensus.mark_conflicts import (
     require_stored_parent,
 )
 from dualgap.consensus.mark_file import MarkFile, WitnessState
-from dualgap.consensus.mark_revisions import read_mark_revisions
 from dualgap.consensus.metadata import MetadataStore
 from dualgap.consensus.root_record import (
     INITIAL_RECORD,
@@ -31,9 +32,9 @@ from dualgap.consensus.root_record import (
     merge_generations,
     select_newest,
 )
-from dualgap.consensus.root_register import read_root_record
+from dualgap.consensus.stored_record import read_root_record
 from dualgap.consensus.witness_client import PEEK_TIMEOUT, WitnessClient, describe_absent_witness
-from dualgap.errors import ConflictError, MissingBlobError, UnavailableError
+from dualgap.errors import ConflictError, DualgapError, MissingBlobError, UnavailableError
 from dualgap.storage.blob_client import BlobClient
 from dualgap.storage.disk import Disk
 from dualgap.tasks import Batcher
@@ -43,7 +44,8 @@ logger = logging.getLogger(__name__)
 
 CATCH_UP_RETRY_INTERVAL = 0.1
 CATCH_UP_WAIT_TIMEOUT = 1.0
-GENERATION_WRITE_TIMEOUT = PEEK_TIMEOUT / 2
+# A disk that fails or stalls delays a peer's catch-up, or a promise without replicas, this long.
+OPTIONAL_WRITE_TIMEOUT = PEEK_TIMEOUT / 2
 
 
 class WitnessService:
@@ -56,7 +58,8 @@ class WitnessService:
     A catch-up gives the peers a new generation of this witness. That voids the votes of any other
     process that acts as this witness, until it has caught up in its turn.
 
-    Without witnesses, blob_disk receives a copy of the mark, which reveals outdated blobs.
+    Without replicas no peer can replace a server's data, so there is no catch-up. Each record
+    proves which mark the server has stored, and the server refuses to continue with another.
     """
 
     def __init__(
@@ -68,17 +71,15 @@ class WitnessService:
         metadata: MetadataStore,
         blobs: BlobClient,
         read_known_records: KnownRecordReader | None = None,
-        blob_disk: Disk | None = None,
     ) -> None:
         self._read_known_records = read_known_records
         self._node_id = node_id
-        has_votes = metadata.replica_count > 1
-        self._file = MarkFile(disk, has_votes)
-        self._copies = [MarkFile(blob_disk, has_votes)] if blob_disk and not has_votes else []
+        self._file = MarkFile(disk)
         self._metadata = metadata
         self._blobs = blobs
         self._client = WitnessClient(blobs)
-        self._state = WitnessState()
+        self._state = self._last_write = WitnessState()
+        self._unsaved_ballot = NO_BALLOT
         self._is_vote = True
         self._witness_ids = {node_id}
         self._generations: Generations = {}
@@ -96,7 +97,8 @@ class WitnessService:
         router.add_handler(SkipHolder, self._skip_witness)
 
     async def run(self) -> None:
-        await self._load_marks()
+        self._state = await run_disk_operation(self._file.load_state)
+        self._generations = self._state.generations
         self._loaded.set()
         while True:
             await self._requested.wait()
@@ -108,70 +110,54 @@ class WitnessService:
                 self._catch_up_error = str(error)
                 await asyncio.sleep(CATCH_UP_RETRY_INTERVAL)
 
-    async def _load_marks(self) -> None:
-        self._state = await run_disk_operation(self._file.load_state)
-        for copy in self._copies:
-            await run_disk_operation(copy.load_state)
-        self._generations = self._state.generations
-
-    def _find_load_error(self) -> OSError | None:
-        """Without witnesses, return an I/O error of the last load, if no file gave a mark."""
-        files = self._file, *self._copies
-        errors = (error for file in files for error in file.io_errors)
-        return None if any(file.mark.revision for file in files) else next(errors, None)
-
     @property
     def has_mark(self) -> bool:
         return self._state.mark != INITIAL_RECORD
 
-    @property
-    def has_registered_mark(self) -> bool:
-        """Whether the mark was stored by a release that first registers a disk id."""
-        return self.has_mark and self._file.has_current_format
+    async def verify_disk(self, address: str) -> bool:
+        """Return whether the stored record is unanimous, and has this server as a member.
 
-    async def is_mark_outdated(self) -> bool:
-        """Without witnesses, return whether this server has stored a later mark than it has."""
-        revision = (await read_mark_revisions(self._metadata)).get(self._node_id, 0)
-        return any(
-            0 < file.mark.revision < revision and not file.has_corrupt_slot
-            for file in (self._file, *self._copies)
-        )
+        Raises ConflictError, which ends the server, if it lacks a mark that it has stored.
+        """
+        await self._loaded.wait()
+        stored = await read_root_record(self._metadata)
+        node_ids = [item.node_id for item in stored.members if stored.is_unanimous]
+        if self._node_id not in node_ids and not self.has_mark:  # Its id was on the absent disk.
+            for predecessor in (item for item in stored.members if item.address == address):
+                self._require_current_mark(stored, predecessor.node_id, ConflictError)
+        self._require_current_mark(stored, self._node_id, ConflictError)
+        return self._node_id in node_ids
 
-    async def copy_stored_record(self) -> None:
-        """Without witnesses, make the last commit the mark, by which a later copy is recognized."""
-        await self._writes.submit_item(WitnessState(await read_root_record(self._metadata)))
+    def _require_current_mark(
+        self, record: RootRecord, node_id: str, error_type: type[DualgapError]
+    ) -> None:
+        if record.is_mark_outdated(node_id, mark := self._state.mark):
+            raise error_type(
+                f"server {node_id} has the only copy of its blobs, but its mark at sequence="
+                f"{mark.pointer.sequence} does not match the metadata store at sequence="
+                f"{record.pointer.sequence}. If its data directory is empty, old or unreadable, "
+                "mount that disk or correct --data-directory. If the SQLite file is from another "
+                "backup or copy, correct --metadata-endpoints, or stop all nodes and remove that "
+                "file. If the disk or its mark is lost, run "
+                f"`dualgap node declare-lost {node_id}` while a coordinator runs. In a stopped "
+                "local cluster, `dualgap cluster restart --directory DIR coordinator-0` starts one"
+            )
 
     async def verify_history(self) -> None:
         """Raise ConflictError, which ends the server, if the cluster lacks a commit of its mark.
 
-        Raises UnavailableError while a rollback of etcd may explain that. Otherwise, a server that
+        Raises UnavailableError while a rollback may explain that. Otherwise, a server that
         is no witness replaces a mark of another epoch, which may be of a discarded history.
         """
         await self._loaded.wait()
-        if self._find_load_error():  # Only deleted marks may accept an old store.
-            await self._load_marks()
-        if error := self._find_load_error():
-            raise UnavailableError(
-                f"server {self._node_id} cannot read its marks ({error}): if that is permanent, "
-                "and the SQLite file is current, delete mark-0 and mark-1 in marks/ and blobs/"
-            )
-        marks = self._state.mark, *(copy.mark for copy in self._copies)
-        mark = max(marks, key=lambda item: item.revision)
+        mark = self._state.mark
         stored = await read_root_record(self._metadata)
         difference = (
             f"server {self._node_id} has the commit with sequence={mark.pointer.sequence}, which "
             f"the metadata store at sequence={stored.pointer.sequence} lacks"
         )
         restore_remedy = "If a backup without this server was restored, empty its data directory"
-        if self._metadata.replica_count == 1:
-            if mark.is_missing_from(stored):
-                raise ConflictError(
-                    f"{difference}: use the current SQLite file, together with its -wal file. "
-                    f"{restore_remedy}. To accept the loss of the later commits, and of the "
-                    "whole datasets, weights and job records that they changed or deleted, delete "
-                    "mark-0 and mark-1 in both its marks/ and its blobs/"
-                )
-        elif self._is_member(stored.all_witnesses):
+        if self._is_member(stored.queried_witnesses):
             if await self._is_mark_discarded(mark, stored):
                 raise ConflictError(
                     f"{difference}, as the other witnesses confirm. If a backup was restored, "
@@ -188,8 +174,11 @@ class WitnessService:
         elif mark.is_beyond(stored):
             if stored.witnesses and await self._client.raise_marks(stored) == stored:
                 raise ConflictError(f"{difference}, as its witnesses confirm. {restore_remedy}")
-            raise UnavailableError(f"{difference}, and no leader has restored it")
-        elif stored.cluster_id and mark.lineage != stored.lineage:
+            raise UnavailableError(
+                f"{difference}, and no leader has restored it: start a coordinator, or correct "
+                "--metadata-endpoints"
+            )
+        elif stored.cluster_id and stored.witnesses and mark.lineage != stored.lineage:
             with contextlib.suppress(UnavailableError):  # The next verification tries again.
                 if (marked := await self._client.raise_marks(stored)).lineage == stored.lineage:
                     await self._writes.submit_item(WitnessState(marked))
@@ -257,7 +246,10 @@ class WitnessService:
             if select_newest([newest, *records]).witnesses != newest.witnesses:
                 continue
             silent = [item for item in zip(peers, addresses, strict=True) if item[1] not in replies]
-            awaited = [item for item in silent if item[0].node_id not in self._lost_node_ids]
+            # A peer remembers a declaration that this server has forgotten in a restart.
+            lost_ids = {key for reply in replies.values() for key in reply.lost_node_ids}
+            lost_ids.update(self._lost_node_ids)
+            awaited = [item for item in silent if item[0].node_id not in lost_ids]
             if len(awaited) > count_optional_peers(newest.witnesses):
                 raise UnavailableError(
                     "; ".join(describe_absent_witness(*item) for item in awaited)
@@ -317,6 +309,7 @@ class WitnessService:
     async def _store_changes(self, changes: list[RaiseMark | WitnessState]) -> None:
         """Apply requests and the results of catch-ups in order, and store the generations."""
         mark, promised, is_vote = self._state.mark, self._state.promised_ballot, self._is_vote
+        promised = max(promised, self._unsaved_ballot)
         for change in changes:
             if isinstance(change, WitnessState):
                 if change.mark.rank >= mark.rank:
@@ -326,9 +319,9 @@ class WitnessService:
                 mark, is_vote = change.record, True
             promised = max(promised, mark.ballot, change.promised_ballot)
         if (state := WitnessState(mark, promised, self._generations)) != self._state:
+            self._last_write = state
             try:
-                files = self._file, *self._copies
-                await gather_results(run_disk_operation(file.save_state, state) for file in files)
+                await run_disk_operation(self._file.save_state, state)
             except OSError as error:
                 raise UnavailableError(f"{self._node_id} cannot store its mark: {error}") from error
         self._state, self._is_vote = state, is_vote
@@ -338,6 +331,25 @@ class WitnessService:
 
     async def _raise_mark(self, request: RaiseMark) -> MarkReply:
         await self._loaded.wait()
+        if request.record.is_unanimous:
+            self._require_current_mark(request.record, self._node_id, UnavailableError)
+        else:
+            await self._wait_for_catch_up(request)
+        if request.record.is_unanimous and request.promised_ballot != NO_BALLOT:
+            return await self._promise_ballot(request)
+        return await self._store_request(request)
+
+    async def _promise_ballot(self, request: RaiseMark) -> MarkReply:
+        """A witness whose disk fails must still promise, so that a leader can omit its vote."""
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(OPTIONAL_WRITE_TIMEOUT):
+                return await self._store_request(request)
+        ballots = self._unsaved_ballot, self._last_write.promised_ballot, request.promised_ballot
+        self._unsaved_ballot = max(ballots)
+        mark = select_newest([self._state.mark, self._last_write.mark])  # It may still succeed.
+        return replace(self._create_reply(), mark=mark, is_vote=False)
+
+    async def _wait_for_catch_up(self, request: RaiseMark) -> None:
         self._merge_generations(request.generations)
         witness_id = request.witness_id or self._node_id
         if witness_id not in self._witness_ids or self._get_highest_generation() > self._generation:
@@ -354,6 +366,8 @@ class WitnessService:
                 raise UnavailableError(
                     f"witness {self._node_id} has restarted, and {self._catch_up_error}"
                 ) from None
+
+    async def _store_request(self, request: RaiseMark) -> MarkReply:
         is_newer = request.record.rank > self._state.mark.rank
         if is_newer or request.promised_ballot > self._state.promised_ballot:
             await self._writes.submit_item(request)
@@ -367,7 +381,7 @@ class WitnessService:
             self._merge_generations(request.generations)
             # A disk that fails or stalls stores no later vote without the generations either.
             with contextlib.suppress(UnavailableError, TimeoutError):
-                async with asyncio.timeout(GENERATION_WRITE_TIMEOUT):
+                async with asyncio.timeout(OPTIONAL_WRITE_TIMEOUT):
                     await self._writes.submit_item(RaiseMark(INITIAL_RECORD))
         self._peek_count += 1
         return self._create_reply()
@@ -382,7 +396,7 @@ class WitnessService:
             self._state.mark,
             self._peek_count,
             self._lost_node_ids,
-            self._state.promised_ballot,
+            max(self._state.promised_ballot, self._unsaved_ballot),
             self._is_vote,
             self._generation,
             self._generations,

@@ -1,12 +1,13 @@
 """Quorum operations on the witnesses."""
 
 import contextlib
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Iterable
 
 from dualgap.concurrency import gather_results
 from dualgap.consensus.mark_chain import MarkChain
 from dualgap.consensus.mark_conflicts import require_consistent_marks
 from dualgap.consensus.root_record import (
+    INITIAL_RECORD,
     NO_BALLOT,
     Ballot,
     Generations,
@@ -34,6 +35,14 @@ class SplitVoteError(UnavailableError):
     """A majority answered, but its promises or marks differ. Only a higher ballot can succeed."""
 
 
+class MissingVoteError(UnavailableError):
+    """A unanimous record lacks votes, but those of voters include one that decides it."""
+
+    def __init__(self, message: str, voters: Iterable[Witness] = ()) -> None:
+        super().__init__(message)
+        self.voters = tuple(voters)
+
+
 def describe_absent_witness(witness: Witness, address: str) -> str:
     return (
         f"witness {witness.node_id} at {address} does not answer (start it, or if its "
@@ -42,11 +51,7 @@ def describe_absent_witness(witness: Witness, address: str) -> str:
 
 
 def _has_quorum(record: RootRecord, replies: dict[Witness, MarkReply]) -> bool:
-    return all(
-        len({replies[witness].node_id for witness in witnesses if witness in replies})
-        >= count_majority(witnesses)
-        for witnesses in (record.witnesses, record.outgoing_witnesses or record.witnesses)
-    )
+    return record.has_quorum({witness: reply.node_id for witness, reply in replies.items()})
 
 
 def _is_marked(record: RootRecord, replies: dict[Witness, MarkReply]) -> bool:
@@ -72,7 +77,7 @@ def _find_majority_fork(
     previous revision's witnesses. Raises SplitVoteError if there is no such record.
     """
     lost_ids = {node_id for reply in replies.values() for node_id in reply.lost_node_ids}
-    for witness in record.all_witnesses:
+    for witness in record.queried_witnesses:
         if witness not in replies and witness.node_id not in lost_ids:
             cause = describe_absent_witness(witness, addresses[witness])
             raise UnavailableError(f"the marks differ, and {cause}")
@@ -83,6 +88,25 @@ def _find_majority_fork(
         if is_fork and marks.count(mark) >= count_majority(previous_witnesses):
             return mark
     raise SplitVoteError(f"no record with revision={record.revision} has a majority of witnesses")
+
+
+def _create_quorum_error(
+    record: RootRecord, replies: Replies, causes: list[str]
+) -> UnavailableError:
+    details = f"sequence={record.pointer.sequence}; start the servers that do not answer"
+    if not record.is_unanimous:
+        return UnavailableError(
+            f"no majority of witnesses confirmed {details} ({'; '.join(causes)})"
+        )
+    absent_ids = [item.node_id for item in record.witnesses if item not in replies]
+    message = (
+        f"not all servers confirmed {details} ({'; '.join(causes)}), or if a disk is lost, run "
+        f"`dualgap node declare-lost {absent_ids[0]}`"
+    )
+    voters = [item for item in record.witnesses if item in replies and replies[item].mark == record]
+    if set(voters) - {item.witness for item in record.lagging_servers}:
+        return MissingVoteError(message, voters)
+    return UnavailableError(message)
 
 
 class WitnessClient:
@@ -144,11 +168,7 @@ class WitnessClient:
 
         newest, _ = await self._query_witnesses(record, ballot, find_newest_mark)
         if newest is None:
-            is_superseded = self.highest_ballot > ballot
-            cause = (
-                "another leader has a higher one" if is_superseded else "upgrade the servers first"
-            )
-            raise UnavailableError(f"no majority of witnesses promised ballot={ballot[0]}: {cause}")
+            raise UnavailableError(f"another leader has a higher ballot than {ballot[0]}")
         return ballot, newest
 
     async def _query_witnesses(
@@ -179,7 +199,7 @@ class WitnessClient:
         calls: CompletionQueue[MarkReply] = CompletionQueue(self._calls)
         witnesses = {
             calls.start_task(self._call_witness(witness, record, ballot, RAISE_TIMEOUT)): witness
-            for witness in record.all_witnesses
+            for witness in record.queried_witnesses
         }
         replies: Replies = {}
         causes = []
@@ -192,23 +212,22 @@ class WitnessClient:
                 continue
             self._peek_counts[task.result().node_id] = task.result().peek_count
             for witness, reply in list(replies.items()):
-                if self._is_superseded(witness, reply):
+                if not record.is_unanimous and self._is_superseded(witness, reply):
                     del replies[witness]
                     causes.append(f"{witness.node_id}: another process has acted as this witness")
             if (result := find_result(replies)) is not None:
                 return result, replies
         if _has_quorum(record, replies):
             return None, replies
-        raise UnavailableError(
-            f"no majority of witnesses confirmed sequence={record.pointer.sequence}; "
-            f"start the servers that do not answer ({'; '.join(causes)})"
-        )
+        raise _create_quorum_error(record, replies, causes)
 
     async def _call_witness(
         self, witness: Witness, record: RootRecord, ballot: Ballot, timeout: float
     ) -> MarkReply:
         request = RaiseMark(record, ballot, witness.node_id, self._generations)
         reply = await self._blobs.network.call(self.resolve_address(witness), request, timeout)
+        if record.is_unanimous and reply.node_id != witness.node_id:
+            raise UnavailableError(f"server {reply.node_id} has its address")
         self.highest_ballot = max(self.highest_ballot, reply.promised_ballot)
         self._generations = merge_generations(self._generations, reply.generations)
         self._revisions[witness.node_id] = reply.mark.revision
@@ -219,14 +238,14 @@ class WitnessClient:
 
     async def require_all_votes(self, record: RootRecord) -> None:
         """Raise UnavailableError unless every witness has caught up to the marked record."""
-        witnesses = record.all_witnesses
+        witnesses = record.queried_witnesses
         calls = [self._call_witness(item, record, NO_BALLOT, PEEK_TIMEOUT) for item in witnesses]
         for task in list(map(self._calls.start_task, calls)):  # A failure cancels no other call.
             await task
 
     async def verify_rollback(self, stored: RootRecord, mark: RootRecord) -> None:
         """Raise MarkConflictError if the restore of a backup may have put stored behind mark."""
-        if mark.contradicts(stored):
+        if mark.contradicts(stored) and not mark.is_unanimous:  # Otherwise old disks refuse it.
             witnesses = stored.witnesses + mark.all_witnesses
             addresses = dict.fromkeys(map(self.resolve_address, witnesses))
             replies = await self.call_servers(addresses, PeekMark(), PEEK_TIMEOUT)
@@ -265,21 +284,23 @@ class WitnessClient:
             for address in marks
         )
 
-    async def broadcast_mark(self, record: RootRecord, skipped_ids: Container[str]) -> list[str]:
-        """Store a committed record without witnesses on the live servers. Return those that did."""
-        addresses = [
-            server.address
-            for server in self._blobs.server_set.servers
-            if server.is_live and server.node_id not in skipped_ids
-        ]
-        if not (replies := await self.call_servers(addresses, RaiseMark(record), RAISE_TIMEOUT)):
-            raise UnavailableError(f"no server stored the mark: start one of {addresses}")
-        return [reply.node_id for reply in replies.values()]
+    async def copy_mark(
+        self, record: RootRecord, servers: list[Witness]
+    ) -> dict[Witness, RootRecord]:
+        """Send a marked record to servers. Return the marks that are it or a later one."""
+
+        async def send_record(server: Witness) -> RootRecord:
+            with contextlib.suppress(UnavailableError):
+                return (await self._call_witness(server, record, NO_BALLOT, RAISE_TIMEOUT)).mark
+            return INITIAL_RECORD
+
+        marks = zip(servers, await gather_results(map(send_record, servers)), strict=True)
+        return {server: mark for server, mark in marks if mark.rank >= record.rank}
 
     async def read_chain(self, stored: RootRecord) -> MarkChain:
         """Return the marks of all known servers, and of the witnesses of stored."""
         addresses = [server.address for server in self._blobs.server_set.servers]
-        addresses += map(self.resolve_address, stored.all_witnesses)
+        addresses += map(self.resolve_address, stored.all_witnesses + stored.members)
         return MarkChain(await self.peek_marks(dict.fromkeys(addresses)), self.resolve_address)
 
     async def peek_marks(self, addresses: Iterable[str]) -> dict[str, RootRecord]:

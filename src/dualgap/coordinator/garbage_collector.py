@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Collection
 
 from dualgap.concurrency import gather_results, get_loop_time
-from dualgap.consensus.root_register import read_root_record
+from dualgap.consensus.stored_record import read_root_record
 from dualgap.coordinator.term import Term
 from dualgap.errors import UnavailableError
 from dualgap.protocol.heartbeats import GetIdentity, NodeIdentity
@@ -65,7 +65,8 @@ class GarbageCollector:
 
         async def require_moved_witnesses() -> None:
             record = await read_root_record(self._term.context.metadata)
-            if any(item.node_id in writer.root.drained_nodes for item in record.all_witnesses):
+            witnesses = record.queried_witnesses + record.members
+            if any(item.node_id in writer.root.drained_nodes for item in witnesses):
                 raise UnavailableError("a draining server is still a witness")
 
         writer = self._term.writer

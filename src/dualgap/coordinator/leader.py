@@ -8,11 +8,6 @@ from typing import Any
 
 from dualgap.concurrency import gather_results, get_loop_time
 from dualgap.coordinator.dataset_queue import DatasetQueue
-from dualgap.coordinator.disk_releases import (
-    add_awaited_server,
-    release_disks,
-    require_undrained_disks,
-)
 from dualgap.coordinator.file_workers import FileWorkers
 from dualgap.coordinator.garbage_collector import GarbageCollector
 from dualgap.coordinator.identity_migration import IdentityMigration
@@ -99,7 +94,7 @@ class Leader:
         has_joined = is_first_heartbeat and self._membership.has_recent_heartbeat(node_id)
         if has_joined and heartbeat.identity.role == "server":
             self._update_server_set()
-            await add_awaited_server(self._term, node_id)
+            await self._term.writer.register.add_members([node_id], self._server_set)
         has_server_set = heartbeat.server_set_id == self._server_set_id
         return HeartbeatReply(
             self._membership.get_heartbeat_seconds(),
@@ -174,18 +169,16 @@ class Leader:
             with contextlib.suppress(UnavailableError):
                 await self._term.registry.expire_lost_servers()  # Archiving may depend on it.
                 await self._operations.run_exclusively(self._operations.archive_jobs)
-                await require_undrained_disks(self._term)
                 if self._membership.drained_nodes:  # A later leader may have ended the drain.
                     await self._term.confirm_leadership()
                 report = self._collector.report
-                if report is not None and not report.under_replicated_count:
-                    await release_disks(self._term)
                 await self._term.registry.expire_nodes(
                     report is not None and not report.missing_count,
                     self._file_workers.has_imported_rows,
                 )
                 await self._file_workers.commit_workers()
                 if report is not None and report.missing_count:
+                    await self._term.writer.replace_lost_root()
                     await self._operations.run_exclusively(self._remove_lost_job_records)
 
     async def _remove_lost_job_records(self) -> None:
@@ -197,8 +190,6 @@ class Leader:
     async def _get_status(self) -> api.ClusterStatus:
         self._update_server_set()
         report = await self._collector.confirm_report()
-        if report is not None and not report.under_replicated_count:
-            await release_disks(self._term)
         members = self._term.registry.list_known_nodes()
         jobs = self._jobs.list_active_jobs()
         return api.ClusterStatus(

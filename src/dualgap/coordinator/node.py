@@ -13,6 +13,7 @@ from dualgap.concurrency import await_with_check, gather_results, get_loop_time
 from dualgap.consensus.known_record import GetKnownRecord, KnownRecordFile
 from dualgap.consensus.lease import LeaderLease
 from dualgap.consensus.root_register import RootRegister
+from dualgap.consensus.stored_record import read_root_record
 from dualgap.coordinator.leader import LEADER_REQUESTS, MAINTENANCE_SECONDS, Leader
 from dualgap.coordinator.metadata_monitor import MetadataMonitor
 from dualgap.coordinator.reads import StateReader
@@ -20,14 +21,9 @@ from dualgap.coordinator.resignation import ResignationMonitor
 from dualgap.coordinator.root_writer import RootWriter
 from dualgap.coordinator.term import TICK_SECONDS, BlockTableCache, Term
 from dualgap.errors import DualgapError, UnavailableError
+from dualgap.legacy.unwitnessed_store import declare_unwitnessed_loss, migrate_unwitnessed_store
 from dualgap.node.committed_state import find_manifest
 from dualgap.node.context import NodeContext
-from dualgap.node.disk_registration import (
-    LOST,
-    list_released_ids,
-    release_lost_disk,
-    require_current_store,
-)
 from dualgap.node.leader_link import HEARTBEAT_TIMEOUT, LeaderLink, list_registered_nodes
 from dualgap.protocol import api
 from dualgap.protocol.heartbeats import (
@@ -94,7 +90,6 @@ class Coordinator:
             new_cluster_id,
             record_file,
             self._link.read_known_records,
-            lambda: require_current_store(context.metadata, self.blobs),
         )
         self.reader = reader = StateReader(self._register, self.blobs, context.metadata)
         self._block_tables = BlockTableCache(self.blobs)
@@ -167,18 +162,16 @@ class Coordinator:
         return self.blobs.server_set
 
     async def _declare_server_lost(self, request: api.DeclareServerLost) -> None:
-        metadata, node_id = self.context.metadata, request.node_id
-        if metadata.replica_count > 1:
-            return await self._register.declare_witness_lost(node_id)
-        servers = await list_registered_nodes(metadata, "server")
-        await release_lost_disk(self.context, node_id, servers)
+        if not await declare_unwitnessed_loss(self.context.metadata, self.blobs, request.node_id):
+            await self._register.declare_server_lost(request.node_id)
 
     async def _handle_as_leader(self, request: Request[Any]) -> Any:
         if self._leader is None:
             await self._register.require_quorums()  # The last election's error may be outdated.
         if self._leader is None:
             self._clear_obsolete_error()
-            cause = self._term_start_error and f": {self._term_start_error}"
+            error = self._term_start_error if self._link.joined.is_set() else self._link.join_error
+            cause = error and f": {error}"
             raise UnavailableError(f"the cluster has no leader{cause}")
         return await self._leader.handle_request(request)
 
@@ -233,7 +226,7 @@ class Coordinator:
     async def _refresh_known_record(self) -> None:
         """A follower that serves no reads would not learn of a change of the witnesses."""
         await self._link.received_servers.wait()
-        while self.context.metadata.replica_count > 1:
+        while True:
             with contextlib.suppress(UnavailableError):
                 await self._register.require_quorums()
             await asyncio.sleep(KNOWN_RECORD_REFRESH_SECONDS)
@@ -273,7 +266,9 @@ class Coordinator:
         """Commit a new epoch, which makes every pending swap of earlier leaders fail."""
         nodes = await list_registered_nodes(self.context.metadata)
         self._link.use_registered_servers(nodes)
-        pointer = await self._register.recover_pointer()
+        pointer = await self._register.recover_pointer(
+            lambda: migrate_unwitnessed_store(self.context.metadata, self.blobs)
+        )
         if self._register.cluster_id:  # A server stores the second root only once it has the id.
             await self.binding.adopt_cluster_id(self._register.cluster_id)
         root = await self.reader.read_root_at(pointer)
@@ -285,18 +280,15 @@ class Coordinator:
             if node_id not in registered_ids
         ]
         self._link.use_registered_servers(await self._omit_lost_servers(nodes))
-        writer = RootWriter(self._register, self.blobs, self.context.metadata, pointer, root)
+        writer = RootWriter(self._register, self.blobs, pointer, root)
         leader = f"{self.context.node_id}/{self.context.incarnation}"
         await writer.commit_change(lambda root: replace(root, epoch=root.epoch + 1, leader=leader))
         await self.binding.adopt_cluster_id(self._register.cluster_id)
-        await writer.replace_root_copies()
         return Term(self.context, self.blobs, self.reader, writer, nodes, self._block_tables)
 
     async def _omit_lost_servers(self, nodes: list[NodeIdentity]) -> list[NodeIdentity]:
         """A draining server receives no root while a lost one counts as its successor."""
-        if self.context.metadata.replica_count > 1:
-            return nodes
-        lost_ids = await list_released_ids(self.context.metadata, LOST)
+        lost_ids = (await read_root_record(self.context.metadata)).lost_node_ids
         return [node for node in nodes if node.node_id not in lost_ids]
 
     async def _maintain_witnesses(self) -> None:

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.node.disk_registration import LOST, list_released_ids
+from dualgap.consensus.stored_record import read_root_record
 from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol.api import Role
 from dualgap.protocol.heartbeats import NodeIdentity
@@ -52,8 +52,8 @@ class NodeRegistry:
             self._registered.setdefault(node_id, Member(node, 0.0))
 
     def list_persistent_ids(self, role: Role) -> tuple[str, ...]:
-        """Return the node ids that the root must hold, because etcd can lose registrations."""
-        nodes = self.list_known_nodes() if self._metadata.replica_count > 1 else {}
+        """Return the node ids that the root must hold, as the store can lose registrations."""
+        nodes = self.list_known_nodes()
         return tuple(sorted(key for key, node in nodes.items() if node.identity.role == role))
 
     def list_undrained_nodes(self, role: Role) -> list[NodeIdentity]:
@@ -100,10 +100,8 @@ class NodeRegistry:
 
         A blob counts as lost only once every registered server has reported that it lacks it.
         """
-        if self._metadata.replica_count > 1:
-            return
         membership = self._membership
-        for node_id in sorted(await list_released_ids(self._metadata, LOST)):
+        for node_id in (await read_root_record(self._metadata)).lost_node_ids:
             member = self.list_known_nodes().get(node_id)
             has_live_server = any(map(membership.is_live, membership.list_members("server")))
             if member is None or member.identity.role != "server":

@@ -11,7 +11,6 @@ import msgspec
 from msgspec.structs import replace
 
 from dualgap.concurrency import run_blocking, start_shared_task
-from dualgap.coordinator.disk_releases import add_awaited_server, require_disk
 from dualgap.coordinator.job_planning import write_initial_manifest
 from dualgap.coordinator.root_writer import Transition
 from dualgap.coordinator.term import Term
@@ -291,13 +290,8 @@ class Operations:
         node_ids.discard(request.node_id)
         if request.is_draining:
             node_ids.add(request.node_id)
-        else:
-            await require_disk(self._term, request.node_id)
         drained_nodes = tuple(sorted(node_ids))
         await self._commit_request(request, lambda root: replace(root, drained_nodes=drained_nodes))
-        if not request.is_draining:  # This leader may have released the disk during the commit.
-            await require_disk(self._term, request.node_id)
-            await add_awaited_server(self._term, request.node_id)
 
     async def archive_jobs(self) -> None:
         """Move old rounds and finished jobs from the root to blobs."""

@@ -7,9 +7,9 @@ import msgspec
 
 from dualgap.concurrency import gather_results
 from dualgap.consensus.metadata import MetadataStore
-from dualgap.consensus.root_copies import read_recovered_root, read_root_copy, require_all_marks
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
+from dualgap.consensus.stored_record import read_root_copy
 from dualgap.coordinator.references import list_references
 from dualgap.data.specification import FeatureSpecification
 from dualgap.errors import LostRecordError, MissingBlobError, NotFoundError, UnavailableError
@@ -68,9 +68,6 @@ class StateReader:
             if await self._is_record_expected(digest, record_type):
                 raise LostRecordError(message)
         if record_type is Root:
-            if content := await read_root_copy(self._metadata, digest):
-                await require_all_marks(self._metadata, self._blobs)
-                return decode_record(content, record_type)
             message += ": if a backup was restored, repeat that with all servers and metadata nodes"
         raise UnavailableError(message)
 
@@ -128,7 +125,7 @@ class StateReader:
         try:
             return await self.read_record(pointer.digest, Root)
         except UnavailableError:
-            if content := await read_recovered_root(self._metadata, pointer.digest):
+            if content := await read_root_copy(self._metadata, pointer.digest):
                 return decode_record(content, Root)
             raise
 

@@ -2,16 +2,14 @@
 
 import asyncio
 import contextlib
+import copy
 from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
 from dualgap.concurrency import Notifier, gather_results, get_loop_time, start_shared_task
-from dualgap.consensus.metadata import MetadataStore
-from dualgap.consensus.root_copies import delete_root_copies, save_root_copy
 from dualgap.consensus.root_record import RootPointer
 from dualgap.consensus.root_register import RootRegister
-from dualgap.coordinator.awaited_servers import AwaitedServerCheck
 from dualgap.coordinator.reads import READ_TIMEOUT
 from dualgap.coordinator.references import ReferenceGraph
 from dualgap.errors import ConflictError, LostRecordError, UnavailableError
@@ -47,7 +45,6 @@ class RootWriter:
         self,
         register: RootRegister,
         blobs: BlobClient,
-        metadata: MetadataStore,
         pointer: RootPointer,
         root: Root,
     ) -> None:
@@ -60,9 +57,7 @@ class RootWriter:
         self.register = register
         self.references = ReferenceGraph(blobs)
         self._blobs = blobs
-        self._metadata = metadata
         self._lock = asyncio.Lock()
-        self._has_root_copy = True
         self._held_stamps: list[int] = []
         self._import_leases: dict[str, tuple[int, float]] = {}
 
@@ -146,16 +141,14 @@ class RootWriter:
                     await error.check.add_replicas(stack.enter_context(self.hold_stamp()))
             return await start_swap()
 
-    async def replace_root_copies(self) -> None:
-        """Follows a term's first commit, whose copy may fit only without those of earlier terms."""
-        await delete_root_copies(self._metadata, self.root.epoch)
-        if not self._has_root_copy:
-            await self._save_root_copy(self.root, EncodedRecord.create(self.root))
-
-    async def _save_root_copy(self, root: Root, encoded: EncodedRecord) -> None:
-        self._has_root_copy = await save_root_copy(
-            self._metadata, root.epoch, root.leader, root.sequence, encoded.content
+    async def replace_lost_root(self) -> None:
+        """Commit an equal root if too few servers have the current one."""
+        digests = [self.pointer.digest or ""]
+        check = DurabilityCheck(
+            self._blobs.network, self._blobs.server_set, ProtectedStamps(0), digests
         )
+        if not await check.query_servers():
+            await self.commit_change(copy.copy)
 
     def _issue_stamp(self) -> int:
         self.last_stamp = self.root.sequence + 1
@@ -174,18 +167,10 @@ class RootWriter:
                 return root
             root = replace(root, sequence=self.pointer.sequence + 1, servers=self._list_servers())
             encoded = EncodedRecord.create(root)
-            copy_write = self._save_root_copy(root, encoded)
-            server_check = AwaitedServerCheck(
-                self._metadata, self._blobs, self.root.drained_nodes, root.drained_nodes
-            )
-            holder_ids: set[str] = set()
-            blob_write = self._store_new_blobs(root, [encoded, *records], holder_ids)
-            await gather_results([blob_write, copy_write, server_check.prepare_swap()])
-            await server_check.require_disks(holder_ids, encoded.digest)
+            await self._store_new_blobs(root, [encoded, *records])
             pointer = RootPointer(root.sequence, encoded.digest)
             try:
-                await self.register.swap_pointer(self.pointer, pointer, server_check.skipped_ids)
-                await server_check.confirm_swap(self.register.marked_server_ids, encoded.digest)
+                await self.register.swap_pointer(self.pointer, pointer, encoded.content)
                 if root.drained_nodes != self.root.drained_nodes:
                     self.drain_sequence = root.sequence
                 self.pointer, self.root = pointer, root
@@ -197,18 +182,13 @@ class RootWriter:
             return root
 
     def _list_servers(self) -> tuple[tuple[str, str, str], ...]:
-        server_set = self._blobs.server_set
-        servers = server_set.servers if server_set.replica_count > 1 else ()
+        servers = self._blobs.server_set.servers
         return tuple((server.node_id, server.address, server.zone) for server in servers)
 
-    async def _store_new_blobs(
-        self, root: Root, records: Sequence[EncodedRecord], holder_ids: set[str]
-    ) -> None:
-        """Store records, and at the same time confirm the other blobs that root adds.
-
-        holder_ids receives the servers on which they count as durable.
-        """
+    async def _store_new_blobs(self, root: Root, records: Sequence[EncodedRecord]) -> None:
+        """Store records, and at the same time confirm the other blobs that root adds."""
         server_set = self._blobs.server_set.apply_drains(root.drained_nodes)
+        holder_ids: set[str] = set()
 
         async def store_record(record: EncodedRecord) -> None:
             content = memoryview(record.content)
@@ -218,6 +198,10 @@ class RootWriter:
         contents = {record.digest: record.content for record in records}
         confirmation = self._require_durable_blobs(root, server_set, contents, holder_ids)
         await gather_results([*map(store_record, records), confirmation])
+        undrained_ids = set(self.root.drained_nodes).difference(root.drained_nodes)
+        missing_ids = await self.register.add_members(holder_ids | undrained_ids, server_set)
+        if node_ids := sorted(holder_ids.intersection(missing_ids)):
+            raise UnavailableError(f"server {node_ids[0]} has new blobs, but has not stored a mark")
 
     async def _require_durable_blobs(
         self, root: Root, server_set: ServerSet, contents: dict[Digest, bytes], holder_ids: set[str]

@@ -6,7 +6,8 @@ Every request carries its caller's *cluster tag*, STORE_ID-CLUSTER_ID.
   belong to. A node omits it until it has learned it, and a server stores it on its disk.
 - The store id names the metadata store that the node uses now. It distinguishes a cluster from its
   copy, which has the same cluster id and, at first, the original's addresses. A server on etcd
-  stores it too, and accepts no other etcd cluster. A SQLite file may move.
+  stores it too, and accepts no other etcd cluster. A SQLite file may move, because a cluster
+  without replicas continues only with all of its witnesses, and so cannot fork.
 
 Garbage collection would delete the blobs of another cluster. So a server stores blobs only after
 its cluster id is durable, and one that has blobs but no id joins only a cluster that they prove.
@@ -20,7 +21,7 @@ import msgspec
 
 from dualgap.concurrency import run_disk_operation
 from dualgap.consensus.root_record import RootRecord
-from dualgap.consensus.root_register import read_root_record
+from dualgap.consensus.stored_record import read_root_record
 from dualgap.errors import ConflictError, ForeignClusterError, UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.storage.blob_owner import (
@@ -63,7 +64,7 @@ class ClusterBinding:
         self._context = context
         self._disks = disks
         self._registration_key = registration_key
-        self._has_marks = context.metadata.replica_count > 1
+        self._has_fixed_store = context.metadata.replica_count > 1
         self._store_id = ""
         self._is_bound = False
         self._store_error = ""
@@ -93,7 +94,7 @@ class ClusterBinding:
         if self._disks is not None:
             await run_disk_operation(self._load_cluster_id, self._disks, store_id)
         await self.verify_store()
-        if self._disks is not None and self._has_marks:
+        if self._disks is not None and self._has_fixed_store:
             await self._bind_etcd(self._disks.marks, store_id)
         self._store_id = store_id
         self._update_tag()
@@ -151,7 +152,7 @@ class ClusterBinding:
         self.cluster_id, self._is_id_durable = cluster_ids[0], True
         self._is_save_pending = not (record and owner_ids)
         # The server's mark would fork its cluster into the other store, if that is empty.
-        if record and self._has_marks and record.store_id != store_id:
+        if record and self._has_fixed_store and record.store_id != store_id:
             raise self._create_store_error()
 
     async def _bind_etcd(self, disk: Disk, store_id: str) -> None:
@@ -203,7 +204,7 @@ class ClusterBinding:
     def _accepts_store(self, stored: RootRecord) -> bool:
         if stored.cluster_id:
             return self._accepts_id(stored.cluster_id)
-        return bool(self.cluster_id) and self._has_marks  # The high-water mark can restore the id.
+        return bool(self.cluster_id)  # The high-water mark can restore the id.
 
     async def _save_cluster_id(self) -> None:
         """After a failure the next request tries again: a full server must still delete blobs."""

@@ -124,7 +124,7 @@ class LeaderLink:
         self._jitter = xxh32_intdigest(context.node_id.encode()) / 2**32
         self._refusal: str | None = None
         self._version_error: str | None = None
-        self._join_error = "it is starting"
+        self.join_error = "it is starting"
         self._has_leader = False
         context.router.is_coordinator = role == "coordinator"
         context.router.add_handler(GetIdentity, self._get_identity)
@@ -212,7 +212,7 @@ class LeaderLink:
 
     async def _check_readiness(self, request: CheckReadiness) -> None:
         if not self.joined.is_set():
-            raise UnavailableError(f"this node has not joined the cluster: {self._join_error}")
+            raise UnavailableError(f"this node has not joined the cluster: {self.join_error}")
         if self._version_error and not self._has_leader:
             raise UnavailableError(self._version_error)
         await require_ready_role(self._context, self.identity.role, self.blobs.server_set)
@@ -230,7 +230,7 @@ class LeaderLink:
             try:
                 return await run_step()
             except UnavailableError as error:
-                self._join_error = str(error)
+                self.join_error = str(error)
                 if get_loop_time() >= warning_time:
                     logger.warning("join_delayed error=%r", str(error))
                     warning_time = get_loop_time() + JOIN_WARNING_SECONDS

@@ -2,7 +2,7 @@
 
 from dualgap.consensus.metadata import count_voters
 from dualgap.consensus.root_record import RaiseMark
-from dualgap.consensus.root_register import read_root_record
+from dualgap.consensus.stored_record import read_root_record
 from dualgap.errors import UnavailableError
 from dualgap.node.context import NodeContext
 from dualgap.protocol.api import CountResponses, Role
@@ -27,7 +27,8 @@ async def require_ready_role(context: NodeContext, role: Role, server_set: Serve
     await network.call(context.address, CheckDisk(), READINESS_TIMEOUT)
     record = await read_root_record(context.metadata)
     usable_count = len({server.address for server in server_set.servers if server.accepts_blobs})
-    if record.outgoing_witnesses or 0 < len(record.witnesses) < count_voters(usable_count):
+    has_few_witnesses = 0 < len(record.witnesses) < count_voters(usable_count)
+    if not record.is_unanimous and (record.outgoing_witnesses or has_few_witnesses):
         raise UnavailableError("the leader is changing the witnesses")
     if any(
         context.node_id == item.node_id or context.address == item.address

@@ -6,20 +6,14 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
-from dualgap.concurrency import gather_results, run_disk_operation
+from dualgap.concurrency import gather_results
 from dualgap.consensus.witness import WitnessService
 from dualgap.errors import MemoryFullError, UnavailableError
+from dualgap.legacy.unwitnessed_store import verify_unwitnessed_server
 from dualgap.node.cluster_binding import ServerDisks
 from dualgap.node.committed_state import RECORD_TIMEOUT
 from dualgap.node.context import NodeContext
-from dualgap.node.disk_registration import (
-    DiskIdUnchangedError,
-    register_disk,
-    require_released_disk,
-    require_replaceable_disk,
-    revoke_loss_declaration,
-)
-from dualgap.node.leader_link import REGISTRATION_SECONDS, LeaderLink, list_registered_nodes
+from dualgap.node.leader_link import REGISTRATION_SECONDS, LeaderLink
 from dualgap.protocol.heartbeats import AttemptId, NodeLoad
 from dualgap.protocol.manifest import Plan
 from dualgap.protocol.memory import estimate_shard_bytes, require_memory
@@ -47,26 +41,24 @@ class Server:
     def __init__(self, context: NodeContext, blob_disk: Disk, mark_disk: Disk) -> None:
         self._context = context
         self._disk = blob_disk
-        disks = ServerDisks(blob_disk, mark_disk)
+        self._disks = disks = ServerDisks(blob_disk, mark_disk)
         self._link = LeaderLink(context, "server", self._get_load, disks)
         self.binding = self._link.binding
         self.blobs = self._link.blobs
         self._blob_service = BlobService(
-            context.node_id, blob_disk, context.router, self.blobs, self._admit_write
+            context.node_id, blob_disk, context.router, self.blobs, self.binding.admit_write
         )
         self._witness_service = WitnessService(
             context.node_id,
             context.incarnation,
-            mark_disk,
+            # Without replicas, the mark also proves that the packs beside it are current.
+            mark_disk if context.metadata.replica_count > 1 else blob_disk,
             context.router,
             context.metadata,
             self._link.blobs,
             self._link.read_known_records,
-            blob_disk,
         )
         self.model_files = ModelFiles(self._link)
-        self._old_id_files: list[str] = []
-        self._is_read_only = False
         self._verified = asyncio.Event()
         self._attempt_id: AttemptId = (0, 0)
         self._plan_digest: Digest | None = None
@@ -89,7 +81,6 @@ class Server:
                 self._link.run(self._verify_disks, self._complete_verification),
                 self._witness_service.run(),
                 self._serve_blobs(),
-                self._delete_old_id_files(),
                 self._release_idle_hosts(),
             ]
         )
@@ -98,54 +89,26 @@ class Server:
         await self._verified.wait()  # A server that will be refused stores and deletes nothing.
         await gather_results([self._blob_service.run(), self._monitor_history()])
 
-    async def _delete_old_id_files(self) -> None:
-        await self._link.received_servers.wait()
-        for name in self._old_id_files:
-            with contextlib.suppress(OSError):  # The next start tries again.
-                await run_disk_operation(self._disk.delete_file, name)
-
     async def _monitor_history(self) -> None:
         """End a server that was paused or unreachable while a backup was restored."""
         while True:
             await asyncio.sleep(REGISTRATION_SECONDS)
             with contextlib.suppress(UnavailableError):
+                await self._witness_service.verify_disk(self._context.address)
                 await self._witness_service.verify_history()
-                await revoke_loss_declaration(self._context)
 
     async def _verify_disks(self) -> None:
-        """Without replicas, raise ConflictError unless the disks and the store belong together."""
-        context, metadata = self._context, self._context.metadata
-        if metadata.replica_count > 1:
-            return
-        await self._witness_service.verify_history()
-        await self._link.verify_registration()
-        if await self._witness_service.is_mark_outdated():
-            await require_released_disk(metadata, context.node_id)
-        for previous in await list_registered_nodes(metadata, "server"):
-            is_replaced = previous.node_id == context.node_id or previous.address == context.address
-            if is_replaced and not self.binding.is_restricted:
-                await require_replaceable_disk(context, previous.node_id)
-        with contextlib.suppress(DiskIdUnchangedError):
-            await self._register_disk()
-        self._verified.set()  # Reads must not wait for a write to the store.
-
-    async def _register_disk(self) -> None:
-        self._is_read_only, has_mark = True, self._witness_service.has_registered_mark
-        self._old_id_files = await register_disk(self._context, self._disk, has_mark)
-        self._is_read_only = False
-        with contextlib.suppress(UnavailableError):  # A full server must start, to delete blobs.
-            await self._witness_service.copy_stored_record()
+        context = self._context
+        await verify_unwitnessed_server(
+            context.metadata, context.node_id, context.address, *self._disks
+        )
+        if await self._witness_service.verify_disk(context.address):
+            await self._link.verify_registration()
+            self._verified.set()  # Reads must not wait for the registration in a full store.
 
     async def _complete_verification(self) -> None:
         await self._witness_service.verify_history()
-        if self._is_read_only:
-            await self._register_disk()
         self._verified.set()
-
-    def _admit_write(self, stamp: int) -> None:
-        if self._is_read_only:
-            raise UnavailableError(f"server {self._context.node_id} has not stored a new disk id")
-        self.binding.admit_write(stamp)
 
     async def _release_idle_hosts(self) -> None:
         while True:

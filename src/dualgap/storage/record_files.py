@@ -10,23 +10,15 @@ from dualgap.storage.pack_format import encode_header, scan_pack
 from dualgap.storage.records import Record, decode_record, encode_record
 
 
-def read_record_file(
-    disk: Disk, name: str, record_type: type[Record], io_errors: list[OSError] | None = None
-) -> Record | None:
-    """Return the durable record in a file, or None if it is absent, unreadable or corrupt.
-
-    With io_errors, an EIO is appended to it, and a record is returned even if its sync fails.
-    """
-    record = None
+def read_record_file(disk: Disk, name: str, record_type: type[Record]) -> Record | None:
+    """Return the durable record in a file, or None if it is absent, unreadable or corrupt."""
     try:
         if (record := _read_record(disk, name, record_type)) is not None:
             disk.sync_file(name)  # The writer may have crashed before its sync.
     except OSError as error:
         if error.errno != errno.EIO:  # Other errors, such as EMFILE, say nothing about the file.
             raise
-        if io_errors is None:
-            return None
-        io_errors.append(error)
+        return None
     return record
 
 
