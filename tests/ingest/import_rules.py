@@ -150,6 +150,12 @@ def list_refusal_causes(before, command, listing):
             for rows, other in itertools.product(files, [*files, *kept])
             if may_detect_overlap(rows, other)
         ]
+        # A file is compared as a prefix with only one of the partitions that start with its rows.
+        causes += [
+            "prefix of several partitions"
+            for rows in files
+            if sum(is_prefix(rows, stored.rows) and rows != stored.rows for stored in before) > 1
+        ]
     return causes
 
 
@@ -257,7 +263,11 @@ def _find_positions(stored, before, command, listing, after):
         for index, other in removed.items()
         if paths & {path for _, path in other.all_locations}
     ]
-    is_certain = any(len(before[index].rows) <= len(stored.rows) for index in grown) or any(
+    is_only_extension = any(
+        [item for item in after if is_prefix(before[index].rows, item.rows)] == [stored]
+        for index in grown
+    )
+    is_certain = is_only_extension or any(
         command.overwrite
         and not is_listed(other, listing)
         and {listing.get(key) for key in other.owned_locations} == {stored.rows}

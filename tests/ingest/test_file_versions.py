@@ -194,10 +194,6 @@ SCENARIOS = {
         Step({"a/log": CORRECTED, "a/copy": SHORT}, [CORRECTED], "--overwrite"),
         Step({"a/log": LONG, "a/copy": SHORT}, [LONG], "--overwrite"),
     ],
-    "prefix_of_two_stored_files": [
-        Step({"a/first": LONG, "a/second": CORRECTED}, [LONG, CORRECTED], "--append"),
-        Step({"a/first": A, "a/copy": SHORT}, [A, CORRECTED], "--overwrite"),
-    ],
     "overwritten_name": [
         Step({"a/log": content}, [content], "--overwrite") for content in (A, B, A, B)
     ],
