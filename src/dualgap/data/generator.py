@@ -27,6 +27,13 @@ from dualgap.data.limits import MAX_FEATURE_COUNT
 from dualgap.data.normalization import normalize_rows
 from dualgap.data.parallel import run_in_order
 from dualgap.data.rows import Rows, collect_rows
+from dualgap.data.synthetic.random_numbers import (
+    calibrate_margins,
+    draw_uniform,
+    hash_pair,
+    sum_uniform_numbers,
+    validate_ranges,
+)
 from dualgap.errors import InvalidInputError
 from dualgap.kernels import compile_kernel
 
@@ -83,20 +90,13 @@ class GeneratorSettings(msgspec.Struct, frozen=True):
     schema: Schema = "ads"
 
     def __post_init__(self) -> None:
-        for name, minimum, maximum in (
-            ("partition_count", 1, MAX_PARTITION_COUNT),
-            ("row_count", self.partition_count, 10**13),
-            ("feature_count", FIELD_COUNT, MAX_FEATURE_COUNT),
-            ("seed", 0, 2**63 - 1),
-            ("positive_rate", 1e-6, 1 - 1e-6),
-            ("size_ratio", 1, 10**6),
-            ("signal", 0, 10),
-            ("drift", 0, 1),
-        ):
-            if not minimum <= getattr(self, name) <= maximum:
-                raise InvalidInputError(
-                    f"{name}={getattr(self, name)} is not in [{minimum}, {maximum}]"
-                )
+        validate_ranges(
+            self,
+            partition_count=(1, MAX_PARTITION_COUNT),
+            row_count=(self.partition_count, 10**13),
+            feature_count=(FIELD_COUNT, MAX_FEATURE_COUNT),
+            size_ratio=(1, 10**6),
+        )
         for name, choices in (("partition_key", PARTITION_KEYS), ("schema", SCHEMAS)):
             if getattr(self, name) not in choices:
                 raise InvalidInputError(f"{name}={getattr(self, name)!r} is not one of {choices}")
@@ -133,7 +133,7 @@ def generate_batches(
     settings: GeneratorSettings, partition_index: int, thread_count: int = 1
 ) -> Iterator[Rows]:
     """Yield the rows of generate_partition in bounded memory."""
-    scale, shift = _calibrate_margins(settings)
+    scale, shift = _compute_calibration(settings)
     row_count = count_partition_rows(settings, partition_index)
     new_feature_count = count_partition_features(settings, partition_index) - settings.feature_count
 
@@ -165,25 +165,15 @@ def _compute_partition_sizes(settings: GeneratorSettings) -> NDArray[np.int64]:
 
 
 @functools.lru_cache(maxsize=8)
-def _calibrate_margins(settings: GeneratorSettings) -> tuple[float, float]:
+def _compute_calibration(settings: GeneratorSettings) -> tuple[float, float]:
     """Return the scale and shift of raw margins that give the requested signal and rate."""
     offsets = np.cumsum(_compute_partition_sizes(settings))
     sample_count = min(CALIBRATION_ROW_COUNT, max(settings.row_count, 1024))
     positions = _draw_uniform_array(settings.seed, SAMPLE_SALT, sample_count) * settings.row_count
     partitions = np.searchsorted(offsets, positions, side="right")
     margins = _sample_rows(settings, partitions, np.arange(sample_count), 0)[2]
-    # Rounding hides last-bit differences between the vectorized functions of different CPUs.
-    scale = round(settings.signal / float(margins.std()), 6)
-    mean = scale * float(margins.mean())
-    if settings.is_regression:
-        return scale, round(1 - mean, 6)
-    negative_odds = np.exp(mean - scale * margins)
-    low, high = -100.0, 100.0
-    while high - low > 1e-5:
-        bias = (low + high) / 2
-        rate = np.mean(1 / (1 + negative_odds * math.exp(-bias)))
-        low, high = (bias, high) if rate < settings.positive_rate else (low, bias)
-    return scale, round(low - mean, 6)
+    positive_rate = None if settings.is_regression else settings.positive_rate
+    return calibrate_margins(margins, settings.signal, positive_rate)
 
 
 def _sample_rows(
@@ -221,53 +211,31 @@ def _sample_rows(
 
 
 @compile_kernel()
-def _hash_pair(first: int, second: int) -> int:
-    """Return a non-negative 63-bit hash: output number `second` of SplitMix64 from state first."""
-    state = np.uint64(first) + np.uint64(second + 1) * np.uint64(0x9E3779B97F4A7C15)
-    state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return int(np.int64((state ^ (state >> np.uint64(31))) >> np.uint64(1)))
-
-
-@compile_kernel()
-def _draw_uniform(state: int, draw: int) -> float:
-    """Return a number in the open interval (0, 1)."""
-    return ((_hash_pair(state, draw) >> 11) + 0.5) / (1 << 52)
-
-
-@compile_kernel()
 def _draw_uniform_array(seed: int, salt: int, count: int) -> NDArray[np.float64]:
     numbers = np.empty(count)
     for draw in range(count):
-        numbers[draw] = _draw_uniform(_hash_pair(seed, salt), draw)
+        numbers[draw] = draw_uniform(hash_pair(seed, salt), draw)
     return numbers
 
 
 @compile_kernel()
 def _draw_normal(state: int, draw: int) -> float:
-    state = _hash_pair(state, draw)
-    radius = math.sqrt(-2 * math.log(_draw_uniform(state, draw)))
-    return radius * math.cos(2 * math.pi * _draw_uniform(state, draw + 1))
+    state = hash_pair(state, draw)
+    radius = math.sqrt(-2 * math.log(draw_uniform(state, draw)))
+    return radius * math.cos(2 * math.pi * draw_uniform(state, draw + 1))
 
 
 @compile_kernel()
 def _hash_column(field: int, key: int, feature_count: int) -> int:
-    fraction = _hash_pair(key, field) >> 31
+    fraction = hash_pair(key, field) >> 31
     return FIRST_HASHED_COLUMN + (fraction * (feature_count - FIRST_HASHED_COLUMN) >> 32)
-
-
-@compile_kernel()
-def _sum_uniform_numbers(bits: int) -> float:
-    """Return a nearly normal number with mean 0 and variance 1, from the low 48 bits."""
-    total = (bits & 4095) + (bits >> 12 & 4095) + (bits >> 24 & 4095) + (bits >> 36 & 4095)
-    return (total - 8190) * (math.sqrt(3) / 4096)
 
 
 @compile_kernel()
 def _get_true_weight(weight_state: int, column: int) -> float:
     """Return 0 for 70% of columns."""
-    bits = _hash_pair(weight_state, column)
-    return _sum_uniform_numbers(bits) * (bits >> 48 < 9830)
+    bits = hash_pair(weight_state, column)
+    return sum_uniform_numbers(bits) * (bits >> 48 < 9830)
 
 
 @compile_kernel()
@@ -275,7 +243,7 @@ def _draw_key(
     state: int, group: int, log_cardinality: float, cardinality: int, shift_bits: int
 ) -> int:
     """Return a key that is Zipf with exponent 1, rotated by a shift that shift_bits selects."""
-    key = int(math.exp(log_cardinality * _draw_uniform(state, group)))
+    key = int(math.exp(log_cardinality * draw_uniform(state, group)))
     key += (shift_bits >> 31) * cardinality >> 32
     return key - cardinality * (key >= cardinality)
 
@@ -285,7 +253,7 @@ def _draw_noise(state: int, draw: int, is_regression: bool) -> float:
     """With logistic noise, margin + noise > 0 has probability sigmoid(margin)."""
     if is_regression:
         return _draw_normal(state, draw)
-    return math.log(1 / _draw_uniform(state, draw) - 1)
+    return math.log(1 / draw_uniform(state, draw) - 1)
 
 
 @compile_kernel()
@@ -307,19 +275,19 @@ def _sample_fields(
     values = np.empty((row_count, FIELD_COUNT))
     margins, noise = np.empty(row_count), np.empty(row_count)
     log_cardinalities = np.log(cardinalities)
-    weight_state = _hash_pair(seed, WEIGHT_SALT)
+    weight_state = hash_pair(seed, WEIGHT_SALT)
     for row in range(row_count):
         partition = partitions[row]
-        state = _hash_pair(_hash_pair(_hash_pair(seed, ROW_SALT), partition), row_indices[row])
-        drift_state = _hash_pair(_hash_pair(seed, DRIFT_SALT), partition // 8)
+        state = hash_pair(hash_pair(hash_pair(seed, ROW_SALT), partition), row_indices[row])
+        drift_state = hash_pair(hash_pair(seed, DRIFT_SALT), partition // 8)
         # Both contexts are constant within a partition: hour and day, region and country, or
         # advertiser and industry.
         fine_context = partition % 24 if is_by_hour else partition
         coarse_context = partition // 24
 
         for group in range(GROUP_COUNT):
-            is_drifting = _draw_uniform(state, GROUP_COUNT + group) < drift
-            shift_bits = _hash_pair(drift_state, group) * is_drifting
+            is_drifting = draw_uniform(state, GROUP_COUNT + group) < drift
+            shift_bits = hash_pair(drift_state, group) * is_drifting
             key = _draw_key(
                 state, group, log_cardinalities[group], cardinalities[group], shift_bits
             )
@@ -331,7 +299,7 @@ def _sample_fields(
                     field + level, owner + key, feature_count
                 )
             context = fine_context if group % 2 else coarse_context
-            cross_key = _hash_pair(owner + key, context)
+            cross_key = hash_pair(owner + key, context)
             indices[row, field] = _hash_column(field, cross_key, feature_count)
 
         draw = 2 * GROUP_COUNT
@@ -340,17 +308,17 @@ def _sample_fields(
             indices[row, 6] = FIRST_HOUR_COLUMN + fine_context
             indices[row, 7] = FIRST_DAY_COLUMN + coarse_context % 7
         else:
-            indices[row, 6] = FIRST_HOUR_COLUMN + _hash_pair(state, draw) % 24
+            indices[row, 6] = FIRST_HOUR_COLUMN + hash_pair(state, draw) % 24
             indices[row, 7] = _hash_column(draw + FIELD_COUNT, partition, feature_count)
-        if new_feature_count and _draw_uniform(state, draw + 6) < NEW_FEATURE_RATE:
-            rank = int((new_feature_count + 1) ** _draw_uniform(state, draw + 7))
+        if new_feature_count and draw_uniform(state, draw + 6) < NEW_FEATURE_RATE:
+            rank = int((new_feature_count + 1) ** draw_uniform(state, draw + 7))
             indices[row, 9] = feature_count + max(0, new_feature_count - rank)
 
         margin = 0.0
         for field in range(FIELD_COUNT):
             if field == 1 and has_counter_column:
                 indices[row, field] = field
-                values[row, field] = math.floor(1000 ** (_draw_uniform(state, draw + field) ** 3))
+                values[row, field] = math.floor(1000 ** (draw_uniform(state, draw + field) ** 3))
                 margin += 0.003 * values[row, field]
             elif 2 <= field < FIRST_HOUR_COLUMN:
                 indices[row, field] = field
@@ -382,15 +350,15 @@ def _sample_criteo_fields(
     values = np.ones((row_count, 3 * COUNTER_COUNT))
     margins, noise = np.zeros(row_count), np.empty(row_count)
     log_cardinalities = np.log(cardinalities)
-    weight_state = _hash_pair(seed, WEIGHT_SALT)
+    weight_state = hash_pair(seed, WEIGHT_SALT)
     for row in range(row_count):
         partition = partitions[row]
-        state = _hash_pair(_hash_pair(_hash_pair(seed, ROW_SALT), partition), row_indices[row])
-        drift_state = _hash_pair(_hash_pair(seed, DRIFT_SALT), partition // 8)
+        state = hash_pair(hash_pair(hash_pair(seed, ROW_SALT), partition), row_indices[row])
+        drift_state = hash_pair(hash_pair(seed, DRIFT_SALT), partition // 8)
         first_column = FIRST_HASHED_COLUMN
         for pair in range(COUNTER_COUNT - 1, -1, -1):
-            is_drifting = _draw_uniform(state, COUNTER_COUNT + pair) < drift
-            shift_bits = _hash_pair(drift_state, pair) * is_drifting
+            is_drifting = draw_uniform(state, COUNTER_COUNT + pair) < drift
+            shift_bits = hash_pair(drift_state, pair) * is_drifting
             key = _draw_key(state, pair, log_cardinalities[pair], cardinalities[pair], shift_bits)
             key_count = cardinalities[pair]
             for field in (COUNTER_COUNT + 2 * pair, COUNTER_COUNT + 2 * pair + 1):
@@ -404,10 +372,10 @@ def _sample_criteo_fields(
                 key, key_count = key // 3, key_count // 3 + 1
 
         # All counters follow the activity of the first field's key, and a daily cycle.
-        activity = _sum_uniform_numbers(_hash_pair(seed, int(indices[row, COUNTER_COUNT])))
+        activity = sum_uniform_numbers(hash_pair(seed, int(indices[row, COUNTER_COUNT])))
         activity += drift * math.sin(2 * math.pi * partition / 24)
         for counter in range(COUNTER_COUNT):
-            deviation = _sum_uniform_numbers(_hash_pair(state, 2 * COUNTER_COUNT + counter))
+            deviation = sum_uniform_numbers(hash_pair(state, 2 * COUNTER_COUNT + counter))
             count = math.floor(math.exp(COUNTER_LOG_MEANS[counter] + 1.2 * activity + deviation))
             indices[row, counter] = counter if count else COUNTER_COUNT + counter
             if count:

@@ -1,0 +1,1 @@
+"""Synthetic click logs, in which every random number is a hash of its position."""
