@@ -1,10 +1,13 @@
 """Servers that are started with an empty store or with another cluster's, in the simulator."""
 
 import asyncio
+import contextlib
+from unittest import mock
 
 import pytest
 
 from dualgap.consensus.root_record import RootRecord
+from dualgap.consensus.witness import WitnessService
 from dualgap.errors import DualgapError, UnavailableError
 from dualgap.node.cluster_binding import CLUSTER_FILE, STORE_FILE_PREFIX
 from dualgap.node.retries import retry_unavailable
@@ -98,9 +101,11 @@ def delete_id_files(server):
     server.disks[1].delete_file(CLUSTER_FILE)
 
 
-@pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.parametrize(("replica_count", "has_marks"), [(1, True), (1, False), (3, True)])
 @pytest.mark.parametrize("remove_id", [corrupt_cluster_file, delete_id_files])
-def test_server_without_its_id_keeps_its_blobs_in_another_cluster(remove_id, replica_count):
+def test_server_without_its_id_keeps_its_blobs_in_another_cluster(
+    remove_id, replica_count, has_marks
+):
     """The job needs every blob, after the servers have returned to their own cluster."""
     scenario = Scenario(
         0, replica_count, server_count=replica_count, target_gap=0.01, constants=EAGER_COLLECTION
@@ -114,7 +119,10 @@ def test_server_without_its_id_keeps_its_blobs_in_another_cluster(remove_id, rep
             remove_id(server)
         await use_foreign_store(cluster, "other-", servers, 10.0)
 
-    simulation.run_scenario(visit_other_cluster)
+    # A mark also refuses other stores, but the SQLite clusters of earlier releases have none.
+    ignore_marks = mock.patch.object(WitnessService, "verify_history")
+    with contextlib.nullcontext() if has_marks else ignore_marks:
+        simulation.run_scenario(visit_other_cluster)
     assert simulation.count_events()["jobs_certified"] == 1
 
 
