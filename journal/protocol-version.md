@@ -29,6 +29,9 @@ The handshake does not cover what an old node does without a peer:
 | An old program opens an upgraded directory | `node.json` and the layout have format version 2. A failed rewrite does not stop a node, because a server with a full disk must start |
 | An old node registers before its first heartbeat | A leader ignores a registration of another version unless the root names that node |
 
+The first is a second guard: with record version 2, the old coordinators of the test still did not lead, because 0.1.0 and 0.2.0 refuse that too,
+and 0.3.0 waited for the upgraded server.
+
 The third was a wrong guess at first: I took such a registration for harmless, like that of a node that crashes at its start. In the first
 run of the test, every later leader listed the refused server, coordinator and worker. An absent server delays a drain and the detection of lost blobs.
 

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from dualgap import Client, LocalCluster
+from dualgap import Client, LocalCluster, ReadOptions
 from dualgap.errors import ConflictError
 from tests.compatibility.client_process import RETRY_TIMEOUT, ClientProcess
 from tests.compatibility.input_files import write_rows, write_table
@@ -91,7 +91,9 @@ def test_upgrade_keeps_data_jobs_and_readers(
         assert client.get_version("ctr", pinned).pinned == (release != "0.1.0")
         assert client.download_model("ctr", pinned).weights.tolist() == weights["ctr"]
         if release != "0.1.0":
-            client.import_files("new-table", write_table(tmp_path, 1))
+            version = client.get_dataset("table").specification.hashing.version
+            options = ReadOptions(hashing_version=version)
+            client.import_files("new-table", write_table(tmp_path, 1), options)
             assert client.evaluate_version("hashed", "new-table")["auc"] > 0.7
             client.train_model("hashed", ["table", "new-table"], warm_start=True)
             assert client.audit_version("hashed").is_match

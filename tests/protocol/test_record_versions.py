@@ -18,3 +18,7 @@ def test_rewritten_records_have_a_raised_version_and_earlier_versions_are_read(r
 
 def test_unchanged_record_stays_readable_by_earlier_releases():
     assert encode_record(BlockList(()))[0] == 1
+
+
+def test_root_has_a_version_that_coordinators_up_to_0_3_0_refuse():
+    assert encode_record(Root())[0] > 2
