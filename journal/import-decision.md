@@ -52,6 +52,9 @@ Continuous deletions could starve an import. Three mechanisms were considered, a
 The queue replaces the rebaser, the clients' retry priority and the reservations for old clients, and also protects deletions from imports.
 A sender that dies after a conflict delays its dataset for 3 s. A second attempt that takes longer, as with a slow listing, competes as before.
 
+**Wrong guess.** At first every stale command stayed first. In 7 of 1,500 simulated seeds, a commit of 10 s left a backlog of requests whose senders had
+timed out. Each cost 3 s, and a new one arrived every 2 s, so the queue never drained. After one unused timeout, the commands in the queue now get none.
+
 ## Measurements
 
 1,344 local files of 300 rows, one worker, 4 cores of a shared machine. Three consecutive imports of each kind; the versions did not alternate.

@@ -1,16 +1,19 @@
 """Changes of one dataset cannot starve each other."""
 
 import asyncio
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from dualgap import Client
 from dualgap.client.connection import Connection
+from dualgap.concurrency import get_loop_time
 from dualgap.coordinator import dataset_queue
 from dualgap.errors import StaleRequestError
 from dualgap.protocol.api import AddPartitions, DeleteDataset
 from tests.client.problems import create_problem
+from tests.simulation.loop import Scheduler
 
 ATTEMPT_LIMIT = 10
 
@@ -71,3 +74,20 @@ def test_stale_command_stays_first_until_its_retry_or_the_timeout(monkeypatch, i
     monkeypatch.setattr(dataset_queue, "RETRY_TIMEOUT", 600 if is_repeated else 0.1)
     asyncio.run(send_requests())
     assert admitted == ["stale", "unrelated", *["stale"] * is_repeated, "second", "third"]
+
+
+def test_backlog_of_abandoned_commands_costs_one_timeout():
+    queue = dataset_queue.DatasetQueue()
+
+    async def send_stale_request(command_id):
+        with pytest.raises(StaleRequestError):
+            async with queue.admit_request(DeleteDataset("logs", command_id=command_id)):
+                raise StaleRequestError
+
+    async def send_requests():
+        start_time = get_loop_time()
+        await asyncio.gather(*(send_stale_request(f"command-{index}") for index in range(10)))
+        return get_loop_time() - start_time
+
+    seconds = Scheduler(random.Random(0), 0.0).run_coroutine(send_requests())
+    assert dataset_queue.RETRY_TIMEOUT <= seconds < 2 * dataset_queue.RETRY_TIMEOUT

@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from dualgap import Client, LocalCluster
 from dualgap.client import imports
@@ -123,8 +124,10 @@ def test_importing_a_file_again_restores_its_partition(tmp_path, lost_blob):
         assert [partition.identity for partition in result.restored] == identities[:2]
         partitions = client.get_dataset("rows").partitions
         assert [partition.identity for partition in partitions] == identities
+        assert [path.resolved for path in partitions[1].paths] == [str(compressed_path)]
+        expected = stored[0], replace(stored[1], paths=partitions[1].paths), stored[2]
         # Without its block list, a partition gets the block size of the second import.
-        assert (partitions == stored) == (lost_blob == "segment")
+        assert (partitions == expected) == (lost_blob == "segment")
         wait_for_repair(client)
         train_and_audit(client, "model")
         assert not client.import_files("rows", paths).restored

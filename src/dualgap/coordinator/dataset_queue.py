@@ -21,6 +21,7 @@ RETRY_TIMEOUT = 3.0
 class _Command:
     is_first: asyncio.Event
     request_count: int = 0
+    may_stay_first: bool = True
     removal_timer: asyncio.TimerHandle | None = None
 
 
@@ -46,18 +47,21 @@ class DatasetQueue:
             await command.is_first.wait()
             yield
         except StaleRequestError:
-            delay = RETRY_TIMEOUT if request.command_id else 0.0
+            delay = RETRY_TIMEOUT if request.command_id and command.may_stay_first else 0.0
             raise
         finally:
             command.request_count -= 1
             if not command.request_count:
                 command.removal_timer = asyncio.get_running_loop().call_later(
-                    delay, self._remove_command, dataset, command_id
+                    delay, self._remove_command, dataset, command_id, bool(delay)
                 )
 
-    def _remove_command(self, dataset: str, command_id: str) -> None:
+    def _remove_command(self, dataset: str, command_id: str, is_abandoned: bool) -> None:
+        """The senders behind an abandoned command may have timed out too, so none stays first."""
         queue = self._queues[dataset]
         del queue[command_id]
+        for command in queue.values() if is_abandoned else ():
+            command.may_stay_first = False
         if queue:
             next(iter(queue.values())).is_first.set()
         else:
