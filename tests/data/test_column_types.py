@@ -1,5 +1,7 @@
 """The types of hashing version 4: how they are inferred and stored, and which cells they accept."""
 
+import subprocess
+import sys
 from datetime import date, datetime
 from pathlib import Path
 
@@ -11,6 +13,7 @@ import pytest
 
 from dualgap import predict_row, predict_table
 from dualgap.data.formats import delimited
+from dualgap.data.model_file import encode_model, save_model
 from dualgap.data.readers import describe_source, open_source, read_batches, read_rows
 from dualgap.data.specification import ReadOptions, merge_specifications
 from dualgap.errors import ConflictError, InvalidInputError
@@ -226,3 +229,44 @@ def test_earlier_hashing_version_stores_no_types():
     assert not describe_source(path, ReadOptions(hashing_version=3)).specification.column_types
     with pytest.raises(InvalidInputError, match="--string-columns does not apply"):
         read_file(path, hashing_version=3, string_columns="a")
+
+
+@pytest.mark.parametrize("text", ["45293", "45293.5", "1704164645"])
+def test_number_is_no_timestamp(text):
+    model = create_table_model(Path("model"), "label,a\n1,2024-01-02\n")
+    for predict, argument in (
+        (predict_row, {"a": text}),
+        (predict_table, {"a": [text]}),
+        (predict_file, write_column("rows.csv", [text])),
+    ):
+        with pytest.raises(InvalidInputError, match=f"timestamp, but '{text}' is a number"):
+            predict(argument, model)
+
+
+def test_file_with_text_of_another_type_is_not_scored():
+    model = create_table_model(Path("model"), "label,a\n1,true\n")
+    with pytest.raises(InvalidInputError, match="'no', but its stored type is boolean"):
+        predict_file(write_column("rows.csv", ["yes", "no"]), model)
+
+
+@pytest.mark.parametrize(
+    "cell", ["1_000", "\uff17", np.timedelta64(7, "ns"), np.datetime64(7, "ns")]
+)
+def test_invalid_number_is_refused_in_rows_and_tables(cell):
+    model = create_table_model(Path("model"), "label,a\n1,0.5\n")
+    for predict, argument in (predict_row, {"a": cell}), (predict_table, {"a": [cell]}):
+        with pytest.raises(InvalidInputError, match="column 'a' has"):
+            predict(argument, model)
+
+
+def test_predict_row_does_not_import_numba():
+    columns = {"label": [1], "a": ["x"], "b": [[0.5]], "c": [date(2024, 1, 2)]}
+    model = create_table_model(Path("rows"), columns, crosses=[("a", "c")])
+    save_model("model.npz", encode_model(model))
+    row = {"a": "x", "b": [0.5], "c": "2024-01-02"}
+    program = (
+        "import sys; from dualgap import load_model, predict_row\n"
+        f"print(predict_row({row}, load_model('model.npz')), 'numba' in sys.modules)"
+    )
+    output = subprocess.check_output([sys.executable, "-c", program], text=True)
+    assert output == f"{predict_row(row, model)} False\n"

@@ -91,20 +91,34 @@ def encode_text(text: str, scalar_type: str) -> bytes:
         return b"" if text == NULL_TEXT else text.encode()
     if text.strip(" ").lower() in MISSING_NUMBERS:
         return b""
-    return (parse_text(text, scalar_type) or text).encode()
+    return (_parse_text(text, scalar_type) or text).encode()
 
 
-def parse_text(text: str, scalar_type: str) -> str | None:
-    """Return the digits of the integer that represents text, or None if it is not of the type."""
+def is_hashed_as_string(text: str, scalar_type: str) -> bool:
+    try:
+        return _parse_text(text, scalar_type) is None
+    except InvalidInputError:
+        return False
+
+
+def _parse_text(text: str, scalar_type: str) -> str | None:
+    """Return the digits of the integer that represents text, or None if it is not of the type.
+
+    The message of an InvalidInputError lacks the column.
+    """
     text = text.strip(" ")
     if scalar_type == "timestamp":
+        if FLOAT.fullmatch(text):
+            raise InvalidInputError(f"{text!r} is a number of unknown unit; write it in ISO 8601")
         return _parse_timestamp(text)
     if scalar_type in FLOAT_TYPES:
         return str(compute_float_bits(float(text), scalar_type)) if FLOAT.fullmatch(text) else None
     if not (match := WHOLE_NUMBER.fullmatch(text)):
         return BOOLEAN_NUMBERS.get(text.lower()) if text.isascii() else None
     if match[1] and abs(float(text)) >= WHOLE_FLOAT_LIMITS["float64"]:
-        raise InvalidInputError(f"{text!r} was written from a float, which may have lost digits")
+        raise InvalidInputError(
+            f"{text!r} was written from a float, which may have lost digits; write it as an integer"
+        )
     return format_whole_decimal(Decimal(text.replace(",", ".")))
 
 

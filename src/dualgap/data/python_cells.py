@@ -33,14 +33,21 @@ from dualgap.data.limits import MAX_CROSS_FEATURE_COUNT, MAX_MAGNITUDE
 from dualgap.errors import InvalidInputError
 
 PANDAS_NULL_TYPE_NAMES = ("NAType", "NaTType")
+NUMPY_TIME_TYPES = frozenset([np.datetime64, np.timedelta64])
 INTEGER_TYPES = ("string", "integer", "boolean")  # They hash a whole number as its digits.
 
 
 def convert_number(cell: Any, name: str) -> float:
     """Return NaN for a missing cell."""
-    if cell is None or (type(cell) is str and not cell):
+    cell_type = type(cell)
+    if cell is None or (cell_type is str and not cell):
         return math.nan
     try:
+        # float() accepts these, and Arrow's conversion does not.
+        if cell_type in NUMPY_TIME_TYPES or (
+            cell_type is str and ("_" in cell or not cell.isascii())
+        ):
+            raise ValueError
         number = float(cell)
     except (TypeError, ValueError, OverflowError):
         if str(cell).lower() in MISSING_NUMBERS:
@@ -160,7 +167,7 @@ def encode_cell(cell: Any, name: str, scalar_type: str) -> bytes:
             return encode_text(cell if isinstance(cell, str) else str(cell, "utf-8"), scalar_type)
         except InvalidInputError as error:
             raise InvalidInputError(
-                f"column {name!r} has the type {scalar_type}, but {error}; write it as an integer"
+                f"column {name!r} has the type {scalar_type}, but {error}"
             ) from None
         except UnicodeError:
             if isinstance(cell, str):

@@ -90,7 +90,15 @@ def _hash_categories(
     for name, row_key, column_type, key in columns:
         cell = row[row_key]
         # The first two cases are shortcuts for most cells.
-        if type(cell) is str and column_type == "string" and cell.isascii() and cell != NULL_TEXT:
+        if (
+            type(cell) is str
+            and cell.isascii()
+            and (
+                cell != NULL_TEXT
+                if column_type == "string"
+                else column_type == "integer" and cell.isdigit() and cell[0] != "0"
+            )
+        ):
             content = cell.encode()
         elif type(cell) is int and column_type in INTEGER_TYPES:
             content = b"%d" % cell

@@ -14,9 +14,9 @@ from dualgap.data.column_types import (
     MISSING_NUMBERS,
     NULL_TEXT,
     choose_text_type,
+    is_hashed_as_string,
     list_text_types,
     nest_type,
-    parse_text,
     split_type,
 )
 from dualgap.data.formats.arrow_types import decode_cells
@@ -90,7 +90,6 @@ class TableSource(Source):
         """Return the first cells of a column if they are text."""
 
     def _refuse_conflicting_texts(self) -> None:
-        """Predictions are exempt, because that of a row must not depend on other rows."""
         stored_types = self.request.known_specification.get_column_types()
         for name, column_type in self.specification.get_column_types().items():
             is_parsed = column_type not in ("string", "number") and "<" not in column_type
@@ -98,7 +97,7 @@ class TableSource(Source):
                 continue
             sample = () if name in self._schema.constants else self.sample_texts(name)
             texts = {text for text in sample if text.strip().lower() not in MISSING_NUMBERS}
-            if len(texts) > 1 and not any(parse_text(text, column_type) for text in texts):
+            if len(texts) > 1 and all(is_hashed_as_string(text, column_type) for text in texts):
                 raise InvalidInputError(
                     f"column {quote_text(name)} has text such as {quote_text(min(texts))}, but "
                     f"its stored type is {column_type}; to hash it as text, import into a new "
@@ -106,8 +105,7 @@ class TableSource(Source):
                 )
 
     def check_roles(self) -> list[str]:
-        if self.request.needs_labels:
-            self._refuse_conflicting_texts()
+        self._refuse_conflicting_texts()
         return check_roles(self._schema, self.hashing, self.request)
 
     def convert_columns(self, columns: Mapping[str, Any], has_decimal_comma: bool = False) -> Batch:
