@@ -12,3 +12,5 @@ was then refused, because its first label was no number.
 **Open.** Removing the character from the start of every cell would change keys of stored models, so it needs a new hashing version. That was not tried.
 
 **Tests.** `test_equal_cells_with_a_byte_order_mark_have_one_key` is expected to fail. `test_rows_with_a_byte_order_mark_can_be_appended_to_a_header` fails with the attempt.
+
+**Closed** for new datasets by [hashing-version-4.md](hashing-version-4.md). Earlier versions keep their keys.

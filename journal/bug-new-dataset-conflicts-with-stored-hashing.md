@@ -16,3 +16,5 @@ a file from an upgraded one would apply its own default; that case was found by 
 
 **Cost.** The first import into a table dataset lists the datasets, and may read one index per model. If it inherits a
 version, it reads the files' digests twice. Those rows keep the ambiguities of version 2 until the user states version 3.
+
+**Withdrawn** by [hashing-version-4.md](hashing-version-4.md): a new dataset has the newest version unless one is stated.

@@ -31,3 +31,5 @@ released keys and the CRLF.
 `--hashing-version 2` to be used with those of 0.2.0. Each distinct cell such as `7.0` or `7,5` in a
 batch now passes through Python; that was not timed. A file with the misread CRLF has another row
 digest than before, so a recompressed copy of it is not recognized.
+
+**Closed** for new datasets by [hashing-version-4.md](hashing-version-4.md). Earlier versions keep their keys.
