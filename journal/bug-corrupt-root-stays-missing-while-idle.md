@@ -9,3 +9,5 @@
 **Open.** No fix was tried. Any change, or a restart of the leader, ends it.
 
 **Test.** `test_idle_leader_replaces_a_corrupt_root` is expected to fail.
+
+**Closed** by [one durability protocol](one-durability-protocol.md).

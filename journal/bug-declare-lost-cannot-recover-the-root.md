@@ -23,3 +23,5 @@ an earlier release committed it, or if SQLite refused that write and accepted th
 
 **No fix exists for a root without a copy.** The earlier release wrote it only to the lost disk, and the store has only its digest. Another server may
 have an older root until its next garbage collection, but continuing from that would undo acknowledged commits.
+
+**Closed** by [one durability protocol](one-durability-protocol.md).

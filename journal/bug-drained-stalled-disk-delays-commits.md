@@ -18,3 +18,5 @@ waits 15 s for it. That is unchanged, because varying the source is what lets a 
 
 **Open.** Both delays. `test_unreplicated_commit_does_not_wait_for_a_stalled_disk` and `test_drain_does_not_wait_for_a_source_with_a_stalled_disk`
 are expected to fail. No fix was tried: the leader cannot tell a stalled server from a nearly full one, whose marks and reads succeed and may be needed.
+
+**Closed for SQLite** by [one durability protocol](one-durability-protocol.md). The delay of repair passes remains.

@@ -15,3 +15,5 @@ does not join, and repeats the load. Witnesses are unchanged.
 
 **Open.** Four corrupt ones still count as deleted, so an old store is then accepted. A refusal was not tried: a torn first write of a new server
 also leaves only corrupt marks. `test_corrupt_marks_do_not_accept_an_old_store` is expected to fail.
+
+**Closed** by [one durability protocol](one-durability-protocol.md).

@@ -10,3 +10,5 @@ Freeing space ends it, and nothing is lost.
 **Open.** No fix was tried.
 
 **Test.** `test_error_names_a_full_disk_if_the_store_opens_but_takes_no_write` is expected to fail.
+
+**Closed.** A coordinator that has not joined reports why, which is the error of its registration.

@@ -30,3 +30,5 @@ fix is to refuse every commit, including the drain that rescues the only copies 
 
 **Failed attempt.** The root that ends a drain was written only to servers that were undrained before it. The old store was still accepted
 if A stored that root but missed its mark.
+
+**Closed** by [one durability protocol](one-durability-protocol.md).

@@ -17,3 +17,5 @@ still refused reads after the second had started, until the command was repeated
 
 **Open.** A witness that restarts between the declaration and its catch-up still needs a repetition, which its error advises. No further fix was tried.
 `test_declaration_outlasts_a_restart_before_the_catch_up` is expected to fail.
+
+**Closed.** A restarted witness learns the declaration from the peers that it reads. If all of them restart before the next commit, it must be repeated.

@@ -19,3 +19,5 @@ A separate file for the lease: coordinators of 0.2.0 would not see it during an 
 coordinators take the lease. The remedy is a higher `--retry-timeout`.
 
 **Test.** `test_change_on_a_slow_store_disk_ends_within_the_default_retry_timeout` is expected to fail.
+
+**Closed** by [one durability protocol](one-durability-protocol.md).

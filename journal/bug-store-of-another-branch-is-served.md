@@ -15,3 +15,5 @@ a permanent outage after one corrupt byte, needs no operator mistake. The tester
 mark revisions, as a starting server does in `is_mark_outdated`.
 
 **Test.** One case of `test_store_of_another_branch_is_refused` is expected to fail.
+
+**Closed** by [one durability protocol](one-durability-protocol.md).

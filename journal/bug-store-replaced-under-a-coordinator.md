@@ -10,3 +10,5 @@ has missed the later commits, and those that have them do not answer.
 **Open.** No fix was tried. Reads would need a call to the servers each. Refusing only the acknowledgement does not protect the marks, since each attempt raises the store's revision.
 
 **Test.** One case of `test_old_store_is_refused_beside_a_running_server` is expected to fail.
+
+**Closed** by [one durability protocol](one-durability-protocol.md).

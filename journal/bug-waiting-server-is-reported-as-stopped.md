@@ -12,3 +12,5 @@ Before 13cb09f, the clients' error named them, and the declaration was refused.
 **Open.** No fix was tried, because the release was frozen.
 
 **Test.** Both cases of `test_server_with_unreadable_marks_is_not_reported_as_stopped` are expected to fail.
+
+**Closed** by [one durability protocol](one-durability-protocol.md).
