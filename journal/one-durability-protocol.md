@@ -7,7 +7,7 @@ marks that a commit might skip, their revisions in the store, disk ids, a list o
 They were checked at a start, and each had a counterexample. Four lost acknowledged commits:
 [an old store beside read-only](bug-old-store-omits-an-undrain.md) or [corrupt marks](bug-io-errors-at-a-start-hide-the-marks.md),
 [a store replaced under a coordinator](bug-store-replaced-under-a-coordinator.md), [a store of another branch](bug-store-of-another-branch-is-served.md), and
-[a root without a copy](bug-declare-lost-cannot-recover-the-root.md). A commit took six syncs, of which five were in sequence or under SQLite's one write lock.
+[a root without a copy](bug-declare-lost-cannot-recover-the-root.md). A commit took six syncs.
 
 ## The options
 
@@ -47,7 +47,7 @@ Five cores of a machine whose other cores were busy. Old is 5937996; the runs al
 | The same with four servers | 0.290, 0.325, 0.329 | 0.316, 0.298, 0.323 |
 | `cluster start`, default, s | 1.24, 1.47, 1.34, 1.27 | 1.40, 1.56, 1.30, 1.19 |
 
-The source lost only about 140 lines, not the 1,100 that a review had estimated: the five deleted modules had 486, but the migration needs 170, and omitting witnesses about 200.
+The source lost only about 130 lines, not the 1,100 that a review had estimated: the five deleted modules had 486, but the migration needs 165, and omitting witnesses about 200.
 
 ## What it costs
 

@@ -146,6 +146,24 @@ def test_servers_that_are_lost_together_are_declared_in_turn():
     operator.run_steps(declare_losses)
 
 
+def test_incomplete_declaration_ends_when_its_server_returns():
+    operator = Operator(1, 3)
+    absent_servers = operator.servers[1:]
+
+    async def declare_losses():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines(operator.machines)
+        await operator.start_machines(operator.list_other_machines(*absent_servers))
+        with pytest.raises(UnavailableError):
+            await operator.send_request(api.DeclareServerLost("server-1"), 5.0)
+        await operator.start_machines(absent_servers)
+        await operator.stop_machines(absent_servers)
+        await operator.send_request(api.DeclareServerLost("server-2"), 5.0)
+        assert operator.read_record().lost_node_ids == ("server-2",)
+
+    operator.run_steps(declare_losses)
+
+
 def corrupt_last_blobs(servers):
     for server in servers:
         for name, size in server.disks[0].list_files().items():

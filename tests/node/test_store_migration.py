@@ -8,6 +8,7 @@ from dualgap.consensus.root_record import RootRecord
 from dualgap.consensus.stored_record import ROOT_KEY
 from dualgap.errors import ConflictError, NotFoundError, UnavailableError
 from dualgap.legacy import unwitnessed_store
+from dualgap.node.leader_link import get_registration_key
 from dualgap.protocol import api
 from dualgap.storage.record_files import create_empty_file
 from dualgap.storage.records import encode_record
@@ -124,6 +125,23 @@ def test_migration_waits_for_the_disk_that_a_server_last_used(disk, remedy):
         assert not operator.refusals and await operator.is_worker_drained()
 
     operator.run_steps(start_with_another_disk)
+
+
+def test_migration_waits_for_a_server_whose_registration_was_deleted():
+    """A local cluster deletes the registration of a node whose port is taken."""
+    operator = Operator(1, 2)
+    late_server = operator.servers[1]
+
+    async def start_in_turn():
+        await create_earlier_cluster(operator)
+        operator.cluster.metadata.put_value(get_registration_key("server", "server-1"), None)
+        await operator.start_machines(operator.list_other_machines(late_server))
+        with pytest.raises(UnavailableError, match="server-1 has not confirmed"):
+            await operator.send_request(api.ListDatasets(), 10.0)
+        await operator.start_machines([late_server])
+        assert await operator.is_worker_drained()
+
+    operator.run_steps(start_in_turn)
 
 
 @pytest.mark.parametrize("are_all_drained", [False, True])

@@ -81,7 +81,7 @@ class RootRegister:
         self._new_cluster_id = new_cluster_id
         self._metadata = metadata
         self._blobs = blobs
-        self._lost_ids: set[str] = set()  # Declarations that wait for another one.
+        self._lost_ids: set[str] = set()  # Declarations that wait, until a record is marked.
         self._marks = WitnessClient(blobs)
         self._selector = WitnessSelector()
         self._reads = Batcher(self._read_marked_pointer, READ_OVERLAP_SECONDS)
@@ -166,11 +166,11 @@ class RootRegister:
         running_ids = {key for key, address in servers.items() if address in chain.marks}
         if node_id in running_ids:
             raise ConflictError(f"node {node_id!r} is not lost: it answers at {servers[node_id]}")
-        self._lost_ids = {node_id, *self._lost_ids} - running_ids
+        lost_ids = self._lost_ids = {node_id, *self._lost_ids} - running_ids
         stored = await read_root_record(self._metadata)  # A leader may have committed meanwhile.
         base = chain.follow_witnesses(stored)
         chain.require_no_later_mark(base)
-        record = remove_lost_servers(base, self._lost_ids, running_ids)
+        record = remove_lost_servers(base, lost_ids, running_ids)
         if await swap_root_record(self._metadata, stored, record) != record:
             raise UnavailableError(f"a commit preceded the declaration of {node_id!r}; retry")
         self._lost_ids = set()
@@ -281,7 +281,7 @@ class RootRegister:
         mark = await self._marks.raise_marks(record)
         if mark == record:
             self._newest_marked = select_newest([self._newest_marked, record])
-            self._recovery_error = ""
+            self._recovery_error, self._lost_ids = "", set()
             if self._known_record_file:
                 await self._known_record_file.save_record(record)
         return mark

@@ -49,6 +49,11 @@ async def _list_servers(metadata: MetadataStore) -> list[NodeIdentity]:
     return [msgspec.msgpack.decode(value, type=NodeIdentity) for value in values]
 
 
+async def _list_server_ids(metadata: MetadataStore) -> set[str]:
+    disk_ids = {key.removeprefix(DISK_PREFIX) for key in await metadata.list_values(DISK_PREFIX)}
+    return disk_ids.union(server.node_id for server in await _list_servers(metadata))
+
+
 async def verify_unwitnessed_server(
     metadata: MetadataStore, node_id: str, address: str, blob_disk: Disk, mark_disk: Disk
 ) -> None:
@@ -104,8 +109,7 @@ async def declare_unwitnessed_loss(
     """Let the migration omit a server. Return False if the store needs no migration."""
     if not _is_unwitnessed(await read_root_record(metadata)):
         return False
-    servers = {server.node_id for server in await _list_servers(metadata)}
-    if node_id not in servers and not await metadata.read_value(DISK_PREFIX + node_id):
+    if node_id not in await _list_server_ids(metadata):
         raise NotFoundError(f"node {node_id!r} is not a server")
     if any(item.node_id == node_id for item in await _peek_marks(metadata, blobs)):
         raise ConflictError(f"node {node_id!r} is not lost: it answers")
@@ -141,7 +145,7 @@ async def migrate_unwitnessed_store(metadata: MetadataStore, blobs: BlobClient) 
     root, releases = await _read_root(metadata, blobs, stored), await _read_releases(metadata)
     lost_ids = {key for key, value in releases.items() if value == LOST}
     drained_ids = {*releases, *(decode_record(root, Root).drained_nodes if root else ())}
-    server_ids = {server.node_id for server in await _list_servers(metadata)}
+    server_ids = await _list_server_ids(metadata)
     running_ids = {witness.node_id for witness in marks}
     # If all servers are drained, they receive the commits.
     if silent_ids := (server_ids - drained_ids or server_ids - lost_ids) - running_ids:
@@ -149,6 +153,8 @@ async def migrate_unwitnessed_store(metadata: MetadataStore, blobs: BlobClient) 
             f"server {min(silent_ids)} has not confirmed that the metadata store is current: start "
             f"it, or if its disk is lost, run `dualgap node declare-lost {min(silent_ids)}`"
         )
+    if not marks:
+        raise UnavailableError("no server answers: start one")
     record = derive_witness_change(stored, marks, {})
     record = replace(record, lost_node_ids=tuple(sorted(lost_ids - running_ids)))
     if await swap_root_record(metadata, stored, record, root) == record:
