@@ -55,6 +55,7 @@ public record FeatureHasher(Map<String, String> columnTypes, List<String> featur
         if (type.matches("number|integer|boolean")) trimmed = trimmed.replaceAll("(?i)^true\\z", "1").replaceAll("(?i)^false\\z", "0");
         Number integer = parseText(trimmed, type);
         if (integer != null) return Stream.of(new Feature(hashText(integer, key), 1));
+        if (text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")) cell = HexFormat.of().parseHex(text.replace("-", ""));
         if (!type.equals("number"))
             return Stream.of(new Feature(cell instanceof byte[] bytes ? hashBytes(bytes, key) : hashText(text, key), 1));
         double value = new BigDecimal(trimmed).doubleValue();

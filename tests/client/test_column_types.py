@@ -61,3 +61,29 @@ def test_only_a_new_dataset_gets_the_newest_hashing_version(shared_client, impor
         shared_client.train_model(old, [old, import_cells("new", ("u", "y"))])
     stated = import_cells("stated", ("u", "y"), hashing_version=3)
     assert shared_client.train_model(old, [old, stated]).certified
+
+
+@pytest.mark.parametrize("on_workers", [False, True])
+def test_column_without_values_becomes_numeric(shared_client, import_cells, on_workers):
+    empty = import_cells("empty", ("", ""), on_workers=on_workers)
+    dataset = import_cells("prices", ("", ""), on_workers=on_workers)
+    shared_client.train_model(dataset, dataset)
+    for _ in range(2):
+        import_cells("prices", ("", ""), ("2.5", "-0.5"), on_workers=on_workers)
+    assert len(shared_client.get_dataset(dataset).partitions) == 2
+    assert shared_client.train_model(dataset, dataset, warm_start=True).certified
+    assert predict_row({"site": "a", "id": 9.5}, shared_client.download_model(dataset)) > 0.9
+    assert shared_client.evaluate_version(dataset, empty)["row_count"] == 40
+
+
+def test_refusal_names_the_option_that_resolves_it(shared_client, import_cells):
+    dataset = import_cells("versions", ("17", "x"))
+    with pytest.raises(ConflictError, match=r"with --categorical-columns id$"):
+        import_cells("versions", ("17.1", "17.10"))
+    import_cells("versions", ("17.1", "17.10"), categorical_columns="id")
+    prices = import_cells("prices", ("0.5", "1.5"))
+    with pytest.raises(ConflictError, match=r"with --numeric-columns id$"):
+        shared_client.train_model(dataset, [prices, import_cells("whole", ("1", "2"))])
+    old = import_cells("old", ("x", "y"), hashing_version=3)
+    with pytest.raises(ConflictError, match=r"new dataset, with --hashing-version 3$"):
+        shared_client.train_model(old, [old, dataset])

@@ -4,9 +4,11 @@ import subprocess
 import sys
 from datetime import date, datetime
 from pathlib import Path
+from uuid import UUID
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -270,3 +272,26 @@ def test_predict_row_does_not_import_numba():
     )
     output = subprocess.check_output([sys.executable, "-c", program], text=True)
     assert output == f"{predict_row(row, model)} False\n"
+
+
+def test_uuid_has_one_key_as_text_and_as_the_binary_cell_of_polars():
+    uuids = [UUID(int=0), UUID(bytes=b"valid UTF-8 text"), UUID(int=3**80), UUID(int=2**128 - 1)]
+    path, cells = Path("uuids.parquet"), pa.array([item.bytes for item in uuids], pa.uuid())
+    model = create_table_model(path, {"label": [1] * len(uuids), "a": cells})
+    expected = predict_file(path, model)
+    assert len(set(expected)) == len(uuids)
+    assert predict_table(pl.read_parquet(path), model) == pytest.approx(expected)
+    assert predict_file(write_column("uuids.csv", uuids), model) == pytest.approx(expected)
+    for cells in uuids, map(str, uuids), [item.bytes for item in uuids]:
+        assert [predict_row({"a": cell}, model) for cell in cells] == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    "options", [{"ignore_columns": "a"}, {"hashing_version": 3, "categorical_columns": "a"}]
+)
+def test_text_without_a_stored_type_keeps_its_groups(options):
+    cells = ["17.1", "17.10", "007", "7", "7.0", "True", "true"]
+    path = write_file(Path("a.csv"), "label,b,a\n" + "".join(f"1,x,{cell}\n" for cell in cells))
+    options = ReadOptions(**options)
+    [batch] = read_batches(open_source(path, options, group_column="a"), 1)
+    assert batch.groups.to_pylist() == ["17.1", "17.10", "007", "7", "7", "true", "true"]

@@ -10,6 +10,7 @@ from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
 import numpy as np
+from xxhash import xxh64_intdigest
 
 from dualgap.errors import InvalidInputError
 
@@ -42,6 +43,8 @@ CELL_PATTERNS = {
 }
 WHOLE_NUMBER = re.compile(rf"[-+]?\d+{ZERO_FRACTION_PATTERN}|({EXPONENT_PATTERN})", re.ASCII)
 TIMESTAMP = re.compile(INFERRED_PATTERNS["timestamp"], re.ASCII)
+UUID_TEXT = re.compile(rb"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+UUID_TEXT_LENGTH = 36
 FLOAT = re.compile(r"[-+]?(?:(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?|inf|Infinity)", re.ASCII)
 
 
@@ -92,6 +95,13 @@ def encode_text(text: str, scalar_type: str) -> bytes:
     if text.strip(" ").lower() in MISSING_NUMBERS:
         return b""
     return (_parse_text(text, scalar_type) or text).encode()
+
+
+def hash_category(content: bytes, key: int) -> int:
+    """A UUID's text is hashed as its 16 bytes, which is how Polars reads a UUID column."""
+    if len(content) == UUID_TEXT_LENGTH and UUID_TEXT.fullmatch(content):
+        content = bytes.fromhex(content.decode().replace("-", ""))
+    return xxh64_intdigest(content, key)
 
 
 def is_hashed_as_string(text: str, scalar_type: str) -> bool:

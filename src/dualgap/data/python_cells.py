@@ -23,6 +23,7 @@ from dualgap.data.column_types import (
     count_nanoseconds,
     encode_text,
     format_whole_decimal,
+    hash_category,
     nest_type,
     split_type,
 )
@@ -91,7 +92,7 @@ def list_features(
                 yield from visit_cell(cell[field], key, depth, remaining_path)
         elif container == "map" and (entries := _list_entries(cell)) is not None:
             for map_key, value in entries:
-                entry_key = xxh64_intdigest(encode_cell(map_key, name, "string"), key)
+                entry_key = hash_category(encode_cell(map_key, name, "string"), key)
                 yield from visit_cell(value, entry_key, depth + 1, path)
         elif container == "list" and _is_list(cell, is_ordered=scalar_type == "number"):
             is_tensor = isinstance(cell, np.ndarray) and depth + 1 == len(containers)
@@ -107,7 +108,7 @@ def list_features(
             if not math.isnan(number := convert_number(cell, name)):
                 yield key, number
         elif content := encode_cell(cell, name, scalar_type):
-            yield xxh64_intdigest(content, key), 1.0
+            yield hash_category(content, key), 1.0
 
     return visit_cell(cell, key, 0, path)
 

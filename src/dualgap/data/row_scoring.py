@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from mmh3 import mmh3_32_uintdigest
 from xxhash import xxh64_intdigest
 
-from dualgap.data.column_types import NULL_TEXT
+from dualgap.data.column_types import NULL_TEXT, hash_category
 from dualgap.data.formats.columns import get_hashing, list_crossed_columns, list_used_columns
 from dualgap.data.legacy_hashing.rows import hash_legacy_categories
 from dualgap.data.model_file import Model
@@ -105,7 +105,7 @@ def _hash_categories(
         else:
             content = encode_cell(cell, name, column_type)
         if content:
-            column_keys[name] = [xxh64_intdigest(content, key)]
+            column_keys[name] = [hash_category(content, key)]
     return column_keys
 
 

@@ -150,6 +150,7 @@ def merge_specifications(
     """
     (owner, merged), *others = specifications
     for name, other in others:
+        merged = _adopt_numeric_columns(merged, other)
         require_same_specification(other, merged, name, owner)
         merged = msgspec.structs.replace(
             merged,
@@ -161,6 +162,24 @@ def merge_specifications(
             has_backslash_escapes=other.has_backslash_escapes or merged.has_backslash_escapes,
         )
     return merged
+
+
+def _adopt_numeric_columns(
+    specification: FeatureSpecification, other: FeatureSpecification
+) -> FeatureSpecification:
+    """A column without a type has had no value, so its rows are the same in either role."""
+    hashing = specification.hashing
+    if not (hashing and other.hashing and hashing.version >= FIRST_TYPED_VERSION):
+        return specification
+    stated = (specification.stated_roles or StatedRoles()).categorical_columns
+    names = {*hashing.categorical_columns}.intersection(other.hashing.numeric_columns)
+    names = names.difference(specification.get_column_types(), stated)
+    hashing = msgspec.structs.replace(
+        hashing,
+        numeric_columns=tuple(sorted({*hashing.numeric_columns, *names})),
+        categorical_columns=tuple(sorted({*hashing.categorical_columns} - names)),
+    )
+    return msgspec.structs.replace(specification, hashing=hashing)
 
 
 def sort_column_types(types: Mapping[str, str]) -> ColumnTypes | msgspec.UnsetType:
@@ -207,17 +226,32 @@ def require_same_specification(
             f"the vector column is {actual.vector_column!r}, expected {expected.vector_column!r}"
         )
     else:
+        actual = _adopt_numeric_columns(actual, expected)
         fields = _list_fields(actual)
         difference = "; ".join(
             f"{name} is {fields[name]!r}, expected {value!r}"
             for name, value in _list_fields(expected).items()
             if fields[name] != value
         ) or _describe_type_conflicts(actual, expected)
+        if actual.hashing and expected.hashing:
+            difference += _describe_remedy(actual.hashing, expected.hashing)
     if difference:
         raise ConflictError(
             f"{actual_source}: the feature specification differs from that of {expected_source}: "
             f"{difference}"
         )
+
+
+def _describe_remedy(actual: ColumnHashing, expected: ColumnHashing) -> str:
+    if actual.version != expected.version:
+        option = f"--hashing-version {expected.version}"
+    elif {*actual.categorical_columns} & {*expected.numeric_columns}:
+        option = f"--numeric-columns {','.join(expected.numeric_columns)}"
+    elif names := {*actual.numeric_columns} & {*expected.categorical_columns}:
+        option = f"--categorical-columns {','.join(sorted(names))}"
+    else:
+        return ""
+    return f". Read the files, or if they are stored import them into a new dataset, with {option}"
 
 
 def _describe_type_conflicts(actual: FeatureSpecification, expected: FeatureSpecification) -> str:

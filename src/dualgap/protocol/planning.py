@@ -12,7 +12,6 @@ from dualgap.data.sampling import ClassLabels, add_sampling_offset, correct_summ
 from dualgap.data.specification import (
     FeatureSpecification,
     merge_specifications,
-    require_same_specification,
 )
 from dualgap.data.summary import RowSummary, merge_summaries, scale_summary
 from dualgap.errors import ConflictError, InvalidInputError
@@ -288,7 +287,7 @@ def _validate_warm_start(
     options: JobOptions, specification: FeatureSpecification, previous: WeightIndex
 ) -> None:
     owner = f"the certified version of model {options.model!r}"
-    require_same_specification(specification, previous.specification, "warm start", owner)
+    merge_specifications([(owner, previous.specification), ("warm start", specification)])
     if options.loss != previous.objective.loss:
         raise ConflictError(
             f"warm start with loss={options.loss}, but {owner} has loss={previous.objective.loss}"

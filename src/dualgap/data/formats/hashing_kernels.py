@@ -10,12 +10,14 @@ import numpy as np
 from numpy import uint64
 from numpy.typing import NDArray
 
+from dualgap.data.column_types import UUID_TEXT_LENGTH
 from dualgap.kernels import compile_inline_kernel, compile_lazy_kernel
 
 PRIME_1, PRIME_2 = uint64(0x9E3779B185EBCA87), uint64(0xC2B2AE3D27D4EB4F)
 PRIME_3, PRIME_4 = uint64(0x165667B19E3779F9), uint64(0x85EBCA77C2B2AE63)
 PRIME_5 = uint64(0x27D4EB2F165667C5)
 BACKSLASH, LETTER_N = rb"\N"
+HYPHEN, DIGIT_0, DIGIT_9, LETTER_A, LETTER_F = b"-09af"
 
 Keys = NDArray[uint64]
 Offsets = NDArray[np.int64]
@@ -88,14 +90,38 @@ def _hash_bytes(content: NDArray[np.uint8], position: Any, stop: Any, seed: Any)
     return _finalize_state(state)
 
 
+@compile_inline_kernel
+def _parse_uuid(content: NDArray[np.uint8], start: Any, uuid: NDArray[np.uint8]) -> Any:
+    """Return whether the text at start matches UUID_TEXT. If so, uuid has its 16 bytes."""
+    position = start
+    is_valid: Any = True
+    for index in range(16):
+        if index in (4, 6, 8, 10):
+            is_valid &= content[position] == HYPHEN
+            position += uint64(1)
+        byte = np.int64(0)
+        for _ in range(2):
+            digit = np.int64(content[position])
+            is_letter = (digit >= LETTER_A) & (digit <= LETTER_F)
+            is_valid &= is_letter | ((digit >= DIGIT_0) & (digit <= DIGIT_9))
+            byte = byte << 4 | (digit & 15) + 9 * is_letter
+            position += uint64(1)
+        uuid[index] = byte
+    return is_valid
+
+
 @compile_lazy_kernel
 def hash_cells(
     offsets: Offsets, content: NDArray[np.uint8], seeds: Keys
 ) -> tuple[Keys, NDArray[np.float64]]:
     r"""Return each cell's hash and the value 1. An empty cell and \N hash alike, with value 0."""
     keys, values = np.empty(len(seeds), uint64), np.empty(len(seeds))
+    uuid = np.empty(16, np.uint8)
     for cell in range(len(seeds)):
         start, stop = uint64(offsets[cell]), uint64(offsets[cell + 1])
+        if stop - start == uint64(UUID_TEXT_LENGTH) and _parse_uuid(content, start, uuid):
+            keys[cell], values[cell] = _hash_bytes(uuid, uint64(0), uint64(16), seeds[cell]), True
+            continue
         if (
             stop - start == uint64(2)
             and content[start] == BACKSLASH

@@ -31,9 +31,11 @@ from dualgap.data.formats.columns import (
     strip_leading_zeros,
 )
 from dualgap.data.formats.hashing import hash_columns
+from dualgap.data.formats.kinds import is_fractional
 from dualgap.data.formats.source import Batch, Source
 from dualgap.data.formats.text import quote_text
-from dualgap.data.legacy_hashing.cells import encode_categories
+from dualgap.data.legacy_hashing.categories import format_category
+from dualgap.data.legacy_hashing.cells import encode_texts
 from dualgap.data.specification import FIRST_TYPED_VERSION, sort_column_types
 from dualgap.errors import InvalidInputError
 
@@ -137,7 +139,8 @@ def encode_groups(
 ) -> Any:
     """Return Batch.groups, which like Batch.rows omits the rows of weight 0.
 
-    Strings are groups as they are. In other text, the spellings of one value are one group.
+    Strings and text with a fraction, such as the version 17.10, are groups as they are. In other
+    text, the spellings of one value are one group.
     """
     if name is None:
         return None
@@ -147,7 +150,13 @@ def encode_groups(
         texts, positions = encoded.dictionary.cast(pa.binary()), encoded.indices.to_numpy()
         texts = pc.if_else(pc.equal(texts, NULL_TEXT.encode()), b"", texts).view(pa.string())
     else:
-        texts, positions = encode_categories(cells, name, version=2)
+        distinct, positions = encode_texts(cells, name, version=2)
+        is_text = cells.type == pa.binary()
+        names = (
+            text if is_text and is_fractional(text) else format_category(text, version=2)
+            for text in distinct.to_pylist()
+        )
+        texts = pa.array(names, pa.string())
     return pa.DictionaryArray.from_arrays(
         positions if weights is None else positions[weights > 0], texts
     )
