@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from dualgap import predict_row, predict_table
+from dualgap.data.evaluation import evaluate_files
 from dualgap.data.formats import delimited
 from dualgap.data.model_file import encode_model, save_model
 from dualgap.data.readers import describe_source, open_source, read_batches, read_rows
@@ -295,3 +296,16 @@ def test_text_without_a_stored_type_keeps_its_groups(options):
     options = ReadOptions(**options)
     [batch] = read_batches(open_source(path, options, group_column="a"), 1)
     assert batch.groups.to_pylist() == ["17.1", "17.10", "007", "7", "7", "true", "true"]
+
+
+def test_groups_have_the_names_of_their_values():
+    uuid, directory = UUID(int=3**80), Path("logs/hour=03")
+    directory.mkdir(parents=True)
+    columns = {"label": [1], "id": [uuid.bytes], "tags": [["a"]]}
+    model = create_table_model(directory / "polars.parquet", columns)
+    pq.write_table(pa.table(columns | {"id": [str(uuid)]}), directory / "text.parquet")
+    for column, expected in ("hour", "3"), ("id", str(uuid)):
+        groups = evaluate_files([Path("logs")], model, group_column=column)["groups"]
+        assert [(group["group"], group["row_count"]) for group in groups] == [(expected, 2)]
+    with pytest.raises(InvalidInputError, match="--group-by needs one value per row"):
+        evaluate_files([Path("logs")], model, group_column="tags")

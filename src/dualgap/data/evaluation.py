@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from functools import partial
 from typing import Any
+from uuid import UUID
 
 import numpy as np
 from numpy.typing import NDArray
@@ -71,13 +72,13 @@ def evaluate_files(
 class _GroupSums:
     def __init__(self, model: Model) -> None:
         self._model = model
-        self._ids: dict[bytes, int] = {}
+        self._ids: dict[str, int] = {}
         self._sums: dict[int, list[MetricSums]] = {}
         self._pending: list[tuple[NDArray[Any], ...]] = []
 
     def add_rows(self, groups: Any, columns: tuple[Floats, Floats, Floats]) -> None:
         """groups is a pyarrow DictionaryArray. columns are the margins, labels and weights."""
-        names = groups.dictionary.cast("binary").to_pylist()
+        names = map(_decode_group_name, groups.dictionary.cast("binary").to_pylist())
         ids = [self._ids.setdefault(name, len(self._ids)) for name in names]
         if len(self._ids) > MAX_GROUP_COUNT:
             raise InvalidInputError(f"the --group-by column has more than {MAX_GROUP_COUNT} values")
@@ -110,8 +111,15 @@ class _GroupSums:
         return sorted(groups, key=lambda group: -group["row_count"])
 
 
-def _report_group(metadata: ModelMetadata, name: bytes, sums: MetricSums) -> dict[str, Any]:
-    fields = {"group": name.decode(errors="replace"), **metrics.report_metrics(metadata, sums)}
+def _decode_group_name(name: bytes) -> str:
+    try:
+        return name.decode()
+    except UnicodeDecodeError:  # Polars writes a UUID as its 16 bytes.
+        return str(UUID(bytes=name)) if len(name) == 16 else name.decode(errors="backslashreplace")
+
+
+def _report_group(metadata: ModelMetadata, name: str, sums: MetricSums) -> dict[str, Any]:
+    fields = {"group": name, **metrics.report_metrics(metadata, sums)}
     del fields["objective"]  # The penalty belongs to no group.
     if metadata.objective.loss == "logistic":
         fields |= metrics.report_calibration(sums.bins)

@@ -126,8 +126,8 @@ class TableSource(Source):
         rows = hash_columns(
             columns, self.specification, labels, weights, class_labels, has_decimal_comma
         )
-        is_string = self.specification.get_column_types().get(self._group_column or "") == "string"
-        groups = encode_groups(columns, self._group_column, weights, is_string)
+        group_type = self.specification.get_column_types().get(self._group_column or "")
+        groups = encode_groups(columns, self._group_column, weights, group_type)
         return Batch(rows, 0, row_count, groups)
 
 
@@ -135,7 +135,7 @@ def encode_groups(
     columns: Mapping[str, Any],
     name: str | None,
     weights: NDArray[np.float64] | None,
-    is_string: bool = False,
+    column_type: str | None = None,
 ) -> Any:
     """Return Batch.groups, which like Batch.rows omits the rows of weight 0.
 
@@ -145,8 +145,12 @@ def encode_groups(
     if name is None:
         return None
     cells = decode_cells(columns[name], name)
-    if is_string or cells.type in (pa.string(), pa.large_string()):
-        encoded = encode_cells(cells, name, "string").fill_null(b"").dictionary_encode()
+    if pa.types.is_nested(cells.type):
+        raise InvalidInputError(f"--group-by needs one value per row, but {name!r} is {cells.type}")
+    if column_type != "integer" and cells.type in (pa.string(), pa.large_string()):
+        column_type = "string"
+    if column_type in ("string", "integer"):
+        encoded = encode_cells(cells, name, column_type).fill_null(b"").dictionary_encode()
         texts, positions = encoded.dictionary.cast(pa.binary()), encoded.indices.to_numpy()
         texts = pc.if_else(pc.equal(texts, NULL_TEXT.encode()), b"", texts).view(pa.string())
     else:
