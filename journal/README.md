@@ -43,7 +43,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 |---|---|---|
 | [blob-storage.md](blob-storage.md) | Pack files and hedged reads | Current |
 | [replica-limits.md](replica-limits.md) | Two limits of replication | Current |
-| [root-register.md](root-register.md) | The root pointer on etcd and SQLite | Current |
+| [one-durability-protocol.md](one-durability-protocol.md) | The witness protocol, for etcd and SQLite | Current |
+| [root-register.md](root-register.md) | The root pointer on etcd and SQLite | Current for etcd. Durability with SQLite: replaced by one-durability-protocol.md |
 | [five-voters.md](five-voters.md) | Five witnesses and etcd members | Current, but the ballots that it calls not built now exist |
 | [cluster-identity.md](cluster-identity.md) | Refusing nodes of another cluster | Current |
 | [stored-weights.md](stored-weights.md) | Stored weights, their migration and the audit | Current |
