@@ -62,10 +62,12 @@ async def test_parser_follows_the_working_directory_and_survives_an_error(tmp_pa
         (tmp_path / name).mkdir()
         (tmp_path / name / name).write_text("1 1:1\n")
         monkeypatch.chdir(tmp_path / name)
-        assert await pool.collect_replies(ListFiles([b"."])) == [[name.encode()]]
+        (states,) = await pool.collect_replies(ListFiles([b"."]))
+        assert list(states) == [name.encode()]
     with pytest.raises(InvalidInputError, match="first: cannot read"):
         await pool.collect_replies(ListFiles([b"first"]))
-    assert await pool.collect_replies(ListFiles([b"second"])) == [[b"second"]]
+    (states,) = await pool.collect_replies(ListFiles([b"second"]))
+    assert list(states) == [b"second"]
     pool.close()
 
 
