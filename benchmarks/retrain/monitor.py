@@ -1,7 +1,8 @@
-"""Observes a cluster from outside: version reads, node states and the readers' reports."""
+"""Observes a cluster from outside: version reads, node states, and the reports of processes."""
 
 import asyncio
 import contextlib
+import json
 import random
 import socket
 import threading
@@ -11,25 +12,36 @@ from typing import Any
 import aiohttp
 import numpy as np
 
+from benchmarks.retrain.faults import FaultSchedule
 from benchmarks.retrain.readers import MODEL, POLL_SECONDS
+from benchmarks.retrain.usage import UsageLog
 
 READ_TIMEOUT = aiohttp.ClientTimeout(total=5)
-STATUS_POLL_SECONDS = 0.5
+STATUS_POLL_SECONDS = 0.25
 
 
 class Monitor(asyncio.DatagramProtocol):
     """Runs in its own thread. Each poller reads the latest version once a second, without retry.
 
-    reader_versions maps each reader to its version, and the time at which it first reported that.
+    reader_versions maps each reader to its version, and live_roles has each live node's role.
     """
 
-    def __init__(self, urls: list[str], poller_count: int, report_socket: socket.socket) -> None:
-        self.reader_versions: dict[str, tuple[int, float]] = {}
+    def __init__(
+        self,
+        urls: list[str],
+        poller_count: int,
+        report_socket: socket.socket,
+        faults: FaultSchedule,
+    ) -> None:
+        self.usage = UsageLog()
+        self.live_roles: list[str] = []
+        self._faults, self._report_socket = faults, report_socket
+        self.reader_versions: dict[str, int] = {}
         self._urls = urls
         self._latencies: list[float] = []
         self._refusal_count = self._regression_count = 0
         self._node_events: list[str] = []
-        coroutine = self._run(poller_count, report_socket)
+        coroutine = self._run(poller_count)
         threading.Thread(target=asyncio.run, args=(coroutine,), daemon=True).start()
 
     def pop_measurements(self) -> dict[str, Any]:
@@ -50,12 +62,18 @@ class Monitor(asyncio.DatagramProtocol):
         return measurements
 
     def datagram_received(self, data: bytes, address: Any) -> None:
-        reader_id, version = data.decode().split()
-        if self.reader_versions.get(reader_id, (None,))[0] != int(version):
-            self.reader_versions[reader_id] = int(version), time.monotonic()
+        report, now = json.loads(data), time.monotonic()
+        name = report["name"]
+        if "version" not in report:
+            self.usage.cpu_seconds[name].append((now, report["cpu_seconds"]))
+            self.usage.memory_bytes[name].append((now, report["memory_bytes"]))
+            self._report_socket.sendto(self._faults.select_state(name, now).encode(), address)
+        else:
+            self.reader_versions[name] = report["version"]
 
-    async def _run(self, poller_count: int, report_socket: socket.socket) -> None:
-        await asyncio.get_running_loop().create_datagram_endpoint(lambda: self, sock=report_socket)
+    async def _run(self, poller_count: int) -> None:
+        loop = asyncio.get_running_loop()
+        await loop.create_datagram_endpoint(lambda: self, sock=self._report_socket)
         connector = aiohttp.TCPConnector(limit=0)
         async with aiohttp.ClientSession(connector=connector, timeout=READ_TIMEOUT) as session:
             pollers = (self._poll_versions(session, index) for index in range(poller_count))
@@ -87,6 +105,11 @@ class Monitor(asyncio.DatagramProtocol):
                 url = f"{random.choice(self._urls)}/v1/status"
                 async with session.get(url, raise_for_status=True) as response:
                     nodes = (await response.json())["nodes"]
+                self.live_roles = [node["role"] for node in nodes if node["is_live"]]
+                for node in nodes:
+                    sample = time.monotonic(), node["sent_byte_count"]
+                    if node["is_live"]:
+                        self.usage.sent_bytes[f"{node['role']}-{node['node_id']}"].append(sample)
                 states = {
                     f"{node['node_id']} {'suspended' if node['is_live'] else 'absent'}"
                     for node in nodes

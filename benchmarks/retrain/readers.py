@@ -2,22 +2,24 @@
 
 python -m benchmarks.retrain.readers --cluster URLS --count 20 --report-to HOST:PORT
 
-A report is one datagram, repeated after every poll, so either program may be restarted.
+A report is one datagram, repeated after every poll, so either program may be restarted. This
+module runs in the Python of the measured release, so it uses only documented names.
 """
 
 import argparse
 import contextlib
+import json
 import multiprocessing
+import multiprocessing.connection
 import os
 import random
 import signal
 import socket
+import sys
 import time
-from collections.abc import Iterator
 
 from dualgap import ModelReader
 from dualgap.errors import DualgapError
-from dualgap.transport.addresses import parse_address
 
 MODEL = "retrain"
 POLL_SECONDS = 1.0
@@ -25,6 +27,7 @@ POLL_SECONDS = 1.0
 
 def follow_model(cluster: str, report_address: str) -> None:
     reader_id = f"{socket.gethostname()}/{os.getpid()}"
+    host, port = report_address.rsplit(":", 1)
     reader = None
     time.sleep(random.random() * POLL_SECONDS)
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
@@ -34,25 +37,9 @@ def follow_model(cluster: str, report_address: str) -> None:
             else:
                 with contextlib.suppress(DualgapError):  # There may be no version yet.
                     reader = ModelReader(cluster, MODEL, poll_seconds=None)
-            report = f"{reader_id} {reader.version if reader else 0}"
-            sender.sendto(report.encode(), parse_address(report_address))
+            report = {"name": reader_id, "version": reader.version if reader else 0}
+            sender.sendto(json.dumps(report).encode(), (host, int(port)))
             time.sleep(POLL_SECONDS)
-
-
-@contextlib.contextmanager
-def run_readers(cluster: str, count: int, report_address: str) -> Iterator[None]:
-    """Forks, so it must be entered before any thread starts."""
-    processes = [
-        multiprocessing.Process(target=follow_model, args=(cluster, report_address), daemon=True)
-        for _ in range(count)
-    ]
-    for process in processes:
-        process.start()
-    try:
-        yield
-    finally:
-        for process in processes:
-            process.kill()
 
 
 def main() -> None:
@@ -62,11 +49,16 @@ def main() -> None:
     parser.add_argument("--report-to", required=True, metavar="HOST:PORT")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with (
-        contextlib.suppress(KeyboardInterrupt),
-        run_readers(arguments.cluster, arguments.count, arguments.report_to),
-    ):
-        signal.pause()
+    addresses = arguments.cluster, arguments.report_to
+    processes = [
+        multiprocessing.Process(target=follow_model, args=addresses, daemon=True)
+        for _ in range(arguments.count)
+    ]
+    for process in processes:
+        process.start()
+    with contextlib.suppress(KeyboardInterrupt):
+        multiprocessing.connection.wait([process.sentinel for process in processes])
+        sys.exit("a reader has exited")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,80 @@
+"""The documented commands and HTTP requests with which the benchmark drives any release."""
+
+import json
+import subprocess
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from benchmarks.retrain.presets import HALF_LIFE_HOURS, WINDOW_HOURS, Preset
+from benchmarks.retrain.readers import MODEL
+from dualgap.data.synthetic.log_schema import IMPORT_OPTIONS
+
+DATASET = "retrain"
+Reply = dict[str, Any]
+
+
+class BenchmarkError(Exception):
+    """A command has failed or timed out, or its result is wrong."""
+
+
+def format_hours(hours: range) -> list[str]:
+    return [f"hour-{hour:05d}" for hour in hours]
+
+
+@dataclass(frozen=True)
+class Product:
+    """Only import_hours, expire_hours and train_model know how the window moves and decays."""
+
+    bin_directory: Path
+    urls: list[str]
+    preset: Preset
+    train_options: list[str]
+    timeout: float
+
+    def import_hours(self, hours: range) -> Reply:
+        options = [*IMPORT_OPTIONS, f"--features={self.preset.features}", "--on-workers"]
+        return self._run_command("import", *format_hours(hours), f"--dataset={DATASET}", *options)
+
+    def expire_hours(self) -> None:
+        partition_count = self._count_partitions(WINDOW_HOURS)
+        self._run_command("dataset", "delete", DATASET, f"--keep-last={partition_count}")
+
+    def train_model(self, is_warm: bool) -> Reply:
+        options = [f"--model={MODEL}", f"--dataset={DATASET}", "--gap=1e-4", *self.train_options]
+        options.append(f"--half-life={self._count_partitions(HALF_LIFE_HOURS)}")
+        return self._run_command("train", *options, *(["--warm-start"] if is_warm else []))
+
+    def audit_version(self) -> Reply:
+        return self._run_command("audit", f"--model={MODEL}", "--version=certified", "--on-workers")
+
+    def verify_window(self, hours: range) -> None:
+        dataset = self._run_command("dataset", "show", DATASET)
+        names = sorted({Path(part["name"]).parent.name for part in dataset["partitions"]})
+        expected_count = sum(self.preset.list_file_rows(hours))
+        if (names, dataset["row_count"]) != (format_hours(hours), expected_count):
+            raise BenchmarkError(
+                f"the dataset has {dataset['row_count']} rows from {names[0]} to {names[-1]}, "
+                f"expected {expected_count} in the hours {hours}"
+            )
+
+    def get_job(self, job_id: str) -> Reply:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"{self.urls[0]}/v1/jobs/{job_id}", timeout=self.timeout) as response:
+            return json.load(response)
+
+    def _count_partitions(self, hour_count: int) -> int:
+        return len(self.preset.list_file_rows(range(hour_count)))
+
+    def _run_command(self, *arguments: str) -> Reply:
+        """Progress and errors go to this process's standard error."""
+        cluster = ",".join(self.urls)
+        command = [self.bin_directory / "dualgap", *arguments, "--json", f"--cluster={cluster}"]
+        try:
+            result = subprocess.run(command, stdout=subprocess.PIPE, timeout=self.timeout)
+        except subprocess.TimeoutExpired:
+            raise BenchmarkError(f"{arguments[0]}: timeout={self.timeout:g} s") from None
+        if result.returncode:
+            raise BenchmarkError(f"{arguments[0]}: status {result.returncode} {result.stdout!r}")
+        return json.loads(result.stdout)

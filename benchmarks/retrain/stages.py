@@ -1,0 +1,146 @@
+"""The stages of the main job, each of which is a sequence of timed phases."""
+
+import contextlib
+import resource
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+from benchmarks.retrain.faults import FaultSchedule
+from benchmarks.retrain.monitor import Monitor
+from benchmarks.retrain.presets import WINDOW_HOURS
+from benchmarks.retrain.product import BenchmarkError, Product
+from benchmarks.retrain.roofline import Cost, Roofline
+
+STAGES = ("cold", "refresh", "undisturbed", "preemption", "audit")
+REFRESH_STAGES = STAGES[1:4]
+# Byte counts arrive with the nodes' heartbeats, so a stage's last ones arrive after it.
+REPORT_DELAY_SECONDS = 1.5
+Result = dict[str, Any]
+
+
+class Benchmark:
+    """Each stage adds its figures to results as it goes, so that a failure loses none."""
+
+    def __init__(
+        self,
+        product: Product,
+        monitor: Monitor,
+        faults: FaultSchedule,
+        roofline: Roofline,
+        supervisors: Mapping[str, subprocess.Popen[bytes]],
+    ) -> None:
+        self.results: list[Result] = []
+        self._product, self._monitor, self._faults = product, monitor, faults
+        self._roofline, self._supervisors = roofline, supervisors
+        self._preset = product.preset
+        self._window = range(WINDOW_HOURS)
+
+    def run_stage(self, stage: str) -> None:
+        self._wait_until(self._is_cluster_complete, "the start of all nodes and readers")
+        time.sleep(REPORT_DELAY_SECONDS)
+        self._monitor.pop_measurements()
+        result: Result = {"stage": stage, "phases": []}
+        self.results.append(result)
+        self._faults.has_stragglers = stage not in ("undisturbed", "audit")
+        try:
+            if stage == "audit":
+                with self._measure_phase("audit", {}) as phase:
+                    phase["gap"] = self._product.audit_version()["gap"]
+            else:
+                self._retrain_model(stage)
+        except BenchmarkError as error:
+            result["error"] = str(error)
+            raise
+        finally:
+            self._faults.has_stragglers = False
+            result.update(self._monitor.pop_measurements())
+            time.sleep(REPORT_DELAY_SECONDS)
+            self._summarize_phases(result)
+        self._product.verify_window(self._window)
+        if result["backward_reads"]:
+            raise BenchmarkError(f"backward_reads={result['backward_reads']}")
+
+    def _retrain_model(self, stage: str) -> None:
+        is_warm, hours = stage != "cold", self._window
+        if is_warm:
+            hours = range(hours.stop, hours.stop + 1)
+            self._window = range(hours.stop - WINDOW_HOURS, hours.stop)
+        row_count = sum(self._preset.list_file_rows(hours))
+        with self._measure_phase("import", self._roofline.compute_import(row_count)) as phase:
+            phase["rows"] = self._product.import_hours(hours)["added_row_count"]
+        if stage == "preemption":
+            self._faults.schedule_preemption(time.monotonic())
+        if is_warm:
+            with self._measure_phase("expire", {}):
+                self._product.expire_hours()
+        with self._measure_phase("train", self._roofline.compute_job(is_warm)) as train_phase:
+            job = self._product.train_model(is_warm)
+            train_phase.update(rounds=job["rounds"], gap=job["gap"])
+            train_phase["job_gigabytes"] = job["bytes_sent"] / 1e9
+        with self._measure_phase("read", self._roofline.compute_downloads()):
+            self._wait_until(lambda: self._have_readers_loaded(job["version"]), "the readers")
+        train_phase["round_history"] = self._product.get_job(job["job"])["round_history"]
+        if stage == "preemption":
+            is_during_job = self._faults.preemption_time < train_phase["stop_time"]
+            self.results[-1]["is_preempted_during_job"] = is_during_job
+
+    @contextlib.contextmanager
+    def _measure_phase(self, name: str, roofline: Cost) -> Iterator[Result]:
+        phase: Result = {"phase": name, "roofline": roofline, "start_time": time.monotonic()}
+        self.results[-1]["phases"].append(phase)
+        start_seconds = _get_command_cpu_seconds()
+        try:
+            yield phase
+        finally:
+            phase["stop_time"] = time.monotonic()
+            phase["client_core_seconds"] = _get_command_cpu_seconds() - start_seconds
+
+    def _summarize_phases(self, result: Result) -> None:
+        phases, roofline = result["phases"], Counter[str]()
+        for phase in phases:
+            roofline.update(phase["roofline"])
+        total = {
+            "phase": "total",
+            "roofline": dict(roofline),
+            "start_time": phases[0]["start_time"],
+            "stop_time": phases[-1]["stop_time"],
+            "client_core_seconds": sum(phase["client_core_seconds"] for phase in phases),
+            "rounds": sum(phase.get("rounds", 0) for phase in phases),
+        }
+        phases.append(total)
+        for phase in phases:
+            start_time, stop_time = phase.pop("start_time"), phase.pop("stop_time")
+            phase["seconds"] = stop_time - start_time
+            byte_delay = REPORT_DELAY_SECONDS if phase is total else 0
+            phase.update(self._monitor.usage.summarize_interval(start_time, stop_time, byte_delay))
+            phase["core_seconds"] += phase["client_core_seconds"]
+
+    def _is_cluster_complete(self) -> bool:
+        monitor, preset = self._monitor, self._preset
+        return (
+            time.monotonic() >= self._faults.replacement_time
+            and monitor.live_roles.count("worker") >= preset.workers
+            and monitor.live_roles.count("server") >= preset.servers
+            and len(monitor.reader_versions) >= preset.readers
+            and all(f"worker-{i}" in monitor.usage.cpu_seconds for i in range(preset.workers))
+        )
+
+    def _have_readers_loaded(self, version: int) -> bool:
+        return list(self._monitor.reader_versions.values()).count(version) >= self._preset.readers
+
+    def _wait_until(self, condition: Callable[[], bool], description: str) -> None:
+        deadline = time.monotonic() + self._product.timeout
+        while not condition():
+            for name, process in self._supervisors.items():
+                if process.poll() is not None:
+                    raise BenchmarkError(f"{name} has exited; see node-logs/{name}.log")
+            if time.monotonic() > deadline:
+                raise BenchmarkError(f"{description}: timeout={self._product.timeout:g} s")
+            time.sleep(0.02)
+
+
+def _get_command_cpu_seconds() -> float:
+    return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])

@@ -1,0 +1,130 @@
+"""Runs one node or `benchmarks.retrain.readers`, measures it, and injects its faults.
+
+python -m benchmarks.retrain.supervisor --report-to HOST:PORT --name worker-7 -- dualgap worker ...
+
+The name starts with the role. Each report is one datagram with the CPU time and resident memory of
+the process and its descendants. The benchmark answers with the node's state: running, slow or
+preempted. A preempted node is killed, loses its --data-directory, and starts again afterwards.
+"""
+
+import argparse
+import contextlib
+import json
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+import psutil
+
+SLOWDOWN = 5
+RUN_SECONDS = 0.004
+REPORT_SECONDS = 0.2
+# Listing descendants reads the whole process table.
+REPORTS_PER_LISTING = 5
+# Without replies for this long the benchmark has ended, and so do its faults.
+REPLY_TIMEOUT_SECONDS = 5
+
+
+class Supervisor:
+    def __init__(self, name: str, command: list[str]) -> None:
+        self._name, self._command = name, command
+        self._state = "running"
+        self._process: psutil.Popen | None = None
+        self._descendants: list[psutil.Process] = []
+
+    def run_node(self) -> int:
+        """Return the node's exit status if it exits by itself."""
+        try:
+            while True:
+                if self._state == "preempted":
+                    if self._process:
+                        self._kill_node()
+                        shutil.rmtree(self._command[self._command.index("--data-directory") + 1])
+                elif not self._process:
+                    self._process = psutil.Popen(self._command, stdin=subprocess.DEVNULL)
+                elif self._process.poll() is not None:
+                    return self._process.returncode
+                if self._state == "slow":
+                    self._throttle_node()
+                else:
+                    time.sleep(0.05)
+        finally:
+            self._kill_node()
+
+    def exchange_reports(self, address: tuple[str, int]) -> None:
+        connection = socket.socket(type=socket.SOCK_DGRAM)
+        connection.connect(address)
+        connection.settimeout(REPORT_SECONDS)
+        reply_time = time.monotonic()
+        while True:
+            self._descendants = self._list_descendants()
+            for _ in range(REPORTS_PER_LISTING):
+                with contextlib.suppress(OSError, psutil.Error):
+                    connection.send(json.dumps(self._measure_usage()).encode())
+                    self._state, reply_time = connection.recv(64).decode(), time.monotonic()
+                if time.monotonic() > reply_time + REPLY_TIMEOUT_SECONDS:
+                    self._state = "running"
+                time.sleep(REPORT_SECONDS)
+
+    def _measure_usage(self) -> dict[str, object]:
+        """The time of a process that has exited is in the children's times of its parent."""
+        cpu_seconds, byte_count = sum(psutil.Process().cpu_times()[2:4]), 0
+        for process in self._list_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                cpu_seconds += sum(process.cpu_times()[:4])
+                byte_count += process.memory_info().rss
+        return {"name": self._name, "cpu_seconds": cpu_seconds, "memory_bytes": byte_count}
+
+    def _throttle_node(self) -> None:
+        start_time = time.monotonic()
+        time.sleep(RUN_SECONDS)
+        self._send_signal(signal.SIGSTOP)
+        # On a busy machine the first sleep lasts longer than requested.
+        time.sleep((SLOWDOWN - 1) * (time.monotonic() - start_time))
+        self._send_signal(signal.SIGCONT)
+
+    def _kill_node(self) -> None:
+        self._descendants = self._list_descendants()
+        self._send_signal(signal.SIGKILL)
+        if self._process:
+            self._process.wait()
+        self._process = None
+
+    def _send_signal(self, signal_number: int) -> None:
+        for process in self._list_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
+
+    def _list_processes(self) -> list[psutil.Process]:
+        return [process for process in (self._process, *self._descendants) if process]
+
+    def _list_descendants(self) -> list[psutil.Process]:
+        process = self._process
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return process.children(recursive=True) if process else []
+        return []
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--report-to", required=True, metavar="HOST:PORT")
+    parser.add_argument("--name", required=True)
+    parser.add_argument("command", nargs="+")
+    arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    host, port = arguments.report_to.rsplit(":", 1)
+    supervisor = Supervisor(arguments.name, arguments.command)
+    address = host, int(port)
+    threading.Thread(target=supervisor.exchange_reports, args=(address,), daemon=True).start()
+    with contextlib.suppress(KeyboardInterrupt):
+        sys.exit(f"{arguments.name} has exited with status {supervisor.run_node()}")
+
+
+if __name__ == "__main__":
+    main()
