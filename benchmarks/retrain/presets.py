@@ -31,7 +31,7 @@ class Preset:
     straggler_share: float = 0.05
     preempted_share: float = 0.25
     time_scale: float = 1.0
-    ids_per_row: float = 0.5
+    ids_per_row: float = 0.68
     worker_ids_per_row: float = 2.45
     link_megabytes: float = 130.0
     stages: str = "cold,refresh,refresh,refresh,undisturbed,preemption,audit"
@@ -69,7 +69,6 @@ _MINIATURE = replace(
     servers=16,
     metadata_nodes=3,
     time_scale=0.2,
-    ids_per_row=0.68,
     worker_ids_per_row=3.14,
     link_megabytes=float("inf"),
 )

@@ -11,7 +11,7 @@ COLUMNS = {
     "worker_peak_gigabytes": "worker GB",
     "server_peak_gigabytes": "server GB",
 }
-COLUMN_WIDTH = 17
+COLUMN_WIDTH = 15
 
 
 def print_stage(result: Result) -> None:
@@ -60,4 +60,4 @@ def _format_cell(phase: Result, key: str) -> str:
 
 
 def _print_row(name: str, cells: list[str]) -> None:
-    print(f"{name:14}", *(cell.rjust(COLUMN_WIDTH) for cell in cells), sep="")
+    print(f"{name:13}", *(cell.rjust(COLUMN_WIDTH) for cell in cells))
