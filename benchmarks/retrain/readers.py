@@ -48,7 +48,6 @@ def main() -> None:
     parser.add_argument("--count", type=int, required=True)
     parser.add_argument("--report-to", required=True, metavar="HOST:PORT")
     arguments = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     addresses = arguments.cluster, arguments.report_to
     processes = [
         multiprocessing.Process(target=follow_model, args=addresses, daemon=True)
@@ -56,6 +55,7 @@ def main() -> None:
     ]
     for process in processes:
         process.start()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt):
         multiprocessing.connection.wait([process.sentinel for process in processes])
         sys.exit("a reader has exited")
