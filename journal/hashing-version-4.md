@@ -82,5 +82,4 @@ around a single cell, which are now other strings on purpose.
 - The tests of version 3's spellings now state that version. `test_documented_test_vectors` is replaced by `tests/data/test_hashing_cases.py`.
 - Of 76 files of apache/parquet-testing, 62 are read by default. The others need a role, have an infinite value or a wrong checksum, or fail or
   yield no rows in pyarrow too. One file with very large strings was not tried.
-- A column without values in the first import is categorical, so fractions in a later one still conflict unless `--numeric-columns` was stated.
-- `evaluate --group-by` still names the groups of other than string columns with the code of version 2.
+- [hashing-trial.md](hashing-trial.md) has the later changes to UUIDs, columns without values and groups.
