@@ -54,6 +54,8 @@ def test_stored_rows_count_once_after_an_upgrade(tmp_path, cache, release):
         for dataset in "snapshots", "overlap":
             with pytest.raises(InvalidInputError, match="would count twice"):
                 count_trained_rows(dataset)
+        client.import_files("snapshots", tmp_path / "snapshots", replace=True)
+        assert count_trained_rows("snapshots") == 900
         client.import_files("overlap", tmp_path / "overlap" / "second", append=True)
         assert count_trained_rows("overlap") == 1300
         log = cluster.read_log(*cluster.list_nodes("coordinator"))

@@ -4,6 +4,7 @@ import gzip
 
 import pytest
 
+from dualgap import create_job_options
 from dualgap.errors import ConflictError
 from tests.client.problems import create_problem
 from tests.ingest.scenarios import (
@@ -161,6 +162,10 @@ SCENARIOS = {
     "overlap_within_the_first_import": [
         Step({"a/original": LOG, "a/derived": CORRECTED}, Refusal("original", "derived")),
         Step({"a/original": LOG, "a/derived": CORRECTED}, [CORRECTED, LOG], "--append"),
+    ],
+    "rewrite_under_new_names": [
+        Step({"a/1-first": LOG, "a/2": A}, [LOG, A]),
+        Step({"a/1-second": CORRECTED, "a/2": A}, Refusal("1-first", "1-second", "--replace")),
     ],
     "concatenation_of_two_stored_files": [
         Step({"a/first": LOG, "a/second": format_rows(500)}, [LOG, format_rows(500)]),
@@ -326,3 +331,10 @@ def test_first_rows_of_a_matrix_are_a_distinct_partition(shared_client, unique_n
     matrix, labels = create_problem()
     shared_client.import_matrix(unique_name, matrix, labels)
     assert shared_client.import_matrix(unique_name, matrix[:-1], labels[:-1]).added
+
+
+def test_overlapping_files_of_a_job_are_refused_without_options_of_an_import(disks, tmp_path):
+    write_content(tmp_path / "original", LOG)
+    write_content(tmp_path / "derived", CORRECTED)
+    with pytest.raises(ConflictError, match="omit one of the files.*`dualgap import --append`"):
+        disks.client.submit_job(create_job_options(disks.dataset, (), l2=1.0), tmp_path)

@@ -85,3 +85,11 @@ def test_submission_checks_again_only_if_a_dataset_has_changed(monkeypatch):
         check = operations.OverlapCheck([digest], "earlier")
         with pytest.raises(InvalidInputError, match=expected):
             asyncio.run(refuse_overlaps(root, options, check))
+
+
+def test_refusal_tells_apart_partitions_with_equal_names_and_row_counts(store):
+    original = store.write_partition("log", range(200))
+    corrected = store.write_partition("log", [*range(199), 500])
+    message = describe_overlap(store, [original, corrected])
+    assert f"{original.identity}` (200 rows, partition 1 of 2)" in message
+    assert f"{corrected.identity}` (200 rows, partition 2 of 2)" in message

@@ -245,3 +245,13 @@ def test_stopped_worker_is_awaited_until_it_is_drained(tmp_path):
             disks.import_files()
         assert disks.import_files(missing="keep") == [1, 2]
         assert disks.import_files(missing="delete") == [1]
+
+
+def test_earlier_partition_of_a_reused_path_is_not_reported_as_gone(disks):
+    steps = [
+        Step({"a/log": A}, [A]),
+        Step({"a/log": B}, [A, B], "--append"),
+        Step({"a/log": B}, Refusal("logs/log on a (an earlier file with this path)"), OVERWRITE),
+        Step({"a/log": B}, [B], DELETE),
+    ]
+    run_scenario(disks, steps)

@@ -226,14 +226,21 @@ class _ImportPlanner:
     ) -> list[tuple[Partition, Partition]]:
         """find_copies reports only the longest partition, which the import may delete.
 
-        The listed files are therefore also compared without the other stored partitions.
+        The listed files are therefore also compared without the other stored partitions. Earlier
+        releases, whose paths have no content_digest, could store a partition beside its prefix.
         """
+        comparisons: list[tuple[Sequence[Partition], Sequence[Partition]]] = []
+        if written:
+            comparisons.append((known, written))
+            if set(known) != set(stored):
+                comparisons.append((stored, written))
+        paths = (path for part in stored for path in part.paths)
+        if not (self._options.rules.append or all(path.content_digest for path in paths)):
+            comparisons.append(((), stored))
         prefixes = []
-        for others in (
-            ([known] if set(known) == set(stored) else [known, stored]) if written else ()
-        ):
-            copies = await find_copies(self._connection.blobs, specification, others, written)
-            partitions = [*others, *written]
+        for others, new in comparisons:
+            copies = await find_copies(self._connection.blobs, specification, others, new)
+            partitions = [*others, *new]
             prefixes += [(partitions[a], partitions[b]) for a, b in copies.prefixes.items()]
         return prefixes
 

@@ -41,10 +41,11 @@ def _find_partial_copy(partitions: Sequence[Partition]) -> Overlap | None:
 def _format_refusal(overlap: Overlap, datasets: Mapping[str, Dataset]) -> str:
     def format_remedy(part: Partition) -> str:
         name = next(name for name, dataset in datasets.items() if part in dataset.partitions)
-        rows = f"({part.summary.row_count} rows)"
+        rows, partitions = f"{part.summary.row_count} rows", datasets[name].partitions
         if name.startswith(f"{TEMPORARY_DATASET_PREFIX}."):
-            return f"omit the file {part.name} {rows}"
-        return f"run `dualgap dataset delete {name} --partition {part.identity}` {rows}"
+            return f"omit the file {part.name} ({rows})"
+        rows += f", partition {partitions.index(part) + 1} of {len(partitions)}"
+        return f"run `dualgap dataset delete {name} --partition {part.identity}` ({rows})"
 
     return (
         f"{overlap.format_message()}; {format_remedy(overlap.partition)}, or "

@@ -233,12 +233,17 @@ def _refuse_shared_rows(result: ImportResult, successors: set[str]) -> None:
     changed = [part for part in result.added if part.identity in successors]
     new = [part for part in result.added if part.identity not in successors]
     overlap = find_overlap([part for part in stored if not part.is_appended], changed)
-    if overlap := overlap or find_overlap([*stored, *changed], new):
-        raise ConflictError(
-            f"{overlap.format_message()}; pass --overwrite if the file corrects the partition that "
-            "has its path, or --append if all its rows are new; otherwise omit one of the files, "
-            "or remove the stored one with `dualgap dataset delete --partition`"
-        )
+    if not (overlap := overlap or find_overlap([*stored, *changed], new)):
+        return
+    remedies = (
+        "omit one of the files, or use `dualgap import --append` if the rows of both are distinct"
+        if overlap.other.identity in added
+        else "pass --overwrite if the file corrects the partition that has its path, or --append "
+        "if all its rows are new. If that partition was rewritten under other names, name all "
+        "files that stay and pass --replace, and --missing delete with --on-workers. Otherwise "
+        "omit the file, or remove the partition with `dualgap dataset delete --partition`"
+    )
+    raise ConflictError(f"{overlap.format_message()}; {remedies}")
 
 
 def _describe_rewrite(file: Partition, partition: Partition) -> str:
@@ -253,6 +258,8 @@ def _describe_missing(partitions: Sequence[Partition], path_index: _PathIndex) -
     def describe_partition(partition: Partition) -> str:
         workers = f" on {', '.join(partition.workers)}" if partition.workers else ""
         state = "truncated or rewritten" if path_index.find_files(partition) else "gone"
+        if partition.paths[0].is_reused:
+            state = "an earlier file with this path"
         return f"{partition.paths[0].resolved}{workers} ({state})"
 
     names = list(map(describe_partition, partitions[:MAX_PRINTED_NAME_COUNT]))
