@@ -174,3 +174,20 @@ def test_window_slides_after_a_worker_joins_between_two_imports(disks):
         assert disks.import_files() == [1, 2, 3]
     path.unlink()
     assert disks.import_files(["logs/hour-2", "logs/hour-3"]) == [2, 3]
+
+
+@pytest.mark.parametrize("imported_path", [".", "log.1"])
+def test_delayed_import_does_not_return_a_rotated_path_to_its_partition(
+    shared_client, unique_name, tmp_path, imported_path
+):
+    def rotate_and_import():
+        log.rename(tmp_path / "log.1")
+        write_rows(log, 20)
+        shared_client.import_files(unique_name, tmp_path / imported_path)
+
+    log = write_rows(tmp_path / "log", 10)
+    shared_client.import_files(unique_name, tmp_path)
+    with run_before(AddPartitions, rotate_and_import):
+        shared_client.import_files(unique_name, tmp_path)
+    shared_client.import_files(unique_name, write_rows(log, 30), overwrite=True)
+    assert list_row_counts(shared_client, unique_name) == [10, 30]

@@ -336,5 +336,5 @@ def test_first_rows_of_a_matrix_are_a_distinct_partition(shared_client, unique_n
 def test_overlapping_files_of_a_job_are_refused_without_options_of_an_import(disks, tmp_path):
     write_content(tmp_path / "original", LOG)
     write_content(tmp_path / "derived", CORRECTED)
-    with pytest.raises(ConflictError, match="omit one of the files.*`dualgap import --append`"):
+    with pytest.raises(ConflictError, match=r"omit one of the files.*`dualgap import --append`"):
         disks.client.submit_job(create_job_options(disks.dataset, (), l2=1.0), tmp_path)

@@ -101,6 +101,7 @@ class _ImportPlanner:
         self._listing: Listing | None = None
         self._listed_specification: FeatureSpecification | None = None
         self._listed_import_count = 0
+        self._listed_owners = set[tuple[str, str]]()
         self._written: dict[bytes, Partition] = {}
         self._repair = PartitionRepair(connection.blobs)
 
@@ -108,7 +109,7 @@ class _ImportPlanner:
         """Return the result and the request for the dataset's current state."""
         record, rules = await find_dataset(self._connection, self._name), self._options.rules
         stored = record.partitions if record else ()
-        listing = await self._update_listing(record.specification if record else None)
+        listing = await self._update_listing(record.specification if record else None, stored)
         sources = merge_equal_files(listing.sources)
         descriptions = [source.description for source in sources]
         _require_files(listing, stored if rules.replace else ())
@@ -152,14 +153,23 @@ class _ImportPlanner:
         request = AddPartitions(self._name, specification, changed, self._lease.stamp, identities)
         return result, request
 
-    async def _update_listing(self, specification: FeatureSpecification | None) -> Listing:
-        """A listing that precedes another import could delete a file that it has not seen."""
+    async def _update_listing(
+        self, specification: FeatureSpecification | None, stored: Sequence[Partition]
+    ) -> Listing:
+        """A listing that precedes another import could delete a file that it has not seen.
+
+        It could also undo the other import's record of which partition has a listed path.
+        """
+        owners = {(path.resolved, part.identity) for part in stored for path in part.paths}
+        identities = {part.identity for part in stored}
+        moved = {path for path, owner in owners ^ self._listed_owners if owner in identities}
         rules, import_count = self._options.rules, 0
         if rules.replace or rules.overwrite:
             import_count = await self._connection.send_read(CountResponses(("import", self._name)))
         if (
             self._listing is None
             or import_count != self._listed_import_count
+            or any(p.resolved in moved for item in self._listing.sources for p in item.paths)
             or (
                 specification != self._listed_specification
                 and any(
@@ -170,6 +180,7 @@ class _ImportPlanner:
         ):
             self._listing = await self._list_sources(specification)
             self._listed_specification, self._listed_import_count = specification, import_count
+            self._listed_owners = owners
         return self._listing
 
     def _plan_partitions(
