@@ -84,3 +84,9 @@ The old scenarios were ported. Where they expected the refusal of an old store, 
 
 Four known issues need old or empty disks on a majority, a disk that cannot record its failure, or a false declaration. No protocol distinguishes those from a
 restore or a new cluster. They are now the limits in `docs/storage.md`, and keep their expected failures.
+
+## Earlier reproductions
+
+The reproductions of 0.2.0's storage, operations and history bugs were run on real processes. Two rolling upgrades are obsolete, because an upgrade now stops all nodes.
+Two replacements of an earlier release's partitions are now refused by the import rules. A `declare-lost` after a rollback still loses a commit, outside the fault model.
+1,500 seeds pass with and without `single_replica`.
