@@ -1,6 +1,7 @@
 """A job on files and datasets never counts rows twice."""
 
 import re
+import subprocess
 from unittest import mock
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from dualgap import ReadOptions, create_job_options
 from dualgap.errors import InvalidInputError
 from tests.coordinator.helpers import send_request
+from tests.helpers import DUALGAP_COMMAND
 from tests.ingest.support import LINES, write_content, write_lines, write_rows
 
 WIDE_LINES = [b"%d 0:%d %d:1\n" % (row % 2, row + 1, 500 if row % 5 else 1) for row in range(900)]
@@ -92,7 +94,8 @@ def test_datasets_with_two_versions_of_a_log_are_refused(
     for extra_files in (), write_rows(tmp_path / "other", 5):
         with pytest.raises(InvalidInputError, match="would count twice") as error:
             count_trained_rows(datasets, extra_files)
-        for expected in *datasets, str(tmp_path / files[0]), str(tmp_path / files[2]), "--append":
+        paths = str(tmp_path / files[0]), str(tmp_path / files[2])
+        for expected in *datasets, *paths, "accept-overlap":
             assert expected in str(error.value)
 
 
@@ -176,3 +179,18 @@ def test_filtered_copy_that_the_job_omits_is_accepted(count_trained_rows, import
 def test_other_rows_may_be_appended_beside_filtered_ones(count_trained_rows, import_lines):
     filtered = import_lines(WIDE_LINES[:500], feature_count=100)
     assert count_trained_rows([filtered, import_lines(WIDE_LINES[500:], append=True)]) == 500
+
+
+@pytest.mark.parametrize("lines", [LINES[300:], LINES[:20]], ids=["run", "prefix"])
+def test_command_in_a_refusal_keeps_all_rows_without_the_files(
+    shared_cluster, shared_client, import_lines, tmp_path, unique_name, lines
+):
+    datasets = [import_lines(LINES[:600]), import_lines(lines)]
+    (tmp_path / "log").unlink()
+    with pytest.raises(InvalidInputError, match="would count twice") as error:
+        shared_client.train_model(unique_name, datasets, l2=1.0)
+    arguments = re.search(r"`dualgap (dataset accept-overlap .*)`", str(error.value))[1].split()
+    cluster_option = "--cluster", ",".join(shared_cluster.urls)
+    subprocess.run([*DUALGAP_COMMAND, *arguments, *cluster_option], check=True)
+    shared_client.train_model(unique_name, datasets, l2=1.0)
+    assert shared_client.download_model(unique_name).metadata.row_count == 600 + len(lines)

@@ -50,6 +50,8 @@ def test_stored_rows_count_once_after_an_upgrade(tmp_path, cache, release):
         assert client.import_files("log", write_lines(tmp_path / "longer", 900)).deleted
         assert count_trained_rows("log") == 900
         assert count_trained_rows("copies") == 1000
+        client.accept_overlap("copies")
+        assert count_trained_rows("copies") == 1000
         assert count_trained_rows("matrices") == 300
         for dataset in "snapshots", "overlap":
             with pytest.raises(InvalidInputError, match="would count twice"):

@@ -31,7 +31,9 @@ def test_slow_failure_is_retried_a_bounded_number_of_times(monkeypatch, failure_
         return reply
 
     network, worker = SimpleNamespace(call=call_worker), SimpleNamespace(node_id="a", address="")
-    operation = run_operation(network, [worker], ListWorkerFiles("id", ()), retry_timeout=3)
+    operation = run_operation(
+        network, [worker], ListWorkerFiles("id", (), worker.node_id), retry_timeout=3
+    )
     if failure_count == 1:
         assert asyncio.run(operation) == "listing"
     else:

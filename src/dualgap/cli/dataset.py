@@ -13,21 +13,24 @@ ACTIONS = {
     "list": "list the datasets",
     "show": "list a dataset's partitions in import order",
     "delete": "delete a dataset or some of its partitions; jobs and versions keep their rows",
+    "accept-overlap": "let jobs use partitions that share rows, which then count twice",
 }
 DATASET_COLUMNS = ("name", "partition_count", "row_count", "nonzero_count", "feature_count")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = add_actions(parser, ACTIONS)
-    for action in ("show", "delete"):
+    for action in ("show", "delete", "accept-overlap"):
         actions[action].add_argument("name", metavar="NAME")
     selection = actions["delete"].add_mutually_exclusive_group()
-    selection.add_argument(
-        "--partition",
-        action="append",
-        metavar="NAME",
-        help="a partition's name (on all workers), WORKER:NAME, file name or identity; repeatable",
-    )
+    for group in selection, actions["accept-overlap"]:
+        group.add_argument(
+            "--partition",
+            action="append",
+            metavar="NAME",
+            help="a partition's name (on all workers), WORKER:NAME, file name or identity; "
+            "repeatable (default: all partitions)",
+        )
     selection.add_argument(
         "--keep-last",
         type=int,
@@ -51,6 +54,10 @@ def run_command(arguments: argparse.Namespace) -> None:
             print_records("datasets", datasets, DATASET_COLUMNS, arguments.json)
         elif arguments.action == "show":
             _print_dataset(arguments.name, client.get_dataset(arguments.name), arguments.json)
+        elif arguments.action == "accept-overlap":
+            accepted = client.accept_overlap(arguments.name, arguments.partition)
+            fields = {"name": arguments.name, "accepted_partition_count": len(accepted)}
+            print_record(fields, arguments.json)
         else:
             _delete_dataset(client, arguments)
 

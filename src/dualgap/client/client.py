@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, Self
 import numpy as np
 from msgspec import structs
 
+from dualgap.client.accepted_overlaps import accept_overlap
 from dualgap.client.connection import Connection
 from dualgap.client.deletions import DeletionResult, delete_partitions
 from dualgap.client.imports import ImportOptions, import_sources
@@ -210,6 +211,13 @@ class Client:
         return self._run_coroutine(
             delete_partitions(self._connection, dataset, selectors, keep_last, dry_run)
         )
+
+    def accept_overlap(
+        self, dataset: str, selectors: Sequence[str] | None = None
+    ) -> tuple[Partition, ...]:
+        """Run `dualgap dataset accept-overlap`, and return the partitions that it applies to."""
+        selectors = [selectors] if isinstance(selectors, str) else selectors
+        return self._run_coroutine(accept_overlap(self._connection, dataset, selectors))
 
     def submit_job(
         self,

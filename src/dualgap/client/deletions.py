@@ -55,7 +55,7 @@ async def delete_partitions(
             selected = selected[:-keep_last]
         elif selectors is not None:
             selected = tuple(
-                part for item in selectors for part in _select_partitions(dataset, item)
+                part for item in selectors for part in select_partitions(dataset, item)
             )
         deleted = {part.identity: part for part in selected}
         kept = tuple(part for part in dataset.partitions if part.identity not in deleted)
@@ -70,7 +70,7 @@ async def delete_partitions(
     return result
 
 
-def _select_partitions(dataset: Dataset, selector: str) -> list[Partition]:
+def select_partitions(dataset: Dataset, selector: str) -> list[Partition]:
     """Several partitions may match only if they have one path, on different workers."""
     unselected_identities = dataset.used_selectors.get(selector)
     matches = [

@@ -39,16 +39,15 @@ def _find_partial_copy(partitions: Sequence[Partition]) -> Overlap | None:
 
 
 def _format_refusal(overlap: Overlap, datasets: Mapping[str, Dataset]) -> str:
-    def format_remedy(part: Partition) -> str:
+    remedies, acceptance = [], ""
+    for part in overlap.partition, overlap.other:
         name = next(name for name, dataset in datasets.items() if part in dataset.partitions)
         rows, partitions = f"{part.summary.row_count} rows", datasets[name].partitions
         if name.startswith(f"{TEMPORARY_DATASET_PREFIX}."):
-            return f"omit the file {part.name} ({rows})"
-        rows += f", partition {partitions.index(part) + 1} of {len(partitions)}"
-        return f"run `dualgap dataset delete {name} --partition {part.identity}` ({rows})"
-
-    return (
-        f"{overlap.format_message()}; {format_remedy(overlap.partition)}, or "
-        f"{format_remedy(overlap.other)}, or, if the rows of both are distinct, import one of "
-        "the files into its dataset with --append"
-    )
+            remedies.append(f"omit the file {part.name} ({rows})")
+            continue
+        arguments = f"{name} --partition {part.identity}"
+        position = f"partition {partitions.index(part) + 1} of {len(partitions)}"
+        remedies.append(f"run `dualgap dataset delete {arguments}` ({rows}, {position})")
+        acceptance = f". To keep both, run `dualgap dataset accept-overlap {arguments}`"
+    return f"{overlap.format_message()}; {', or '.join(remedies)}{acceptance}"
