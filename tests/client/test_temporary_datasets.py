@@ -52,5 +52,5 @@ def test_file_with_more_rows_than_its_stored_partition_is_refused(
 ):
     (path := tmp_path / "rows.libsvm").write_text("0 0:1\n1 1:1\n1 9:1\n")
     shared_client.import_files(unique_name, path, ReadOptions(feature_count=5, max_invalid_rows=1))
-    with pytest.raises(InvalidInputError, match="has only 2 of its 3 rows"):
+    with pytest.raises(InvalidInputError, match="has only some of its rows"):
         shared_client.submit_job(create_job_options(unique_name, unique_name), path)
