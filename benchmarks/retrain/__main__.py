@@ -5,7 +5,7 @@
 cold         imports 168 hours, trains from zero, and waits for the readers.
 refresh      imports a peak hour, expires the oldest, trains warm, and waits for the readers.
 undisturbed  is a refresh without stragglers.
-preemption   is a refresh in which workers are killed after the import, and return empty.
+preemption   is a refresh in which workers are killed during the job, and return empty.
 audit        audits the certified version on the workers.
 
 docs/performance.md describes the presets, and how to use a cluster of several machines.
@@ -13,18 +13,16 @@ docs/performance.md describes the presets, and how to use a cluster of several m
 
 import argparse
 import contextlib
-import dataclasses
 import json
 import shlex
 import signal
 import socket
 import sys
-import time
 from pathlib import Path
 
-from benchmarks.retrain.faults import FaultSchedule
 from benchmarks.retrain.local_cluster import LocalCluster
 from benchmarks.retrain.monitor import Monitor
+from benchmarks.retrain.options import add_field_options, apply_field_options
 from benchmarks.retrain.presets import MAX_REFRESH_COUNT, PRESETS, WINDOW_HOURS, Preset
 from benchmarks.retrain.product import BenchmarkError, Product
 from benchmarks.retrain.report import print_stage, print_summary
@@ -48,16 +46,16 @@ def parse_arguments() -> tuple[argparse.Namespace, Preset]:
     parser.add_argument("--timeout", type=float, default=1800, help="seconds for each phase")
     parser.add_argument("--listen", default="127.0.0.1:0", help="UDP address for the reports")
     parser.add_argument("--base-port", type=int, help="of local nodes (default: unused ports)")
-    group = parser.add_argument_group("changes of the preset; see presets.py")
-    for field in dataclasses.fields(Preset):
-        group.add_argument(f"--{field.name.replace('_', '-')}", type=field.type)
+    add_field_options(parser, Preset, "changes of the preset; see presets.py")
     arguments = parser.parse_args()
-    changes = {field.name: getattr(arguments, field.name) for field in dataclasses.fields(Preset)}
-    changes = {name: value for name, value in changes.items() if value is not None}
-    preset = dataclasses.replace(PRESETS[arguments.preset], **changes)
+    preset = apply_field_options(PRESETS[arguments.preset], arguments)
     first_stage, *stages = preset.stages.split(",")
     if first_stage != "cold" or not set(stages) <= set(STAGES[1:]):
         parser.error(f"--stages must be cold, followed by any of {', '.join(STAGES[1:])}")
+    if "audit" in stages[:-1]:
+        parser.error("audit must be the last of --stages")
+    if preset.metadata_nodes and preset.servers < preset.replica_count:
+        parser.error(f"--metadata-nodes requires at least {preset.replica_count} --servers")
     if sum(stage in REFRESH_STAGES for stage in stages) > MAX_REFRESH_COUNT:
         parser.error(f"--stages has more than {MAX_REFRESH_COUNT} refreshes")
     if preset.workers > preset.shards:
@@ -98,10 +96,9 @@ def main() -> None:
             core_count = len(cluster.worker_cores)
         train_options = shlex.split(arguments.train_options)
         product = Product(bin_directory, urls, preset, train_options, arguments.timeout)
-        faults = FaultSchedule(preset, time.monotonic())
-        monitor = Monitor(urls, preset.pollers, report_socket, faults)
+        monitor = Monitor(urls, preset.pollers, report_socket)
         roofline = Roofline(preset, sum(preset.list_file_rows(range(WINDOW_HOURS))), core_count)
-        benchmark = Benchmark(product, monitor, faults, roofline, supervisors)
+        benchmark = Benchmark(product, monitor, roofline, supervisors)
         try:
             run_stages(benchmark, preset, arguments.output)
         except BenchmarkError as error:

@@ -1,38 +1,58 @@
-"""Decides which workers are slow or preempted at a given time."""
+"""Derives a worker's faults from a seed, the wall clock and the cluster's list of jobs."""
 
 import random
-
-from benchmarks.retrain.presets import Preset
+from dataclasses import dataclass
+from typing import Any
 
 STRAGGLER_SECONDS = 30
 PREEMPTION_DELAY_SECONDS = 5
 REPLACEMENT_SECONDS = 60
+Job = dict[str, Any]
 
 
+@dataclass(frozen=True)
 class FaultSchedule:
-    """Every run selects the same workers at the same times after start_time."""
+    """Machines with equal fields and synchronized clocks agree. time_scale multiplies intervals.
 
-    def __init__(self, preset: Preset, start_time: float) -> None:
-        self.has_stragglers = False
-        self.preemption_time = self.replacement_time = start_time
-        self._preset, self._start_time = preset, start_time
+    The defaults are those of the target size.
+    """
 
-    def schedule_preemption(self, import_time: float) -> None:
-        scale = self._preset.time_scale
-        self.preemption_time = import_time + PREEMPTION_DELAY_SECONDS * scale
-        self.replacement_time = self.preemption_time + REPLACEMENT_SECONDS * scale
+    workers: int = 64
+    straggler_share: float = 0.05
+    preempted_share: float = 0.25
+    time_scale: float = 1.0
+    fault_seed: int = 0
+    stages: str = "cold,refresh,refresh,refresh,undisturbed,preemption,audit"
 
-    def select_state(self, name: str, now: float) -> str:
-        preset = self._preset
-        is_preemption = self.preemption_time <= now < self.replacement_time
-        if is_preemption and name in self._sample_workers(preset.preempted_share, "preemption"):
-            return "preempted"
-        interval = int((now - self._start_time) / (STRAGGLER_SECONDS * preset.time_scale))
-        if self.has_stragglers and name in self._sample_workers(preset.straggler_share, interval):
-            return "slow"
-        return "running"
+    def select_state(self, name: str, now: float, jobs: list[Job]) -> str:
+        """Each stage before the audit has one job, so jobs identifies the current stage."""
+        stages = self.stages.split(",")
+        jobs = sorted(jobs, key=lambda job: job["submitted_at"])
+        for stage, job in zip(stages, jobs, strict=False):
+            start_time, stop_time = self.compute_preemption_interval(job)
+            is_preemption = stage == "preemption" and start_time <= now < stop_time
+            if is_preemption and name in self._sample_preempted_workers():
+                return "preempted"
+        remaining_stages = stages[sum(job["state"] == "certified" for job in jobs) :]
+        has_stragglers = remaining_stages and remaining_stages[0] not in ("undisturbed", "audit")
+        return "slow" if has_stragglers and name in self._sample_stragglers(now) else "running"
 
-    def _sample_workers(self, share: float, seed: str | int) -> list[str]:
-        worker_count = self._preset.workers
-        count = max(1, round(share * worker_count)) if share else 0
-        return [f"worker-{i}" for i in random.Random(seed).sample(range(worker_count), count)]
+    def is_fault_candidate(self, name: str, now: float) -> bool:
+        """If not, select_state returns "running" for any jobs."""
+        return name in self._sample_stragglers(now) + self._sample_preempted_workers()
+
+    def compute_preemption_interval(self, job: Job) -> tuple[float, float]:
+        start_time = job["submitted_at"] + PREEMPTION_DELAY_SECONDS * self.time_scale
+        return start_time, start_time + REPLACEMENT_SECONDS * self.time_scale
+
+    def _sample_stragglers(self, now: float) -> list[str]:
+        interval_index = int(now / (STRAGGLER_SECONDS * self.time_scale))
+        return self._sample_workers(self.straggler_share, interval_index)
+
+    def _sample_preempted_workers(self) -> list[str]:
+        return self._sample_workers(self.preempted_share, "preemption")
+
+    def _sample_workers(self, share: float, key: str | int) -> list[str]:
+        count = max(1, round(share * self.workers)) if share else 0
+        indices = random.Random(f"{self.fault_seed}/{key}").sample(range(self.workers), count)
+        return [f"worker-{index}" for index in indices]

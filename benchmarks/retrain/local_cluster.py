@@ -11,6 +11,8 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from benchmarks.retrain.faults import FaultSchedule
+from benchmarks.retrain.options import format_field_options
 from benchmarks.retrain.presets import Preset
 from dualgap.cluster.ports import PortReservations
 
@@ -93,6 +95,8 @@ class LocalCluster:
                 cores = self.worker_cores if name.startswith("worker") else self._other_cores
                 prefix = ["taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable]
                 prefix += ["-m", "benchmarks.retrain.supervisor", "--report-to", report_address]
+                prefix += ["--cluster", ",".join(self.urls)]
+                prefix += format_field_options(self._preset, FaultSchedule)
                 with (log_directory / f"{name}.log").open("w") as log:
                     self.supervisors[name] = subprocess.Popen(
                         [*prefix, "--name", name, "--", *command],

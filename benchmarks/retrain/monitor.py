@@ -12,7 +12,6 @@ from typing import Any
 import aiohttp
 import numpy as np
 
-from benchmarks.retrain.faults import FaultSchedule
 from benchmarks.retrain.readers import MODEL, POLL_SECONDS
 from benchmarks.retrain.usage import UsageLog
 
@@ -26,16 +25,10 @@ class Monitor(asyncio.DatagramProtocol):
     reader_versions maps each reader to its version, and live_roles has each live node's role.
     """
 
-    def __init__(
-        self,
-        urls: list[str],
-        poller_count: int,
-        report_socket: socket.socket,
-        faults: FaultSchedule,
-    ) -> None:
+    def __init__(self, urls: list[str], poller_count: int, report_socket: socket.socket) -> None:
         self.usage = UsageLog()
         self.live_roles: list[str] = []
-        self._faults, self._report_socket = faults, report_socket
+        self._report_socket = report_socket
         self.reader_versions: dict[str, int] = {}
         self._urls = urls
         self._latencies: list[float] = []
@@ -67,7 +60,6 @@ class Monitor(asyncio.DatagramProtocol):
         if "version" not in report:
             self.usage.cpu_seconds[name].append((now, report["cpu_seconds"]))
             self.usage.memory_bytes[name].append((now, report["memory_bytes"]))
-            self._report_socket.sendto(self._faults.select_state(name, now).encode(), address)
         else:
             self.reader_versions[name] = report["version"]
 

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, replace
 
+from benchmarks.retrain.faults import FaultSchedule
 from dualgap.data.synthetic.raw_logs import LogSettings, count_file_rows
 
 WINDOW_HOURS = 168
@@ -11,30 +12,25 @@ MAX_REFRESH_COUNT = 5
 
 
 @dataclass(frozen=True)
-class Preset:
+class Preset(FaultSchedule):
     """Worker i has shard i of shards, so with fewer workers than shards some rows are absent.
 
-    time_scale multiplies the intervals of the faults. The ids per row are distinct features before
-    hashing, from `benchmarks.log_statistics`; only the roofline uses them.
+    The ids per row are distinct features before hashing, from `benchmarks.log_statistics`; only the
+    roofline uses them.
     """
 
     rows: int = 8_400_000_000
     files_per_hour: int = 8
     shards: int = 64
     features: int = 2**30
-    workers: int = 64
     threads: int = 8
     servers: int = 128
     metadata_nodes: int = 5
     readers: int = 100
     pollers: int = 100
-    straggler_share: float = 0.05
-    preempted_share: float = 0.25
-    time_scale: float = 1.0
     ids_per_row: float = 0.68
     worker_ids_per_row: float = 2.45
     link_megabytes: float = 130.0
-    stages: str = "cold,refresh,refresh,refresh,undisturbed,preemption,audit"
 
     @property
     def replica_count(self) -> int:

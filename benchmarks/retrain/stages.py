@@ -8,7 +8,6 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from benchmarks.retrain.faults import FaultSchedule
 from benchmarks.retrain.monitor import Monitor
 from benchmarks.retrain.presets import WINDOW_HOURS
 from benchmarks.retrain.product import BenchmarkError, Product
@@ -28,15 +27,15 @@ class Benchmark:
         self,
         product: Product,
         monitor: Monitor,
-        faults: FaultSchedule,
         roofline: Roofline,
         supervisors: Mapping[str, subprocess.Popen[bytes]],
     ) -> None:
         self.results: list[Result] = []
-        self._product, self._monitor, self._faults = product, monitor, faults
+        self._product, self._monitor = product, monitor
         self._roofline, self._supervisors = roofline, supervisors
         self._preset = product.preset
         self._window = range(WINDOW_HOURS)
+        self._replacement_time = 0.0
 
     def run_stage(self, stage: str) -> None:
         self._wait_until(self._is_cluster_complete, "the start of all nodes and readers")
@@ -44,7 +43,6 @@ class Benchmark:
         self._monitor.pop_measurements()
         result: Result = {"stage": stage, "phases": []}
         self.results.append(result)
-        self._faults.has_stragglers = stage not in ("undisturbed", "audit")
         try:
             if stage == "audit":
                 with self._measure_phase("audit", {}) as phase:
@@ -55,7 +53,6 @@ class Benchmark:
             result["error"] = str(error)
             raise
         finally:
-            self._faults.has_stragglers = False
             result.update(self._monitor.pop_measurements())
             time.sleep(REPORT_DELAY_SECONDS)
             self._summarize_phases(result)
@@ -71,8 +68,6 @@ class Benchmark:
         row_count = sum(self._preset.list_file_rows(hours))
         with self._measure_phase("import", self._roofline.compute_import(row_count)) as phase:
             phase["rows"] = self._product.import_hours(hours)["added_row_count"]
-        if stage == "preemption":
-            self._faults.schedule_preemption(time.monotonic())
         if is_warm:
             with self._measure_phase("expire", {}):
                 self._product.expire_hours()
@@ -80,12 +75,14 @@ class Benchmark:
             job = self._product.train_model(is_warm)
             train_phase.update(rounds=job["rounds"], gap=job["gap"])
             train_phase["job_gigabytes"] = job["bytes_sent"] / 1e9
+        certification_time = time.time()
         with self._measure_phase("read", self._roofline.compute_downloads()):
             self._wait_until(lambda: self._have_readers_loaded(job["version"]), "the readers")
-        train_phase["round_history"] = self._product.get_job(job["job"])["round_history"]
+        job = self._product.get_job(job["job"])
+        train_phase["round_history"] = job["round_history"]
         if stage == "preemption":
-            is_during_job = self._faults.preemption_time < train_phase["stop_time"]
-            self.results[-1]["is_preempted_during_job"] = is_during_job
+            preemption_time, self._replacement_time = self._preset.compute_preemption_interval(job)
+            self.results[-1]["is_preempted_during_job"] = preemption_time < certification_time
 
     @contextlib.contextmanager
     def _measure_phase(self, name: str, roofline: Cost) -> Iterator[Result]:
@@ -121,7 +118,7 @@ class Benchmark:
     def _is_cluster_complete(self) -> bool:
         monitor, preset = self._monitor, self._preset
         return (
-            time.monotonic() >= self._faults.replacement_time
+            time.time() >= self._replacement_time
             and monitor.live_roles.count("worker") >= preset.workers
             and monitor.live_roles.count("server") >= preset.servers
             and len(monitor.reader_versions) >= preset.readers

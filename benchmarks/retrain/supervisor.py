@@ -1,15 +1,18 @@
 """Runs one node or `benchmarks.retrain.readers`, measures it, and injects its faults.
 
-python -m benchmarks.retrain.supervisor --report-to HOST:PORT --name worker-7 -- dualgap worker ...
+python -m benchmarks.retrain.supervisor --cluster URLS --report-to HOST:PORT --name worker-7 -- ...
 
 The name starts with the role. Each report is one datagram with the CPU time and resident memory of
-the process and its descendants. The benchmark answers with the node's state: running, slow or
-preempted. A preempted node is killed, loses its --data-directory, and starts again afterwards.
+the process and its descendants. The supervisor accepts no requests: it derives a worker's faults
+from its own options, its clock and `GET /v1/jobs`. A preempted worker is killed, loses its
+--data-directory, and starts again afterwards.
 """
 
 import argparse
 import contextlib
+import http.client
 import json
+import random
 import shutil
 import signal
 import socket
@@ -17,16 +20,20 @@ import subprocess
 import sys
 import threading
 import time
+import urllib.request
 
 import psutil
+
+from benchmarks.retrain.faults import FaultSchedule, Job
+from benchmarks.retrain.options import add_field_options, apply_field_options
 
 SLOWDOWN = 5
 RUN_SECONDS = 0.004
 REPORT_SECONDS = 0.2
 # Listing descendants reads the whole process table.
 REPORTS_PER_LISTING = 5
-# Without replies for this long the benchmark has ended, and so do its faults.
-REPLY_TIMEOUT_SECONDS = 5
+JOB_POLL_SECONDS = 0.5
+REQUEST_TIMEOUT_SECONDS = 2
 
 
 class Supervisor:
@@ -55,19 +62,29 @@ class Supervisor:
         finally:
             self._kill_node()
 
-    def exchange_reports(self, address: tuple[str, int]) -> None:
-        connection = socket.socket(type=socket.SOCK_DGRAM)
-        connection.connect(address)
-        connection.settimeout(REPORT_SECONDS)
-        reply_time = time.monotonic()
+    def follow_schedule(self, schedule: FaultSchedule, urls: list[str]) -> None:
+        """Only fault candidates poll, to limit the coordinators' load."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        jobs: list[Job] = []
+        while True:
+            now = time.time()
+            if schedule.is_fault_candidate(self._name, now):
+                url = f"{random.choice(urls)}/v1/jobs"
+                with (
+                    contextlib.suppress(OSError, http.client.HTTPException),
+                    opener.open(url, timeout=REQUEST_TIMEOUT_SECONDS) as response,
+                ):
+                    jobs = json.load(response)["jobs"]
+            self._state = schedule.select_state(self._name, now, jobs)
+            time.sleep(JOB_POLL_SECONDS)
+
+    def send_reports(self, address: tuple[str, int]) -> None:
+        sender = socket.socket(type=socket.SOCK_DGRAM)
         while True:
             self._descendants = self._list_descendants()
             for _ in range(REPORTS_PER_LISTING):
                 with contextlib.suppress(OSError, psutil.Error):
-                    connection.send(json.dumps(self._measure_usage()).encode())
-                    self._state, reply_time = connection.recv(64).decode(), time.monotonic()
-                if time.monotonic() > reply_time + REPLY_TIMEOUT_SECONDS:
-                    self._state = "running"
+                    sender.sendto(json.dumps(self._measure_usage()).encode(), address)
                 time.sleep(REPORT_SECONDS)
 
     def _measure_usage(self) -> dict[str, object]:
@@ -113,15 +130,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
+    parser.add_argument("--cluster", required=True, metavar="URLS")
     parser.add_argument("--report-to", required=True, metavar="HOST:PORT")
     parser.add_argument("--name", required=True)
     parser.add_argument("command", nargs="+")
+    add_field_options(parser, FaultSchedule, "faults; the same as the benchmark's, see faults.py")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     host, port = arguments.report_to.rsplit(":", 1)
     supervisor = Supervisor(arguments.name, arguments.command)
     address = host, int(port)
-    threading.Thread(target=supervisor.exchange_reports, args=(address,), daemon=True).start()
+    threading.Thread(target=supervisor.send_reports, args=(address,), daemon=True).start()
+    fault_arguments = apply_field_options(FaultSchedule(), arguments), arguments.cluster.split(",")
+    threading.Thread(target=supervisor.follow_schedule, args=fault_arguments, daemon=True).start()
     with contextlib.suppress(KeyboardInterrupt):
         sys.exit(f"{arguments.name} has exited with status {supervisor.run_node()}")
 

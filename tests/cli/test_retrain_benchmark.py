@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.retrain.faults import FaultSchedule
 from benchmarks.retrain.presets import PRESETS
 from benchmarks.retrain.usage import UsageLog
 
@@ -30,16 +29,21 @@ def test_stages_run_on_generated_logs(tmp_path):
 
 
 def test_faults_of_the_target_size():
-    def list_workers(state, now):
-        return {i for i in range(64) if faults.select_state(f"worker-{i}", now) == state}
+    def list_workers(state, now, certified_count, running_count=0):
+        states = ["certified"] * certified_count + ["running"] * running_count
+        jobs = [{"state": value, "submitted_at": 100 * i} for i, value in enumerate(states)][::-1]
+        names = (f"worker-{i}" for i in range(64))
+        return {name for name in names if preset.select_state(name, now, jobs) == state}
 
-    faults = FaultSchedule(PRESETS["target"], 0)
-    assert len(list_workers("running", 0)) == 64
-    faults.has_stragglers = True
-    assert len(list_workers("slow", 0)) == 3
-    assert list_workers("slow", 0) == list_workers("slow", 29) != list_workers("slow", 30)
-    faults.schedule_preemption(100)
-    assert [len(list_workers("preempted", now)) for now in (104, 105, 164, 165)] == [0, 16, 16, 0]
+    preset = PRESETS["target"]
+    assert [len(list_workers("slow", 0, count)) for count in range(7)] == [3, 3, 3, 3, 0, 3, 0]
+    assert list_workers("slow", 0, 0) == list_workers("slow", 29, 0) != list_workers("slow", 30, 0)
+    assert not list_workers("preempted", 405, 4, 1)
+    assert [len(list_workers("preempted", now, 5, 1)) for now in (504, 505)] == [0, 16]
+    assert [len(list_workers("preempted", now, 6)) for now in (564, 565)] == [16, 0]
+    assert list_workers("running", 505, 5, 1) >= {
+        f"worker-{i}" for i in range(64) if not preset.is_fault_candidate(f"worker-{i}", 505)
+    }
 
 
 def test_usage_continues_after_a_restart_and_ignores_one_incomplete_sample():
