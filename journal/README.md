@@ -67,6 +67,8 @@ A **record** is a measurement or a review of one commit, and decides nothing. Wh
 | [repeated-walks.md](repeated-walks.md) | Listing directories while files move | Current |
 | [import-decision.md](import-decision.md) | What an import adds, deletes and refuses | Current |
 | [row-identity.md](row-identity.md) | Equal files, prefixes and shared runs of rows | Current |
+| [import-trial.md](import-trial.md) | The rules of an import in hourly pipelines | Current |
+| [import-tests.md](import-tests.md) | The model test of imports, and the tests that it replaces | Current |
 | [import.md](import.md) | One commit per import, identity, parser processes | Current |
 | [stored-rows.md](stored-rows.md) | Replacing and deleting rows | Current for deleted rows on workers. Replacement: replaced by import-decision.md |
 | [data-movement.md](data-movement.md) | Bytes moved by imports, reads and audits | Current |

@@ -38,7 +38,7 @@ partitions by content, so after a conflict it only decides again. All four scena
 ## Concurrency
 
 A request is still stale after any change of its dataset. A `--replace` or `--overwrite` lists its files again if another import has committed since its
-listing, which replaces three checks of returned, rotated and late files. Deletions cause no new listing.
+listing, which replaces three checks of returned, rotated and late files. Any import does if that one has reassigned a listed path. Deletions cause no new listing.
 
 Continuous deletions could starve an import. Three mechanisms were considered, and only the last was built:
 
