@@ -56,8 +56,8 @@ def test_slow_workers_in_the_first_round_suspend_no_server(monkeypatch, slow_mes
     assert "CountReachableNodes" in sent_names and not suspensions
 
 
-def run_rounds_with_zone_cut(worker_count):
-    """Return the job after 45 s in which zones 1 and 2 are disconnected. Each zone has a shard."""
+def run_rounds_with_zone_cut(worker_count, seconds=45.0):
+    """Return the commit times of a job while zones 1 and 2 are disconnected. Each has a shard."""
     scenario = Scenario(
         0,
         coordinator_count=1,
@@ -80,23 +80,24 @@ def run_rounds_with_zone_cut(worker_count):
         rules.append(delay_messages)
         options = JobOptions("job", "model", ("window",), l2=1e-6, gap=1e-12, method="cocoa+")
         await simulation.client.send_change(api.SubmitJob(options))
-        await asyncio.sleep(45.0)
-        jobs.append(states[-1].find_job("job"))
+        await asyncio.sleep(seconds)
+        records = (item for state in states for job in state.jobs for item in job.recent_rounds)
+        times.extend({item.round: item.elapsed_seconds for item in records}.values())
         rules.clear()
         await simulation.client.send_change(api.CancelJob("job"))
 
-    jobs = []
+    times = []
     simulation.run_scenario(run_rounds)
-    return jobs[0]
+    return times
 
 
 @pytest.mark.parametrize("worker_count", [3, 6])
 def test_rounds_continue_with_a_cut_between_two_zones(worker_count):
-    assert run_rounds_with_zone_cut(worker_count).round_count >= 20
+    assert len(run_rounds_with_zone_cut(worker_count)) >= 20
 
 
 @mark_known_issue("cut-between-two-zones-stalls-rounds")
 def test_cut_between_two_zones_delays_only_the_first_round():
-    times = [record.elapsed_seconds for record in run_rounds_with_zone_cut(3).recent_rounds]
+    times = [*run_rounds_with_zone_cut(3, 80.0), 80.0]  # The last round may still be waiting.
     if max(end - start for start, end in itertools.pairwise(times)) > 3.0:
         raise KnownIssueError("a round waits for a transfer timeout after the suspension ends")
