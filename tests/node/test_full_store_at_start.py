@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from dualgap.consensus.sqlite_store import SqliteStore
-from dualgap.errors import UnavailableError
+from dualgap.errors import ConflictError, UnavailableError
 from dualgap.node.cluster_binding import ClusterBinding
 from dualgap.protocol import api
 from tests.node.cluster_operator import Operator
@@ -36,11 +36,25 @@ def test_error_names_a_full_disk(tmp_path, monkeypatch, free_byte_count):
     asyncio.run(start_node())
 
 
-def test_error_names_the_remedy_for_a_corrupt_file(tmp_path):
+@pytest.mark.parametrize("intact_byte_count", [0, 4096, 20000])
+def test_corrupt_file_ends_a_starting_node_with_the_remedy(tmp_path, intact_byte_count):
     path = tmp_path / "metadata.sqlite3"
-    path.write_bytes(b"corrupt" * 1000)
-    with pytest.raises(UnavailableError, match="stop all nodes and remove it"):
-        asyncio.run(SqliteStore(path).read_store_id())
+
+    async def start_node():
+        store = SqliteStore(path)
+        await store.put_value("key", bytes(50000))
+        store_id = await store.read_store_id()
+        await store.close()
+        return store_id
+
+    store_id, content = asyncio.run(start_node()), path.read_bytes()
+    path.write_bytes(content[:intact_byte_count].ljust(len(content), b"x"))
+    store = SqliteStore(path)
+    with pytest.raises(ConflictError, match="stop all nodes and truncate it"):
+        asyncio.run(store.read_store_id())
+    asyncio.run(store.close())
+    path.write_bytes(b"")
+    assert asyncio.run(start_node()) == store_id  # Running clients refuse another store id.
 
 
 @pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")

@@ -219,3 +219,21 @@ def test_drain_of_the_last_server_requires_the_disk_with_its_root():
         assert operator.refusals.keys() == {"server-0", "server-1"}
 
     operator.run_steps(start_with_empty_disks)
+
+
+def test_refusal_of_an_empty_disk_names_all_nodes_that_its_declaration_needs():
+    operator = Operator(1, 3)
+    server = operator.servers[1]
+
+    async def follow_advice():
+        await operator.start_machines(operator.machines)
+        await operator.stop_machines(operator.machines)
+        erase_disks(server)
+        await operator.start_machines([server])
+        node_ids = operator.refusals[server.node_id].split("--directory DIR")[1].split("`")[0]
+        await operator.start_machines([operator.cluster.machines[key] for key in node_ids.split()])
+        await operator.send_request(api.DeclareServerLost(server.node_id), 5.0)
+        await operator.start_machines([server])
+        assert not operator.refusals
+
+    operator.run_steps(follow_advice)

@@ -35,8 +35,8 @@ class MarkChain:
             raise UnavailableError(
                 f"the servers at {', '.join(addresses)} have commits that the metadata store and "
                 f"its witnesses do not confirm: start the witnesses {node_ids}. If they were "
-                "replaced, start all metadata nodes with empty directories, or all nodes without "
-                "the SQLite file. If a backup was restored, stop the servers that it does not "
+                "replaced, start all metadata nodes with empty directories, or all nodes with an "
+                "empty SQLite file. If a backup was restored, stop the servers that it does not "
                 "contain"
             )
 

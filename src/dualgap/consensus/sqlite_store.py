@@ -16,7 +16,7 @@ from xxhash import xxh3_64_hexdigest
 from dualgap.concurrency import get_loop_time, run_blocking
 from dualgap.consensus import sqlite_database
 from dualgap.consensus.metadata import OPERATION_TIMEOUT
-from dualgap.errors import UnavailableError
+from dualgap.errors import ConflictError, UnavailableError
 
 Result = TypeVar("Result")
 
@@ -24,6 +24,10 @@ RETRY_INTERVAL = 0.005
 RETRYABLE_CODES = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_PROTOCOL)
 CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 MIN_FREE_BYTE_COUNT = 64 << 10  # Opening a closed database creates its -shm and -wal files.
+
+
+def _is_corruption(error: Exception) -> bool:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF in CORRUPTION_CODES
 
 
 def _is_retryable(error: sqlite3.DatabaseError | OSError) -> bool:
@@ -80,8 +84,16 @@ class SqliteStore:
         self._has_directory = False
 
     async def read_store_id(self) -> str:
+        """A node calls this when it starts. Raises ConflictError, which ends it, if the file is
+        corrupt."""
+
         def hash_location() -> str:
-            self._reader.open_connection()  # This creates the file.
+            try:
+                self._reader.list_values("")  # This creates the file, and reads all used pages.
+            except sqlite3.DatabaseError as error:
+                if _is_corruption(error):
+                    raise ConflictError(self._describe_error(error)) from error
+                raise
             location = b"%d %s" % (self._path.stat().st_ino, bytes(self._path.resolve()))
             return xxh3_64_hexdigest(location)
 
@@ -113,8 +125,8 @@ class SqliteStore:
     def _describe_error(self, error: Exception) -> str:
         """SQLite reports a -shm file that does not fit as a generic I/O error."""
         message = f"SQLite database {self._path}: {error}"
-        if getattr(error, "sqlite_errorcode", 0) & 0xFF in CORRUPTION_CODES:
-            message += "; stop all nodes and remove it, and the servers will restore its content"
+        if _is_corruption(error):
+            message += "; stop all nodes and truncate it to 0 bytes, and the servers restore it"
         with contextlib.suppress(OSError):
             if shutil.disk_usage(self._path.resolve().parent).free < MIN_FREE_BYTE_COUNT:
                 message += "; its disk is full, so free some space"

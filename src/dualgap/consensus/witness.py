@@ -132,15 +132,17 @@ class WitnessService:
         self, record: RootRecord, node_id: str, error_type: type[DualgapError]
     ) -> None:
         if record.is_mark_outdated(node_id, mark := self._state.mark):
+            other_ids = [item.node_id for item in record.witnesses if item.node_id != node_id]
             raise error_type(
                 f"server {node_id} has the only copy of its blobs, but its mark at sequence="
                 f"{mark.pointer.sequence} does not match the metadata store at sequence="
                 f"{record.pointer.sequence}. If its data directory is empty, old or unreadable, "
                 "mount that disk or correct --data-directory. If the SQLite file is from another "
-                "backup or copy, correct --metadata-endpoints, or stop all nodes and remove that "
-                "file. If the disk or its mark is lost, run "
-                f"`dualgap node declare-lost {node_id}` while a coordinator runs. In a stopped "
-                "local cluster, `dualgap cluster restart --directory DIR coordinator-0` starts one"
+                "backup or copy, correct --metadata-endpoints, or stop all nodes and truncate it "
+                "to 0 bytes. If the disk or its mark is lost, run "
+                f"`dualgap node declare-lost {node_id}` while a coordinator and the other "
+                "servers run. In a stopped local cluster, `dualgap cluster restart --directory DIR "
+                f"{' '.join(['coordinator-0', *other_ids])}` starts them"
             )
 
     async def verify_history(self) -> None:
